@@ -1,0 +1,2 @@
+/** JMH benchmarks, load runs and the reference systems. */
+package io.tidemark.benchmarks;

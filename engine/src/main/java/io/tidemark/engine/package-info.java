@@ -1,0 +1,2 @@
+/** The matching engine state machine. */
+package io.tidemark.engine;

@@ -1,0 +1,2 @@
+/** Slices, pools and the allocation policy. */
+package io.tidemark.escrow;

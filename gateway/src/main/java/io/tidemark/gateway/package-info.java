@@ -1,0 +1,2 @@
+/** The gateway state machine. */
+package io.tidemark.gateway;

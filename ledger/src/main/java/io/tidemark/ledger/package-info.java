@@ -1,0 +1,2 @@
+/** The ledger shard state machine. */
+package io.tidemark.ledger;

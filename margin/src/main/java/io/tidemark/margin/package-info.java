@@ -1,0 +1,2 @@
+/** Reference data, money and the margin formulas. */
+package io.tidemark.margin;

@@ -1,0 +1,15 @@
+package io.tidemark.protocol;
+
+import java.util.Locale;
+
+/** The state machine that a replica group runs. */
+public enum Role {
+    GATEWAY,
+    ENGINE,
+    LEDGER;
+
+    /** Returns the lower-case name used in files, node names and JSON. */
+    public String getCode() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

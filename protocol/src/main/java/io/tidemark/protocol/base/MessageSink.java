@@ -1,0 +1,10 @@
+package io.tidemark.protocol.base;
+
+import org.agrona.DirectBuffer;
+
+/** Takes messages addressed to replica groups. */
+@FunctionalInterface
+public interface MessageSink {
+    /** Copies the message before it returns. {@code group} receives it exactly once, in the order sent. */
+    void send(int group, DirectBuffer buffer, int offset, int length);
+}

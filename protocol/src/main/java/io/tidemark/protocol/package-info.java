@@ -1,0 +1,2 @@
+/** The SBE schemas, reason codes and framing. */
+package io.tidemark.protocol;

@@ -1,0 +1,18 @@
+package io.tidemark.replication;
+
+import io.tidemark.protocol.base.MessageSink;
+
+/**
+ * The sending ends of a group's exactly-once FIFO channels, including the channel to the group itself. All results are
+ * functions of the log, so a {@link StateMachine} may act on them.
+ */
+public interface Outbox extends MessageSink {
+    int MAX_MESSAGE_LENGTH = 60_000;
+
+    /**
+     * Returns false while {@code group} is not keeping up: a message to it has stayed unacknowledged for longer than a
+     * failover takes, or the backlog exceeds its limit. {@link #send} never refuses, so a sender bounds the backlog by
+     * withholding optional messages while this is false. Takes constant time.
+     */
+    boolean isResponsive(int group);
+}

@@ -1,0 +1,48 @@
+package io.tidemark.replication;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.agrona.DirectBuffer;
+
+/**
+ * The deterministic logic of a replica group. Every replica makes the same calls in the same order, for committed
+ * entries only. Behaviour and snapshot bytes must depend on nothing else, and in particular not on whether the state was
+ * restored from a snapshot. Buffers are valid only during the call.
+ */
+public interface StateMachine {
+    long NO_DEADLINE = Long.MAX_VALUE;
+
+    /**
+     * Starts a log entry.
+     *
+     * @param logTimeNs starts at 0 and never decreases. It follows the leader's monotonic clock, and omits an unknown
+     *     interval at each leader change
+     * @param wallTimeUs the leader's Unix time, for display only: it may jump in either direction
+     */
+    void beginEntry(long logTimeNs, long wallTimeUs);
+
+    /** Called after {@link #beginEntry} in the first entry of each leader, including the first leader. */
+    void onLeaderChange();
+
+    /** Applies a command that was submitted to this group's leader. */
+    void onCommand(DirectBuffer buffer, int offset, int length);
+
+    /** Applies the next message of the exactly-once FIFO channel from {@code sourceGroup}. */
+    void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length);
+
+    /** Ends the entry: the point at which to run expired timers and send batched output. */
+    void endEntry();
+
+    /**
+     * Returns the log time at which the leader appends an entry even without input, or {@link #NO_DEADLINE}. A time in
+     * the past requests an entry at once.
+     */
+    long getNextDeadlineNs();
+
+    /** Writes the whole state. Called between entries, possibly on another thread while no other method runs. */
+    void writeSnapshot(DataOutput output) throws IOException;
+
+    /** Restores the state. Called at most once, on a newly created instance. */
+    void readSnapshot(DataInput input) throws IOException;
+}

@@ -1,0 +1,2 @@
+/** The replicated log, snapshots and exactly-once channels. */
+package io.tidemark.replication;

@@ -1,0 +1,2 @@
+/** Order tapes: generation, open-loop replay and client histories. */
+package io.tidemark.workload;
