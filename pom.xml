@@ -155,6 +155,10 @@
                     <key>sbe.output.dir</key>
                     <value>${project.build.directory}/generated-sources/sbe</value>
                   </systemProperty>
+                  <systemProperty>
+                    <key>sbe.xinclude.aware</key>
+                    <value>true</value>
+                  </systemProperty>
                 </systemProperties>
               </configuration>
             </execution>

@@ -1,0 +1,51 @@
+package io.tidemark.protocol;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MessageHeaderDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Reads and writes the SBE header that precedes every message. Nothing here allocates. */
+public final class Messages {
+    public static final int HEADER_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH;
+
+    /** The price of a market order, and the value of a price field that does not apply. */
+    public static final long NO_PRICE = Long.MIN_VALUE;
+
+    private Messages() {}
+
+    public static int getTemplateId(DirectBuffer buffer, int offset) {
+        return getUnsignedShort(buffer, offset + MessageHeaderDecoder.templateIdEncodingOffset());
+    }
+
+    /** Returns the length, header included, of a message that has no groups and no variable-length data. */
+    public static int getFixedLength(DirectBuffer buffer, int offset) {
+        return HEADER_LENGTH + getUnsignedShort(buffer, offset);
+    }
+
+    /** Points {@code decoder} at the message whose header starts at {@code offset}. */
+    public static <D extends MessageDecoderFlyweight> D wrapDecoder(D decoder, DirectBuffer buffer, int offset) {
+        int version = getUnsignedShort(buffer, offset + MessageHeaderDecoder.versionEncodingOffset());
+        decoder.wrap(buffer, offset + HEADER_LENGTH, getUnsignedShort(buffer, offset), version);
+        return decoder;
+    }
+
+    /** Writes a header at {@code offset} and points {@code encoder} behind it. The caller sets every field. */
+    public static <E extends MessageEncoderFlyweight> E wrapEncoder(E encoder, MutableDirectBuffer buffer, int offset) {
+        long header = encoder.sbeBlockLength()
+                | (long) encoder.sbeTemplateId() << 16
+                | (long) encoder.sbeSchemaId() << 32
+                | (long) encoder.sbeSchemaVersion() << 48;
+        buffer.putLong(offset, header, LITTLE_ENDIAN);
+        encoder.wrap(buffer, offset + HEADER_LENGTH);
+        return encoder;
+    }
+
+    public static Flag toFlag(boolean value) {
+        return value ? Flag.TRUE : Flag.FALSE;
+    }
+}

@@ -1,0 +1,155 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Messages on the channels between groups. Template ids start at 100, so they are unique across both schemas. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+                   package="io.tidemark.protocol.wire" id="2" version="1" byteOrder="littleEndian">
+  <xi:include href="protocol-types.xml"/>
+
+  <!-- Gateway to engine: an accepted order. -->
+  <sbe:message name="PlaceOrder" id="100">
+    <field name="orderKey" id="1" type="int64" description="Chosen by the gateway and never reused"/>
+    <field name="price" id="2" type="int64" description="The daily limit for a market order"/>
+    <field name="lotMargin" id="3" type="int64" description="Frozen for each lot; 0 for a close"/>
+    <field name="account" id="4" type="int32"/>
+    <field name="contract" id="5" type="int32"/>
+    <field name="quantity" id="6" type="int32"/>
+    <field name="epoch" id="7" type="int32"/>
+    <field name="side" id="8" type="Side"/>
+    <field name="effect" id="9" type="Effect" description="OPEN or CLOSE"/>
+    <field name="timeInForce" id="10" type="TimeInForce"/>
+  </sbe:message>
+
+  <!-- Gateway to engine. Ignored if the order has ended, because its final report is already in the channel. -->
+  <sbe:message name="RemoveOrder" id="101">
+    <field name="orderKey" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Gateway to engine. Answered by one OrderAmended, in order, or ignored if the order has ended. -->
+  <sbe:message name="AmendOrder" id="102">
+    <field name="orderKey" id="1" type="int64"/>
+    <field name="price" id="2" type="int64"/>
+    <field name="lotMargin" id="3" type="int64"/>
+    <field name="quantity" id="4" type="int32" description="The new total, filled lots included"/>
+  </sbe:message>
+
+  <!-- Engine to gateway. The order ends when its fills reach its last confirmed quantity. -->
+  <sbe:message name="OrderFilled" id="110">
+    <field name="orderKey" id="1" type="int64"/>
+    <field name="tradeId" id="2" type="int64"/>
+    <field name="price" id="3" type="int64"/>
+    <field name="frozenAmount" id="4" type="int64" description="Collected from the freeze of the order"/>
+    <field name="topUpAmount" id="5" type="int64" description="Collected from the slice of the engine"/>
+    <field name="quantity" id="6" type="int32"/>
+  </sbe:message>
+
+  <!-- Engine to gateway: the order's open lots are cancelled. -->
+  <sbe:message name="OrderRemoved" id="111">
+    <field name="orderKey" id="1" type="int64"/>
+    <field name="reason" id="2" type="Reason" description="NONE if a RemoveOrder caused it"/>
+  </sbe:message>
+
+  <!-- Engine to gateway: the outcome of the order's oldest unanswered AmendOrder. -->
+  <sbe:message name="OrderAmended" id="112">
+    <field name="orderKey" id="1" type="int64"/>
+    <field name="reason" id="2" type="Reason" description="NONE if applied"/>
+  </sbe:message>
+
+  <!-- Engine to every gateway and shard. The contract's engine is the authority on its mark. -->
+  <sbe:message name="Mark" id="113">
+    <field name="price" id="1" type="int64"/>
+    <field name="contract" id="2" type="int32"/>
+    <field name="fromOperator" id="3" type="Flag"/>
+  </sbe:message>
+
+  <!-- Engine to the shard of the account's member, and to the shard of its group if that differs: one side of a
+       trade. -->
+  <sbe:message name="FillReport" id="114">
+    <field name="tradeId" id="1" type="int64"/>
+    <field name="price" id="2" type="int64"/>
+    <field name="frozenAmount" id="3" type="int64"/>
+    <field name="topUpAmount" id="4" type="int64"/>
+    <field name="account" id="5" type="int32"/>
+    <field name="contract" id="6" type="int32"/>
+    <field name="quantity" id="7" type="int32"/>
+    <field name="epoch" id="8" type="int32" description="The gateway epoch of the order"/>
+    <field name="side" id="9" type="Side"/>
+    <field name="effect" id="10" type="Effect"/>
+  </sbe:message>
+
+  <!-- Holder to shard. One is in flight for each resource, until an Allocation with answersRequest or a Denial. -->
+  <sbe:message name="CreditRequest" id="120">
+    <field name="resource" id="1" type="int64"/>
+    <field name="requiredAmount" id="2" type="int64" description="The sum of the waiting claims; 0 for an early refill"/>
+    <field name="smallestClaim" id="3" type="int64"/>
+    <field name="desiredIdle" id="4" type="int64" description="The idle amount that recent demand calls for"/>
+    <field name="epoch" id="5" type="int32"/>
+  </sbe:message>
+
+  <!-- Holder to shard. -->
+  <sbe:message name="CreditReturn" id="121">
+    <field name="resource" id="1" type="int64"/>
+    <field name="amount" id="2" type="int64"/>
+    <field name="epoch" id="3" type="int32"/>
+    <field name="allocationNumber" id="4" type="int32" description="The count of Allocations applied to the slice"/>
+  </sbe:message>
+
+  <!-- Shard to holder: a grant, a recall or both. It revokes any Denial. -->
+  <sbe:message name="Allocation" id="122">
+    <field name="resource" id="1" type="int64"/>
+    <field name="amount" id="2" type="int64"/>
+    <field name="allowance" id="3" type="int64" description="The most that the holder may keep idle"/>
+    <field name="epoch" id="4" type="int32"/>
+    <field name="answersRequest" id="5" type="Flag"/>
+    <field name="requiresReturn" id="6" type="Flag" description="The holder answers with a CreditReturn, even of 0"/>
+  </sbe:message>
+
+  <!-- Shard to holder: less than threshold is available in the whole exchange, until the next Allocation. -->
+  <sbe:message name="Denial" id="123">
+    <field name="resource" id="1" type="int64"/>
+    <field name="threshold" id="2" type="int64"/>
+    <field name="returnedTotal" id="3" type="int64" description="The sum of the returns of this holder that threshold includes"/>
+    <field name="epoch" id="4" type="int32"/>
+  </sbe:message>
+
+  <!-- Gateway to shard. It also gives up the leases of all older epochs. -->
+  <sbe:message name="LeaseRequest" id="130">
+    <field name="requestTimeNs" id="1" type="int64" description="The log time of the gateway"/>
+    <field name="epoch" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Shard to gateway. -->
+  <sbe:message name="LeaseGrant" id="131">
+    <field name="requestTimeNs" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Shard to every engine: ends this epoch of the gateway and all older ones. -->
+  <sbe:message name="Fence" id="132">
+    <field name="gateway" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Engine to every shard, behind the last fill of the epoch. -->
+  <sbe:message name="Barrier" id="133">
+    <field name="gateway" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Engine or shard to gateway, which continues in at least epoch + 1. An engine sends it before the fence's
+       cancels. -->
+  <sbe:message name="EpochFenced" id="134">
+    <field name="epoch" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Shard to the member's gateways, on a change. -->
+  <sbe:message name="MarginCallStatus" id="140">
+    <field name="member" id="1" type="int32"/>
+    <field name="inMarginCall" id="2" type="Flag"/>
+  </sbe:message>
+
+  <!-- Shard to gateway, on a shortfall: cancel the member's opening orders, newest first, until those not being
+       cancelled freeze at most maxFrozen. -->
+  <sbe:message name="ReduceFrozen" id="141">
+    <field name="maxFrozen" id="1" type="int64"/>
+    <field name="member" id="2" type="int32"/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,80 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Types shared by both schemas. Enum values are stored in logs: append new ones, and never renumber. -->
+<types>
+  <composite name="messageHeader">
+    <type name="blockLength" primitiveType="uint16"/>
+    <type name="templateId" primitiveType="uint16"/>
+    <type name="schemaId" primitiveType="uint16"/>
+    <type name="version" primitiveType="uint16"/>
+  </composite>
+  <composite name="Bytes">
+    <type name="length" primitiveType="uint32" maxValue="1073741824"/>
+    <type name="varData" primitiveType="uint8" length="0"/>
+  </composite>
+  <composite name="Text">
+    <type name="length" primitiveType="uint32" maxValue="1073741824"/>
+    <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+  </composite>
+  <enum name="Side" encodingType="uint8">
+    <validValue name="BUY">0</validValue>
+    <validValue name="SELL">1</validValue>
+  </enum>
+  <enum name="Effect" encodingType="uint8">
+    <validValue name="OPEN">0</validValue>
+    <validValue name="CLOSE">1</validValue>
+    <validValue name="AUTO">2</validValue>
+  </enum>
+  <enum name="TimeInForce" encodingType="uint8">
+    <validValue name="DAY">0</validValue>
+    <validValue name="IOC">1</validValue>
+  </enum>
+  <enum name="EventType" encodingType="uint8">
+    <validValue name="ACCEPTED">0</validValue>
+    <validValue name="REJECTED">1</validValue>
+    <validValue name="REPLACED">2</validValue>
+    <validValue name="REPLACE_REJECTED">3</validValue>
+    <validValue name="FILLED">4</validValue>
+    <validValue name="CANCELLED">5</validValue>
+    <validValue name="CANCEL_REJECTED">6</validValue>
+  </enum>
+  <enum name="TransferType" encodingType="uint8">
+    <validValue name="DEPOSIT">0</validValue>
+    <validValue name="WITHDRAW">1</validValue>
+  </enum>
+  <enum name="Flag" encodingType="uint8">
+    <validValue name="FALSE">0</validValue>
+    <validValue name="TRUE">1</validValue>
+  </enum>
+  <enum name="Reason" encodingType="uint8">
+    <validValue name="NONE">0</validValue>
+    <validValue name="UNKNOWN_ACCOUNT">1</validValue>
+    <validValue name="UNKNOWN_MEMBER">2</validValue>
+    <validValue name="UNKNOWN_CONTRACT">3</validValue>
+    <validValue name="UNKNOWN_ORDER">4</validValue>
+    <validValue name="INVALID_ORDER_ID">5</validValue>
+    <validValue name="DUPLICATE_ORDER_ID">6</validValue>
+    <validValue name="INVALID_QUANTITY">7</validValue>
+    <validValue name="INVALID_PRICE">8</validValue>
+    <validValue name="INVALID_AMOUNT">9</validValue>
+    <validValue name="INVALID_FIELD">10</validValue>
+    <validValue name="PRICE_LIMIT">11</validValue>
+    <validValue name="MAX_ORDER_SIZE">12</validValue>
+    <validValue name="INSUFFICIENT_POSITION">13</validValue>
+    <validValue name="MEMBER_POSITION_LIMIT">14</validValue>
+    <validValue name="GROUP_POSITION_LIMIT">15</validValue>
+    <validValue name="MARGIN_CALL">16</validValue>
+    <validValue name="INSUFFICIENT_FUNDS">17</validValue>
+    <validValue name="CREDIT_UNAVAILABLE">18</validValue>
+    <validValue name="GATEWAY_FENCED">19</validValue>
+    <validValue name="ENGINE_UNAVAILABLE">20</validValue>
+    <validValue name="OVERLOADED">21</validValue>
+    <validValue name="NOT_AUTHORIZED">22</validValue>
+    <validValue name="DUPLICATE_TRANSFER_ID">23</validValue>
+    <validValue name="CANCEL_REQUESTED">24</validValue>
+    <validValue name="IOC_UNFILLED">25</validValue>
+    <validValue name="SHORTFALL">26</validValue>
+    <validValue name="KILL_SWITCH">27</validValue>
+    <validValue name="DISCONNECTED">28</validValue>
+    <validValue name="EXPIRED">29</validValue>
+  </enum>
+</types>
