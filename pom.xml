@@ -159,6 +159,10 @@
                     <key>sbe.xinclude.aware</key>
                     <value>true</value>
                   </systemProperty>
+                  <systemProperty>
+                    <key>sbe.java.generate.interfaces</key>
+                    <value>true</value>
+                  </systemProperty>
                 </systemProperties>
               </configuration>
             </execution>

@@ -48,4 +48,8 @@ public final class Messages {
     public static Flag toFlag(boolean value) {
         return value ? Flag.TRUE : Flag.FALSE;
     }
+
+    private static int getUnsignedShort(DirectBuffer buffer, int offset) {
+        return Short.toUnsignedInt(buffer.getShort(offset, LITTLE_ENDIAN));
+    }
 }
