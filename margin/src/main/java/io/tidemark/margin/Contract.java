@@ -1,0 +1,97 @@
+package io.tidemark.margin;
+
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.math.BigDecimal;
+
+/**
+ * A row of {@code contracts.csv}. The multiplier, the tick size and the prices are in units of 10<sup>-9</sup>.
+ *
+ * @param product the index of its product
+ * @param weight what one lot counts toward position limits and spreads
+ */
+public record Contract(
+        String name,
+        int product,
+        int engine,
+        long multiplier,
+        long tickSize,
+        long settlementPrice,
+        long lowerLimit,
+        long upperLimit,
+        long minMarginCents,
+        int weight) {
+    public Contract {
+        Bounds.checkIdentifier("contract", name);
+        Bounds.checkRange("engine", engine, 0, Bounds.MAX_ENGINE_COUNT - 1);
+        Bounds.checkRange("multiplier", multiplier, 1, Long.MAX_VALUE, Prices.SCALE);
+        Bounds.checkRange("tick_size", tickSize, 1, Long.MAX_VALUE, Prices.SCALE);
+        Bounds.checkMoneyPerLot("min_margin", minMarginCents);
+        Bounds.checkRange("weight", weight, 1, Bounds.MAX_WEIGHT);
+        BigDecimal tickValue = multiply(tickSize, multiplier);
+        if (tickValue.scale() > MarginMath.VALUE_SCALE) {
+            throw new InvalidInputException(
+                    "tick_size * multiplier is " + tickValue.toPlainString() + ", which has more than 4 decimals");
+        }
+        checkPrice("tick_size", tickSize, tickSize, multiplier);
+        checkPrice("settlement_price", settlementPrice, tickSize, multiplier);
+        checkPrice("lower_limit", lowerLimit, tickSize, multiplier);
+        checkPrice("upper_limit", upperLimit, tickSize, multiplier);
+        if (settlementPrice < lowerLimit || settlementPrice > upperLimit) {
+            throw new InvalidInputException("settlement_price " + Prices.format(settlementPrice)
+                    + " must be between lower_limit " + Prices.format(lowerLimit) + " and upper_limit "
+                    + Prices.format(upperLimit));
+        }
+    }
+
+    public boolean isOnTick(long price) {
+        return price % tickSize == 0;
+    }
+
+    public boolean isWithinDailyLimits(long price) {
+        return price >= lowerLimit && price <= upperLimit;
+    }
+
+    /** Returns whether {@code price} is on the tick and within {@link Bounds#MAX_MARK_FACTOR} of the daily limits. */
+    public boolean isValidMark(long price) {
+        long maxPrice = Math.abs(getMarketFreezePrice()) * Bounds.MAX_MARK_FACTOR;
+        return price >= -maxPrice && price <= maxPrice && isOnTick(price);
+    }
+
+    /** Returns the price at which a market order freezes: the daily limit that is larger in absolute value. */
+    public long getMarketFreezePrice() {
+        return MarginMath.selectFreezePrice(upperLimit, lowerLimit);
+    }
+
+    long computeTickValue() {
+        return multiply(tickSize, multiplier)
+                .movePointRight(MarginMath.VALUE_SCALE)
+                .longValueExact();
+    }
+
+    Contract withPrices(long settlement, long lower, long upper) {
+        return new Contract(
+                name, product, engine, multiplier, tickSize, settlement, lower, upper, minMarginCents, weight);
+    }
+
+    private static void checkPrice(String field, long price, long tickSize, long multiplier) {
+        long maxPrice = Long.MAX_VALUE / Bounds.MAX_MARK_FACTOR;
+        Bounds.checkRange(field, price, -maxPrice, maxPrice, Prices.SCALE);
+        if (price % tickSize != 0) {
+            throw new InvalidInputException(
+                    field + " " + Prices.format(price) + " is not a multiple of tick_size " + Prices.format(tickSize));
+        }
+        BigDecimal maxLotValue = BigDecimal.valueOf(Bounds.MAX_LOT_VALUE_CENTS, Money.SCALE);
+        if (multiply(Math.abs(price), multiplier).compareTo(maxLotValue) > 0) {
+            throw new InvalidInputException(field + " " + Prices.format(price) + " * multiplier "
+                    + Prices.format(multiplier) + " exceeds the maximum lot value of " + maxLotValue);
+        }
+    }
+
+    private static BigDecimal multiply(long price, long multiplier) {
+        return BigDecimal.valueOf(price, Prices.SCALE)
+                .multiply(BigDecimal.valueOf(multiplier, Prices.SCALE))
+                .stripTrailingZeros();
+    }
+}

@@ -1,0 +1,239 @@
+package io.tidemark.margin;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The products, contracts, members, accounts, limits and spreads of an exchange. Immutable and thread-safe.
+ *
+ * <p>Everything is addressed by a dense index in order of definition, and an update never changes an index. Only
+ * {@link #getAccount} and the methods that return an account's or a group's name allocate. A {@code find} method
+ * returns {@link #NOT_FOUND} for an unknown name, and a {@code require} method throws {@code InvalidInputException}.
+ */
+public final class ReferenceData {
+    public static final int NOT_FOUND = -1;
+
+    /** The group index of an account that belongs to no group. */
+    public static final int NO_GROUP = -1;
+
+    private static final long NO_OVERRIDE = -1;
+
+    final NameTable productNames;
+    final NameTable contractNames;
+    final NameTable memberNames;
+    final AccountTable accounts;
+    private final List<Product> products;
+    private final List<Contract> contracts;
+    private final List<Member> members;
+    private final List<Spread> spreads;
+    private final List<LimitOverride> limitOverrides;
+    private final Long2LongHashMap limitsByKey = new Long2LongHashMap(NO_OVERRIDE);
+    private final long[] tickValues;
+    private final int gatewayCount;
+    private final int engineCount;
+
+    ReferenceData(ReferenceDataBuilder builder) {
+        productNames = builder.productNames.copy();
+        contractNames = builder.contractNames.copy();
+        memberNames = builder.memberNames.copy();
+        accounts = builder.accounts;
+        products = List.copyOf(builder.products);
+        contracts = List.copyOf(builder.contracts);
+        members = List.copyOf(builder.members);
+        spreads = List.copyOf(builder.spreads);
+        limitOverrides = List.copyOf(builder.limitOverrides.values());
+        builder.limitOverrides.forEach((key, override) -> limitsByKey.put((long) key, override.limit()));
+        tickValues = contracts.stream().mapToLong(Contract::computeTickValue).toArray();
+        gatewayCount = builder.gatewayCount;
+        engineCount = builder.engineCount;
+    }
+
+    public static ReferenceDataBuilder builder() {
+        return new ReferenceDataBuilder();
+    }
+
+    /** Returns a builder that starts from this data. */
+    public ReferenceDataBuilder toBuilder() {
+        return new ReferenceDataBuilder(this);
+    }
+
+    /** Returns the data after {@code update}, or throws an {@code InvalidInputException} that names the bad field. */
+    public ReferenceData apply(ReferenceUpdate update) {
+        ReferenceDataBuilder builder = toBuilder();
+        update.applyTo(builder);
+        return builder.build();
+    }
+
+    public int getGatewayCount() {
+        return gatewayCount;
+    }
+
+    public int getEngineCount() {
+        return engineCount;
+    }
+
+    public int getProductCount() {
+        return products.size();
+    }
+
+    public Product getProduct(int product) {
+        return products.get(product);
+    }
+
+    public List<Product> getProducts() {
+        return products;
+    }
+
+    public int findProduct(CharSequence name) {
+        return productNames.findIndex(name);
+    }
+
+    public int requireProduct(CharSequence name) {
+        return productNames.requireIndex(name);
+    }
+
+    public int getContractCount() {
+        return contracts.size();
+    }
+
+    public Contract getContract(int contract) {
+        return contracts.get(contract);
+    }
+
+    public List<Contract> getContracts() {
+        return contracts;
+    }
+
+    public int findContract(CharSequence name) {
+        return contractNames.findIndex(name);
+    }
+
+    public int requireContract(CharSequence name) {
+        return contractNames.requireIndex(name);
+    }
+
+    public int getMemberCount() {
+        return members.size();
+    }
+
+    public Member getMember(int member) {
+        return members.get(member);
+    }
+
+    public List<Member> getMembers() {
+        return members;
+    }
+
+    public int findMember(CharSequence name) {
+        return memberNames.findIndex(name);
+    }
+
+    public int requireMember(CharSequence name) {
+        return memberNames.requireIndex(name);
+    }
+
+    public int getGroupCount() {
+        return accounts.groupNames.size();
+    }
+
+    public String getGroupName(int group) {
+        return accounts.groupNames.getName(group);
+    }
+
+    public int findGroup(CharSequence name) {
+        return accounts.groupNames.findIndex(name);
+    }
+
+    public int requireGroup(CharSequence name) {
+        return accounts.groupNames.requireIndex(name);
+    }
+
+    public int getAccountCount() {
+        return accounts.names.size();
+    }
+
+    public String getAccountName(int account) {
+        return accounts.names.getName(account);
+    }
+
+    public int findAccount(CharSequence name) {
+        return accounts.names.findIndex(name);
+    }
+
+    public int requireAccount(CharSequence name) {
+        return accounts.names.requireIndex(name);
+    }
+
+    public Account getAccount(int account) {
+        return new Account(
+                getAccountName(account),
+                getAccountMember(account),
+                getAccountGateway(account),
+                getAccountGroup(account));
+    }
+
+    public int getAccountMember(int account) {
+        return accounts.getMember(account);
+    }
+
+    public int getAccountGateway(int account) {
+        return accounts.getGateway(account);
+    }
+
+    /** Returns the index of the account's group, or {@link #NO_GROUP}. */
+    public int getAccountGroup(int account) {
+        return accounts.getGroup(account);
+    }
+
+    /** Returns the inter-product spreads in priority order. */
+    public List<Spread> getSpreads() {
+        return spreads;
+    }
+
+    public List<LimitOverride> getLimitOverrides() {
+        return limitOverrides;
+    }
+
+    public String getOwnerName(LimitScope scope, int owner) {
+        return scope == LimitScope.MEMBER ? getMember(owner).name() : getGroupName(owner);
+    }
+
+    /** Returns the limit in weighted lots per side: the owner's override, or else the product's default. */
+    public long getPositionLimit(LimitScope scope, int owner, int product) {
+        long limit = limitsByKey.get(toLimitKey(scope, owner, product));
+        return limit == NO_OVERRIDE ? getProduct(product).getDefaultLimit(scope) : limit;
+    }
+
+    /** Returns {@code price * multiplier} in units of 10<sup>-4</sup>. {@code price} must be on the tick. */
+    public long computeLotValue(int contract, long price) {
+        return Math.multiplyExact(price / getContract(contract).tickSize(), tickValues[contract]);
+    }
+
+    /**
+     * Returns {@code max(min_margin, ceil(abs(price) * multiplier * margin_rate))} in cents. {@code price} must satisfy
+     * {@link Contract#isValidMark}, as every valid limit price does.
+     */
+    public long computeLotMargin(int contract, long price) {
+        Contract definition = getContract(contract);
+        return MarginMath.computeLotMargin(
+                computeLotValue(contract, price),
+                getProduct(definition.product()).marginRate(),
+                definition.minMarginCents());
+    }
+
+    /** Writes the versioned binary form. Data built by the same steps gives the same bytes. */
+    public void writeTo(DataOutput output) throws IOException {
+        ReferenceDataCodec.write(this, output);
+    }
+
+    public static ReferenceData readFrom(DataInput input) throws IOException {
+        return ReferenceDataCodec.read(input);
+    }
+
+    static long toLimitKey(LimitScope scope, int owner, int product) {
+        return ((long) owner * Bounds.MAX_PRODUCT_COUNT + product) * 2 + (scope == LimitScope.MEMBER ? 0 : 1);
+    }
+}

@@ -1,0 +1,125 @@
+package io.tidemark.margin;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** The binary form of {@link ReferenceData}. */
+final class ReferenceDataCodec {
+    private static final int VERSION = 1;
+
+    private ReferenceDataCodec() {}
+
+    static void write(ReferenceData data, DataOutput output) throws IOException {
+        output.writeByte(VERSION);
+        output.writeInt(data.getProductCount());
+        for (Product product : data.getProducts()) {
+            writeProduct(product, output);
+        }
+        output.writeInt(data.getContractCount());
+        for (Contract contract : data.getContracts()) {
+            writeContract(contract, output);
+        }
+        output.writeInt(data.getMemberCount());
+        for (Member member : data.getMembers()) {
+            output.writeUTF(member.name());
+            output.writeLong(member.equityCents());
+        }
+        output.writeInt(data.getGatewayCount());
+        data.accounts.writeTo(output);
+        output.writeInt(data.getLimitOverrides().size());
+        for (LimitOverride override : data.getLimitOverrides()) {
+            writeScope(override.scope(), output);
+            output.writeInt(override.owner());
+            output.writeInt(override.product());
+            output.writeLong(override.limit());
+        }
+        output.writeInt(data.getSpreads().size());
+        for (Spread spread : data.getSpreads()) {
+            output.writeInt(spread.productA());
+            output.writeInt(spread.ratioA());
+            output.writeInt(spread.productB());
+            output.writeInt(spread.ratioB());
+            output.writeLong(spread.creditRate());
+        }
+    }
+
+    static ReferenceData read(DataInput input) throws IOException {
+        ArrayCodec.checkVersion(input, "reference data", VERSION);
+        ReferenceDataBuilder builder = new ReferenceDataBuilder();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            builder.addProduct(readProduct(input));
+        }
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            builder.addContract(readContract(input));
+        }
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            builder.addMember(new Member(input.readUTF(), input.readLong()));
+        }
+        builder.gatewayCount = ArrayCodec.readLength(input, Bounds.MAX_GATEWAY_COUNT);
+        builder.accounts.restoreFrom(input);
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            builder.putOverride(
+                    new LimitOverride(readScope(input), input.readInt(), input.readInt(), input.readLong()));
+        }
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            builder.addSpread(
+                    new Spread(input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readLong()));
+        }
+        return builder.build();
+    }
+
+    static void writeScope(LimitScope scope, DataOutput output) throws IOException {
+        output.writeBoolean(scope == LimitScope.GROUP);
+    }
+
+    static LimitScope readScope(DataInput input) throws IOException {
+        return input.readBoolean() ? LimitScope.GROUP : LimitScope.MEMBER;
+    }
+
+    private static void writeProduct(Product product, DataOutput output) throws IOException {
+        output.writeUTF(product.name());
+        output.writeLong(product.marginRate());
+        output.writeLong(product.calendarChargeCents());
+        output.writeLong(product.memberLimit());
+        output.writeLong(product.groupLimit());
+        output.writeLong(product.maxOrderQuantity());
+    }
+
+    private static Product readProduct(DataInput input) throws IOException {
+        return new Product(
+                input.readUTF(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong());
+    }
+
+    private static void writeContract(Contract contract, DataOutput output) throws IOException {
+        output.writeUTF(contract.name());
+        output.writeInt(contract.product());
+        output.writeInt(contract.engine());
+        output.writeLong(contract.multiplier());
+        output.writeLong(contract.tickSize());
+        output.writeLong(contract.settlementPrice());
+        output.writeLong(contract.lowerLimit());
+        output.writeLong(contract.upperLimit());
+        output.writeLong(contract.minMarginCents());
+        output.writeInt(contract.weight());
+    }
+
+    private static Contract readContract(DataInput input) throws IOException {
+        return new Contract(
+                input.readUTF(),
+                input.readInt(),
+                input.readInt(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readInt());
+    }
+}

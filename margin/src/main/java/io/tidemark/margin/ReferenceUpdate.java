@@ -1,0 +1,104 @@
+package io.tidemark.margin;
+
+import io.tidemark.protocol.base.InvalidInputException;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A change to the reference data of a running cluster. {@link ReferenceData#apply} validates it. Groups that apply the
+ * same updates in the same order assign the same indexes.
+ */
+public sealed interface ReferenceUpdate {
+    /** Makes the change in {@code builder}, or throws an {@link InvalidInputException} that names the bad field. */
+    void applyTo(ReferenceDataBuilder builder);
+
+    /** Writes the versioned binary form. */
+    default void writeTo(DataOutput output) throws IOException {
+        ReferenceUpdateCodec.write(this, output);
+    }
+
+    static ReferenceUpdate readFrom(DataInput input) throws IOException {
+        return ReferenceUpdateCodec.read(input);
+    }
+
+    /** Appends a member. */
+    record AddMember(String name, long equityCents) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.addMember(new Member(name, equityCents));
+        }
+    }
+
+    /** Appends an account on an existing gateway, and its group if that is new. {@code group} is empty for none. */
+    record AddAccount(String name, String member, int gateway, String group) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            Bounds.checkRange("gateway", gateway, 0, builder.gatewayCount - 1L);
+            builder.addAccount(name, member, gateway, group);
+        }
+    }
+
+    /** Sets a product's margin rate, in units of 10<sup>-4</sup>. */
+    record SetMarginRate(String product, long marginRate) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.updateProduct(product, current -> current.withMarginRate(marginRate));
+        }
+    }
+
+    /** Sets the position limit of every member or group that has no override for the product. */
+    record SetDefaultLimit(LimitScope scope, String product, long limit) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.updateProduct(product, current -> current.withDefaultLimit(scope, limit));
+        }
+    }
+
+    /** Sets the position limit of one member or group. */
+    record SetLimitOverride(LimitScope scope, String owner, String product, long limit) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.setLimit(scope, owner, product, limit);
+        }
+    }
+
+    /** Sets the largest quantity of one order in a product's contracts. */
+    record SetMaxOrderQuantity(String product, long quantity) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.updateProduct(product, current -> current.withMaxOrderQuantity(quantity));
+        }
+    }
+
+    /** Sets the next day's prices of the listed contracts. The other contracts keep theirs. */
+    record SetDailyPrices(List<DailyPrices> prices) implements ReferenceUpdate {
+        public SetDailyPrices {
+            prices = List.copyOf(prices);
+        }
+
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            BitSet updatedContracts = new BitSet();
+            for (DailyPrices row : prices) {
+                int index = builder.contractNames.requireIndex(row.contract());
+                if (updatedContracts.get(index)) {
+                    throw new InvalidInputException("duplicate contract '" + row.contract() + "'");
+                }
+                updatedContracts.set(index);
+                Contract current = builder.contracts.get(index);
+                try {
+                    builder.contracts.set(
+                            index, current.withPrices(row.settlementPrice(), row.lowerLimit(), row.upperLimit()));
+                } catch (InvalidInputException error) {
+                    throw new InvalidInputException("contract '" + row.contract() + "': " + error.getMessage(), error);
+                }
+            }
+        }
+    }
+
+    /** One contract's settlement price and daily limits, in units of 10<sup>-9</sup>. */
+    record DailyPrices(String contract, long settlementPrice, long lowerLimit, long upperLimit) {}
+}

@@ -1,0 +1,103 @@
+package io.tidemark.margin;
+
+import io.tidemark.margin.ReferenceUpdate.AddAccount;
+import io.tidemark.margin.ReferenceUpdate.AddMember;
+import io.tidemark.margin.ReferenceUpdate.DailyPrices;
+import io.tidemark.margin.ReferenceUpdate.SetDailyPrices;
+import io.tidemark.margin.ReferenceUpdate.SetDefaultLimit;
+import io.tidemark.margin.ReferenceUpdate.SetLimitOverride;
+import io.tidemark.margin.ReferenceUpdate.SetMarginRate;
+import io.tidemark.margin.ReferenceUpdate.SetMaxOrderQuantity;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The binary form of a {@link ReferenceUpdate}: a version byte, a type byte, then the record's components. */
+final class ReferenceUpdateCodec {
+    private static final int VERSION = 1;
+
+    private static final int ADD_MEMBER = 1;
+    private static final int ADD_ACCOUNT = 2;
+    private static final int SET_MARGIN_RATE = 3;
+    private static final int SET_DEFAULT_LIMIT = 4;
+    private static final int SET_LIMIT_OVERRIDE = 5;
+    private static final int SET_MAX_ORDER_QUANTITY = 6;
+    private static final int SET_DAILY_PRICES = 7;
+
+    private ReferenceUpdateCodec() {}
+
+    static void write(ReferenceUpdate source, DataOutput output) throws IOException {
+        output.writeByte(VERSION);
+        if (source instanceof AddMember update) {
+            output.writeByte(ADD_MEMBER);
+            output.writeUTF(update.name());
+            output.writeLong(update.equityCents());
+        } else if (source instanceof AddAccount update) {
+            output.writeByte(ADD_ACCOUNT);
+            output.writeUTF(update.name());
+            output.writeUTF(update.member());
+            output.writeInt(update.gateway());
+            output.writeUTF(update.group());
+        } else if (source instanceof SetMarginRate update) {
+            output.writeByte(SET_MARGIN_RATE);
+            output.writeUTF(update.product());
+            output.writeLong(update.marginRate());
+        } else if (source instanceof SetDefaultLimit update) {
+            output.writeByte(SET_DEFAULT_LIMIT);
+            ReferenceDataCodec.writeScope(update.scope(), output);
+            output.writeUTF(update.product());
+            output.writeLong(update.limit());
+        } else if (source instanceof SetLimitOverride update) {
+            output.writeByte(SET_LIMIT_OVERRIDE);
+            ReferenceDataCodec.writeScope(update.scope(), output);
+            output.writeUTF(update.owner());
+            output.writeUTF(update.product());
+            output.writeLong(update.limit());
+        } else if (source instanceof SetMaxOrderQuantity update) {
+            output.writeByte(SET_MAX_ORDER_QUANTITY);
+            output.writeUTF(update.product());
+            output.writeLong(update.quantity());
+        } else {
+            output.writeByte(SET_DAILY_PRICES);
+            writePrices(((SetDailyPrices) source).prices(), output);
+        }
+    }
+
+    static ReferenceUpdate read(DataInput input) throws IOException {
+        ArrayCodec.checkVersion(input, "reference update", VERSION);
+        int type = input.readUnsignedByte();
+        return switch (type) {
+            case ADD_MEMBER -> new AddMember(input.readUTF(), input.readLong());
+            case ADD_ACCOUNT -> new AddAccount(input.readUTF(), input.readUTF(), input.readInt(), input.readUTF());
+            case SET_MARGIN_RATE -> new SetMarginRate(input.readUTF(), input.readLong());
+            case SET_DEFAULT_LIMIT ->
+                new SetDefaultLimit(ReferenceDataCodec.readScope(input), input.readUTF(), input.readLong());
+            case SET_LIMIT_OVERRIDE ->
+                new SetLimitOverride(
+                        ReferenceDataCodec.readScope(input), input.readUTF(), input.readUTF(), input.readLong());
+            case SET_MAX_ORDER_QUANTITY -> new SetMaxOrderQuantity(input.readUTF(), input.readLong());
+            case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
+            default -> throw new IOException("unknown reference update type " + type);
+        };
+    }
+
+    private static void writePrices(List<DailyPrices> prices, DataOutput output) throws IOException {
+        output.writeInt(prices.size());
+        for (DailyPrices row : prices) {
+            output.writeUTF(row.contract());
+            output.writeLong(row.settlementPrice());
+            output.writeLong(row.lowerLimit());
+            output.writeLong(row.upperLimit());
+        }
+    }
+
+    private static List<DailyPrices> readPrices(DataInput input) throws IOException {
+        List<DailyPrices> prices = new ArrayList<>();
+        for (int remaining = ArrayCodec.readLength(input, Bounds.MAX_CONTRACT_COUNT); remaining > 0; remaining--) {
+            prices.add(new DailyPrices(input.readUTF(), input.readLong(), input.readLong(), input.readLong()));
+        }
+        return prices;
+    }
+}
