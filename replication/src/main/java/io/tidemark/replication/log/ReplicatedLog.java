@@ -1,0 +1,85 @@
+package io.tidemark.replication.log;
+
+import io.tidemark.replication.io.Network;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.agrona.DirectBuffer;
+
+/**
+ * One replica's view of its group's log of opaque entries. An entry is committed once it is synced on two of the three
+ * replicas. Only the event-loop thread may call.
+ *
+ * <p>The host forwards all network events of the other two nodes of the group, and calls {@link #poll} after any event or
+ * append and before it waits. The log calls its {@link Host} only from within {@link #poll}.
+ */
+public interface ReplicatedLog extends Network.Listener {
+    int MAX_ENTRY_LENGTH = 256 * 1024;
+    int NO_LEADER = -1;
+
+    /**
+     * Returns whether this replica leads and the pipeline has room for an entry now. While this is false the host collects
+     * commands into its next entry, so batches grow with the load.
+     */
+    boolean canAppend();
+
+    /**
+     * Returns the clock time at which {@link #canAppend} becomes true without a further event, or {@link Long#MAX_VALUE}.
+     * A host with waiting commands includes it in its deadline.
+     */
+    long getNextAppendTimeNs();
+
+    /**
+     * Copies an entry of 1 to {@link #MAX_ENTRY_LENGTH} bytes into the log. Requires {@link #canAppend}. The entries of
+     * one term commit in order; any suffix of them may be lost when the term ends.
+     */
+    void append(DirectBuffer buffer, int offset, int length);
+
+    /**
+     * Runs disk completions and timers, sends messages and delivers committed entries.
+     *
+     * @return the clock time of the next timer, which is not in the future if work remains
+     * @throws io.tidemark.replication.io.StorageException if the replica must stop
+     */
+    long poll();
+
+    /** Returns the replica (0 to 2) that is believed to lead, or {@link #NO_LEADER}. */
+    int getLeaderReplica();
+
+    /** Returns true from a restart until this replica has caught up and counts toward majorities again. */
+    boolean isRecovering();
+
+    long getCommitIndex();
+
+    /** Starts to transfer leadership to the most up-to-date follower. Does nothing unless this replica leads. */
+    void startHandover();
+
+    /** The state that the log replicates. The log decides when to take, transfer and load snapshots. */
+    interface Host {
+        /**
+         * Reports a change of leader or term. If {@code leaderReplica} is this replica it may append, and all entries of
+         * earlier terms that will ever commit are delivered before its first own entry.
+         */
+        void onLeaderChange(int leaderReplica, long term);
+
+        /** Returns false to suspend {@link #onCommit}. Replication continues. */
+        default boolean canApply() {
+            return true;
+        }
+
+        /**
+         * Delivers the next committed entry. Indexes increase, and skip the log's internal entries. The buffer is valid
+         * only during the call.
+         */
+        void onCommit(long index, long term, DirectBuffer buffer, int offset, int length);
+
+        /**
+         * Writes the state as of the last delivered entry. May run on a background thread. Until it returns the log calls
+         * neither {@link #onCommit} nor {@link #loadSnapshot}.
+         */
+        void saveSnapshot(DataOutput output) throws IOException;
+
+        /** Replaces the whole state: at start-up, or when this replica is behind the leader's retained log. */
+        void loadSnapshot(DataInput input) throws IOException;
+    }
+}
