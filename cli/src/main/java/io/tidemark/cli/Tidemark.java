@@ -1,0 +1,47 @@
+package io.tidemark.cli;
+
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. Exits with 0 on success, 1 if the operation failed, and 2 for invalid input. */
+@Command(
+        name = "tidemark",
+        description = "A replicated pre-trade margin and position-limit gate for a futures exchange.",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        usageHelpWidth = 100,
+        versionProvider = Tidemark.ManifestVersion.class,
+        subcommands = {
+            HelpCommand.class,
+        })
+public final class Tidemark {
+    private Tidemark() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    /** Creates the parser. Commands print to its {@code getOut()} and {@code getErr()}, which tests replace. */
+    public static CommandLine createCommandLine() {
+        ErrorReporter errorReporter = new ErrorReporter();
+        return new CommandLine(new Tidemark())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler(errorReporter)
+                .setExecutionExceptionHandler(errorReporter);
+    }
+
+    static final class ManifestVersion implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = Tidemark.class.getPackage().getImplementationVersion();
+            return new String[] {"tidemark " + Objects.requireNonNullElse(version, "(not packaged)")};
+        }
+    }
+}
