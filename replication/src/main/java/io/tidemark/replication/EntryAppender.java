@@ -1,0 +1,102 @@
+package io.tidemark.replication;
+
+import io.tidemark.replication.channel.ChannelTransport;
+import io.tidemark.replication.entry.PendingRecords;
+import io.tidemark.replication.log.ReplicatedLog;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Decides when a leader appends an entry: for input, a read barrier or a deadline. Lives for one term. */
+final class EntryAppender {
+    private static final int MAX_READ_BARRIER_COUNT = 4096;
+
+    private record PendingBarrier(long entryCount, ReadBarrier barrier) {}
+
+    private final ReplicatedLog log;
+    private final NodeEnvironment environment;
+    private final long minEntryIntervalNs;
+    private final long startNs;
+    private final PendingRecords records = new PendingRecords();
+    private final UnsafeBuffer entry = new UnsafeBuffer(new byte[ReplicatedLog.MAX_ENTRY_LENGTH]);
+    private final Queue<PendingBarrier> barriers = new ArrayDeque<>();
+    private long appendedCount;
+    private long appliedCount;
+    private boolean isEntryRequested = true;
+    private long lastAppendNs = Long.MIN_VALUE;
+    private long timerDeadlineNs = Long.MAX_VALUE;
+
+    EntryAppender(ReplicatedLog log, NodeEnvironment environment, long minEntryIntervalNs) {
+        this.log = log;
+        this.environment = environment;
+        this.minEntryIntervalNs = minEntryIntervalNs;
+        startNs = environment.clock().nanoTime();
+    }
+
+    PendingRecords getRecords() {
+        return records;
+    }
+
+    /** Returns whether the term's first entry has been applied, and with it all entries of the earlier terms. */
+    boolean isEstablished() {
+        return appliedCount > 0;
+    }
+
+    boolean addReadBarrier(ReadBarrier barrier) {
+        if (barriers.size() == MAX_READ_BARRIER_COUNT) {
+            return false;
+        }
+        barriers.add(new PendingBarrier(appendedCount + 1, barrier));
+        isEntryRequested = true;
+        return true;
+    }
+
+    /** Appends an entry if one is due, and returns whether it did. */
+    boolean tryAppendEntry(long nowNs, ChannelTransport channels) {
+        if (nowNs < getDueTimeNs() || !log.canAppend()) {
+            return false;
+        }
+        channels.logDeferredAcks();
+        long wallTimeUs = environment.wallClock().microTime();
+        log.append(entry, 0, records.buildEntry(entry, appendedCount == 0, nowNs - startNs, wallTimeUs));
+        appendedCount++;
+        isEntryRequested = false;
+        lastAppendNs = nowNs;
+        return true;
+    }
+
+    /** Returns when {@link #tryAppendEntry} succeeds if nothing else happens. */
+    long getDeadlineNs() {
+        return log.canAppend() ? getDueTimeNs() : Math.max(getDueTimeNs(), log.getNextAppendTimeNs());
+    }
+
+    /** Notes an applied entry of this term. Both arguments are log times. */
+    void onEntryApplied(long termStartTimeNs, long nextDeadlineNs) {
+        appliedCount++;
+        timerDeadlineNs = nextDeadlineNs == StateMachine.NO_DEADLINE
+                ? Long.MAX_VALUE
+                : startNs + (Math.max(nextDeadlineNs, termStartTimeNs) - termStartTimeNs);
+    }
+
+    void completeReadBarriers() {
+        while (!barriers.isEmpty() && barriers.element().entryCount() <= appliedCount) {
+            barriers.remove().barrier().onComplete(true);
+        }
+    }
+
+    void failReadBarriers() {
+        while (!barriers.isEmpty()) {
+            barriers.remove().barrier().onComplete(false);
+        }
+    }
+
+    private long getDueTimeNs() {
+        long earliestNs = lastAppendNs + minEntryIntervalNs;
+        if (isEntryRequested || !records.isEmpty()) {
+            // Waiting cannot make a full entry larger.
+            return records.getByteCount() >= entry.capacity() ? lastAppendNs : earliestNs;
+        }
+        boolean isTimerInFlight = appendedCount > appliedCount && lastAppendNs >= timerDeadlineNs;
+        return isTimerInFlight ? Long.MAX_VALUE : Math.max(timerDeadlineNs, earliestNs);
+    }
+}

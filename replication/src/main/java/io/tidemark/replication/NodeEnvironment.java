@@ -1,0 +1,11 @@
+package io.tidemark.replication;
+
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.Network;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.EpochMicroClock;
+import org.agrona.concurrent.NanoClock;
+
+/** A replica's only sources of non-determinism, real or simulated. */
+public record NodeEnvironment(
+        NanoClock clock, EpochMicroClock wallClock, Network network, Disk disk, RandomGenerator random) {}

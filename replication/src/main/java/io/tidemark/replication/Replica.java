@@ -1,0 +1,231 @@
+package io.tidemark.replication;
+
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.channel.ChannelTransport;
+import io.tidemark.replication.entry.ReplicatedState;
+import io.tidemark.replication.io.Network;
+import io.tidemark.replication.log.ReplicatedLog;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.function.Function;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's replication stack: a state machine, the log that feeds it and its channels to other groups. It has no
+ * threads or sockets. The event loop, which alone may call, forwards network events and calls {@link #poll} before it
+ * waits.
+ */
+public final class Replica<S extends StateMachine> implements Network.Listener {
+    public static final int MAX_COMMAND_LENGTH = 60_000;
+
+    private final ReplicaConfig config;
+    private final Function<Outbox, S> stateMachineFactory;
+    private final NodeEnvironment environment;
+    private final ChannelTransport channels;
+    private final ReplicatedLog log;
+    private LeadershipListener leadershipListener = isLeader -> {};
+    private ReplicatedState<S> state;
+    private @Nullable EntryAppender appender;
+    private long term;
+    private long appliedIndex;
+    private long appliedEntryCount;
+    private long appliedByteCount;
+    private long leaderChangeCount;
+    private long loadedSnapshotCount;
+
+    /**
+     * Opens the log on the environment's disk.
+     *
+     * @param stateMachineFactory creates the state before the first entry. Called here, and again for each snapshot
+     *     that is loaded
+     */
+    public Replica(ReplicaConfig config, Function<Outbox, S> stateMachineFactory, NodeEnvironment environment) {
+        this.config = config;
+        this.stateMachineFactory = stateMachineFactory;
+        this.environment = environment;
+        state = new ReplicatedState<>(config.groupCount(), stateMachineFactory);
+        channels = new ChannelTransport(
+                NodeIds.getGroup(config.node()), config.groupCount(), config.channels(), environment.network());
+        log = config.logFactory().openLog(config.node(), environment, new LogHost());
+    }
+
+    public void setLeadershipListener(LeadershipListener listener) {
+        leadershipListener = listener;
+    }
+
+    /** Connects to {@code group} whenever this node leads, so that the first message to it does not wait for that. */
+    public void openChannel(int group) {
+        channels.openChannel(group);
+    }
+
+    /**
+     * Copies a command of at most {@link #MAX_COMMAND_LENGTH} bytes into a coming entry. Commands are applied in the
+     * order submitted; any suffix of them may be lost with the leadership.
+     *
+     * @return false, with nothing changed, if this node does not lead or too many commands are pending
+     */
+    public boolean submit(DirectBuffer buffer, int offset, int length) {
+        Invariant.check(length <= MAX_COMMAND_LENGTH, "command length is within its limit", length);
+        EntryAppender leader = getEstablishedAppender();
+        if (leader == null || leader.getRecords().getCommandByteCount() >= config.maxPendingCommandBytes()) {
+            return false;
+        }
+        leader.getRecords().addCommand(buffer, offset, length);
+        return true;
+    }
+
+    /**
+     * Completes {@code barrier} once an entry appended after this call has been applied, which proves that this node
+     * still led at the time of the call.
+     *
+     * @return false, with no callback to follow, if this node does not lead or too many barriers are pending
+     */
+    public boolean addReadBarrier(ReadBarrier barrier) {
+        EntryAppender leader = getEstablishedAppender();
+        return leader != null && leader.addReadBarrier(barrier);
+    }
+
+    /**
+     * Does the work that is due. All callbacks, also those of the state machine, are made from here.
+     *
+     * @return the clock time by which to call again, or {@link Long#MAX_VALUE}
+     */
+    public long poll() {
+        while (true) {
+            long deadlineNs = log.poll();
+            if (appender == null) {
+                return deadlineNs;
+            }
+            long nowNs = environment.clock().nanoTime();
+            deadlineNs = Math.min(deadlineNs, channels.poll(nowNs));
+            if (!appender.tryAppendEntry(nowNs, channels)) {
+                return Math.min(deadlineNs, appender.getDeadlineNs());
+            }
+        }
+    }
+
+    /** Returns the current instance, which is replaced when a snapshot is loaded. Callers must not modify it. */
+    public S getStateMachine() {
+        return state.getStateMachine();
+    }
+
+    /** Returns whether this node leads and has applied its first entry. It may have been deposed without knowing. */
+    public boolean isLeader() {
+        return getEstablishedAppender() != null;
+    }
+
+    /** Returns the replica (0 to 2) that is believed to lead, or {@link ReplicatedLog#NO_LEADER}. */
+    public int getLeaderReplica() {
+        return log.getLeaderReplica();
+    }
+
+    /** Returns true from a restart until this replica has caught up and counts toward majorities again. */
+    public boolean isRecovering() {
+        return log.isRecovering();
+    }
+
+    /** Starts a planned transfer of leadership. Does nothing unless this node leads. */
+    public void startHandover() {
+        log.startHandover();
+    }
+
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    public ReplicaCounters getCounters() {
+        return new ReplicaCounters(
+                term,
+                log.getCommitIndex(),
+                appliedIndex,
+                appliedEntryCount,
+                appliedByteCount,
+                leaderChangeCount,
+                loadedSnapshotCount,
+                appender == null ? 0 : appender.getRecords().getByteCount(),
+                channels.getCounters());
+    }
+
+    @Override
+    public void onMessage(int node, DirectBuffer buffer, int offset, int length) {
+        getListener(node).onMessage(node, buffer, offset, length);
+    }
+
+    @Override
+    public void onConnected(int node) {
+        getListener(node).onConnected(node);
+    }
+
+    @Override
+    public void onDisconnected(int node) {
+        getListener(node).onDisconnected(node);
+    }
+
+    private Network.Listener getListener(int node) {
+        return NodeIds.getGroup(node) == NodeIds.getGroup(config.node()) ? log : channels;
+    }
+
+    private @Nullable EntryAppender getEstablishedAppender() {
+        return appender != null && appender.isEstablished() ? appender : null;
+    }
+
+    private void stopLeading() {
+        EntryAppender leader = getEstablishedAppender();
+        appender = null;
+        if (leader != null) {
+            channels.stopLeading();
+            leader.failReadBarriers();
+            leadershipListener.onLeadershipChange(false);
+        }
+    }
+
+    private void onOwnEntryApplied(EntryAppender leader) {
+        boolean isFirst = !leader.isEstablished();
+        leader.onEntryApplied(state.getLeaderStartTimeNs(), getStateMachine().getNextDeadlineNs());
+        if (isFirst) {
+            channels.startLeading(term, state.getChannels(), leader.getRecords());
+            leadershipListener.onLeadershipChange(true);
+        }
+        leader.completeReadBarriers();
+    }
+
+    private final class LogHost implements ReplicatedLog.Host {
+        @Override
+        public void onLeaderChange(int leaderReplica, long newTerm) {
+            stopLeading();
+            if (leaderReplica != ReplicatedLog.NO_LEADER && newTerm != term) {
+                term = newTerm;
+                leaderChangeCount++;
+            }
+            if (leaderReplica == NodeIds.getReplica(config.node())) {
+                appender = new EntryAppender(log, environment, config.minEntryIntervalNs());
+            }
+        }
+
+        @Override
+        public void onCommit(long index, long entryTerm, DirectBuffer buffer, int offset, int length) {
+            appliedIndex = index;
+            appliedEntryCount++;
+            appliedByteCount += length;
+            state.applyEntry(buffer, offset, length);
+            if (appender != null && entryTerm == term) {
+                onOwnEntryApplied(appender);
+            }
+        }
+
+        @Override
+        public void saveSnapshot(DataOutput output) throws IOException {
+            state.writeSnapshot(output);
+        }
+
+        @Override
+        public void loadSnapshot(DataInput input) throws IOException {
+            Invariant.check(!isLeader(), "an established leader loads no snapshot");
+            state = new ReplicatedState<>(config.groupCount(), stateMachineFactory);
+            state.readSnapshot(input);
+            loadedSnapshotCount++;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.tidemark.replication.channel;
+
+/**
+ * Decides when to probe a peer and when it is stalled. Like TCP's retransmission timer, it times one position of the
+ * stream at a time, and so needs no state per message.
+ */
+final class AckMonitor {
+    /** Elapsed time alone proves nothing if this process was itself paused, so a stall also takes unanswered probes. */
+    private static final int MIN_STALL_PROBE_COUNT = 2;
+
+    private final ChannelConfig config;
+    private boolean isStalled;
+    private boolean isTiming;
+    private long timedPosition;
+    private long startNs;
+    private long nextProbeNs;
+    private int probeCount;
+
+    AckMonitor(ChannelConfig config, boolean isStalled) {
+        this.config = config;
+        this.isStalled = isStalled;
+    }
+
+    void update(long ackPosition, long endPosition, long nowNs) {
+        if (isTiming) {
+            boolean isOverdue = nowNs >= getStallDeadlineNs();
+            if (ackPosition >= timedPosition) {
+                isTiming = false;
+                // A late acknowledgement shows that the peer is alive, but not that it has caught up.
+                isStalled &= isOverdue;
+            } else {
+                isStalled |= isOverdue;
+            }
+        }
+        if (ackPosition == endPosition) {
+            isStalled = false;
+        } else if (!isTiming) {
+            isTiming = true;
+            timedPosition = endPosition;
+            startNs = nowNs;
+            nextProbeNs = nowNs + config.probeTimeoutNs();
+            probeCount = 0;
+        }
+    }
+
+    /** Returns whether a probe is due, and if so counts it as sent. */
+    boolean pollProbe(long nowNs) {
+        if (!isTiming || nowNs < nextProbeNs) {
+            return false;
+        }
+        nextProbeNs = nowNs + config.probeTimeoutNs();
+        probeCount++;
+        return true;
+    }
+
+    boolean isStalled() {
+        return isStalled;
+    }
+
+    long getDeadlineNs() {
+        if (!isTiming) {
+            return Long.MAX_VALUE;
+        }
+        return isStalled ? nextProbeNs : Math.min(nextProbeNs, getStallDeadlineNs());
+    }
+
+    private long getStallDeadlineNs() {
+        return probeCount >= MIN_STALL_PROBE_COUNT ? startNs + config.stallTimeoutNs() : Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.replication.channel;
+
+import io.tidemark.protocol.base.Invariant;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The retained suffix of a byte stream, contiguous in memory and addressed by stream position. */
+public final class ByteQueue {
+    private static final int MAX_LENGTH = 1 << 29;
+    private static final int MAX_IDLE_CAPACITY = 8 << 20;
+    private static final byte[] EMPTY = {};
+
+    private byte[] bytes = EMPTY;
+    private final UnsafeBuffer buffer = new UnsafeBuffer(EMPTY);
+    private long firstBytePosition;
+    private long startPosition;
+    private long endPosition;
+
+    public long getStartPosition() {
+        return startPosition;
+    }
+
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    public int getLength() {
+        return (int) (endPosition - startPosition);
+    }
+
+    public MutableDirectBuffer getBuffer() {
+        return buffer;
+    }
+
+    /** Returns the offset of {@code position} in the buffer, valid until the next append or removal. */
+    public int getOffset(long position) {
+        return (int) (position - firstBytePosition);
+    }
+
+    /** Appends {@code length} bytes for the caller to fill, and returns their offset in the buffer. */
+    public int append(int length) {
+        if (length > bytes.length - getOffset(endPosition)) {
+            ensureCapacity(getLength() + length);
+        }
+        int offset = getOffset(endPosition);
+        endPosition += length;
+        return offset;
+    }
+
+    public void removeBefore(long position) {
+        Invariant.check(
+                position >= startPosition && position <= endPosition, "position is retained", position, startPosition);
+        startPosition = position;
+        if (bytes.length > MAX_IDLE_CAPACITY && getLength() < bytes.length / 16) {
+            moveTo(new byte[bytes.length / 4]);
+        } else if (startPosition == endPosition) {
+            firstBytePosition = position;
+        }
+    }
+
+    public void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(startPosition);
+        output.writeInt(getLength());
+        output.write(bytes, getOffset(startPosition), getLength());
+    }
+
+    public void readSnapshot(DataInput input) throws IOException {
+        startPosition = input.readLong();
+        endPosition = startPosition;
+        firstBytePosition = startPosition;
+        int length = input.readInt();
+        int offset = append(length);
+        input.readFully(bytes, offset, length);
+    }
+
+    /** Leaves at least half of the array free, so that each byte is moved a constant number of times on average. */
+    private void ensureCapacity(int length) {
+        Invariant.check(length <= MAX_LENGTH, "queue length is within its limit", length, MAX_LENGTH);
+        moveTo(2 * length <= bytes.length ? bytes : new byte[3 * length]);
+    }
+
+    private void moveTo(byte[] destination) {
+        System.arraycopy(bytes, getOffset(startPosition), destination, 0, getLength());
+        bytes = destination;
+        buffer.wrap(destination);
+        firstBytePosition = startPosition;
+    }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.replication.channel;
+
+/** Totals over all channels of a node since it started. Read them on the event-loop thread. */
+public final class ChannelCounters {
+    long dataPacketCount;
+    long controlPacketCount;
+    long sentByteCount;
+    long duplicateByteCount;
+    long malformedPacketCount;
+
+    ChannelCounters() {}
+
+    /** Returns the number of sent packets that carried messages. */
+    public long getDataPacketCount() {
+        return dataPacketCount;
+    }
+
+    /** Returns the number of sent packets without messages: acknowledgements and probes. */
+    public long getControlPacketCount() {
+        return controlPacketCount;
+    }
+
+    public long getSentByteCount() {
+        return sentByteCount;
+    }
+
+    /** Returns the number of received bytes that were dropped as duplicates. */
+    public long getDuplicateByteCount() {
+        return duplicateByteCount;
+    }
+
+    public long getMalformedPacketCount() {
+        return malformedPacketCount;
+    }
+}

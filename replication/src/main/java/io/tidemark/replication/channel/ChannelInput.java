@@ -1,0 +1,12 @@
+package io.tidemark.replication.channel;
+
+import org.agrona.DirectBuffer;
+
+/** Takes what a leader's channels have to put through the log, in log order. */
+public interface ChannelInput {
+    /** Adds complete frames that start at {@code position} of the stream from {@code group}. */
+    void addMessages(int group, long position, DirectBuffer buffer, int offset, int length);
+
+    /** Adds the arguments of a call of {@link ChannelState#applyAcknowledgement}. */
+    void addAcknowledgement(int group, long position, boolean isStalled);
+}

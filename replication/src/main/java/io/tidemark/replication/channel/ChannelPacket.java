@@ -1,0 +1,89 @@
+package io.tidemark.replication.channel;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A view of the only packet type between groups. Only leaders send it. Integers are little-endian.
+ *
+ * <pre>
+ *  0  uint8  version
+ *  1  uint8  flags
+ *  2  int64  the sender's term
+ * 10  int64  committed position of the stream in the opposite direction: the acknowledgement
+ * 18  int64  position of the payload in the sender's stream
+ * 26  payload: zero or more complete frames
+ * </pre>
+ */
+final class ChannelPacket {
+    /** Requests an immediate answer. */
+    static final int PROBE = 1;
+    /** Reports a gap: the receiver of this packet must send again from the acknowledged position. */
+    static final int REWIND = 2;
+
+    static final int HEADER_LENGTH = 26;
+    static final int MAX_PAYLOAD_LENGTH = 0xFFFF;
+
+    private static final byte VERSION = 1;
+    private static final int FLAGS_OFFSET = 1;
+    private static final int TERM_OFFSET = 2;
+    private static final int ACK_POSITION_OFFSET = 10;
+    private static final int POSITION_OFFSET = 18;
+
+    private final UnsafeBuffer buffer = new UnsafeBuffer();
+
+    static ChannelPacket allocate() {
+        var packet = new ChannelPacket();
+        packet.buffer.wrap(new byte[HEADER_LENGTH + MAX_PAYLOAD_LENGTH]);
+        return packet;
+    }
+
+    /** Views a received packet. Returns false if it is malformed, since its payload would then corrupt the log. */
+    boolean wrap(DirectBuffer source, int offset, int length) {
+        buffer.wrap(source, offset, length);
+        int payloadLength = getPayloadLength();
+        return payloadLength >= 0
+                && payloadLength <= MAX_PAYLOAD_LENGTH
+                && buffer.getByte(0) == VERSION
+                && MessageFrames.getCompleteLength(buffer, HEADER_LENGTH, payloadLength) == payloadLength;
+    }
+
+    void putHeader(int flags, long term, long ackPosition, long position) {
+        buffer.putByte(0, VERSION);
+        buffer.putByte(FLAGS_OFFSET, (byte) flags);
+        buffer.putLong(TERM_OFFSET, term, LITTLE_ENDIAN);
+        buffer.putLong(ACK_POSITION_OFFSET, ackPosition, LITTLE_ENDIAN);
+        buffer.putLong(POSITION_OFFSET, position, LITTLE_ENDIAN);
+    }
+
+    void putPayload(DirectBuffer source, int offset, int length) {
+        buffer.putBytes(HEADER_LENGTH, source, offset, length);
+    }
+
+    DirectBuffer getBuffer() {
+        return buffer;
+    }
+
+    boolean hasFlag(int flag) {
+        return (buffer.getByte(FLAGS_OFFSET) & flag) != 0;
+    }
+
+    long getTerm() {
+        return buffer.getLong(TERM_OFFSET, LITTLE_ENDIAN);
+    }
+
+    long getAckPosition() {
+        return buffer.getLong(ACK_POSITION_OFFSET, LITTLE_ENDIAN);
+    }
+
+    long getPosition() {
+        return buffer.getLong(POSITION_OFFSET, LITTLE_ENDIAN);
+    }
+
+    /** Returns the payload length of a received packet. */
+    int getPayloadLength() {
+        return buffer.capacity() - HEADER_LENGTH;
+    }
+}

@@ -1,0 +1,95 @@
+package io.tidemark.replication.channel;
+
+/** The sending end of one channel during one term of leadership: a go-back-N window over the replicated backlog. */
+final class ChannelSender {
+    /** Logging an acknowledgement only frees memory, so it waits until it frees this much or empties the backlog. */
+    private static final int MIN_TRIM_BYTES = 4096;
+
+    private final int destinationGroup;
+    private final LeaderContext context;
+    private final ByteQueue backlog;
+    private final AckMonitor monitor;
+    private long nextPosition;
+    private long ackPosition;
+    private long loggedAckPosition;
+    private boolean isStallLogged;
+    private long nextFlushNs = Long.MIN_VALUE;
+
+    ChannelSender(int destinationGroup, LeaderContext context) {
+        this.destinationGroup = destinationGroup;
+        this.context = context;
+        backlog = context.state().getBacklog(destinationGroup);
+        isStallLogged = context.state().isStalled(destinationGroup);
+        monitor = new AckMonitor(context.config(), isStallLogged);
+        ackPosition = backlog.getStartPosition();
+        loggedAckPosition = ackPosition;
+        nextPosition = ackPosition;
+    }
+
+    AckMonitor getMonitor() {
+        return monitor;
+    }
+
+    long getNextPosition() {
+        return nextPosition;
+    }
+
+    void onAck(long position) {
+        // If this leader has been deposed, the peer may acknowledge bytes that only the successor has produced.
+        ackPosition = Math.max(ackPosition, Math.min(position, backlog.getEndPosition()));
+        nextPosition = Math.max(nextPosition, ackPosition);
+    }
+
+    void rewind() {
+        nextPosition = ackPosition;
+    }
+
+    /** Runs the timeouts, and forces a log entry only if that can change {@link ChannelState#isResponsive}. */
+    void updateResponsiveness(long nowNs) {
+        monitor.update(ackPosition, backlog.getEndPosition(), nowNs);
+        boolean isBacklogLarge = backlog.getLength() > ChannelState.MAX_RESPONSIVE_BACKLOG_BYTES / 2;
+        if (monitor.isStalled() != isStallLogged || (isBacklogLarge && ackPosition > loggedAckPosition)) {
+            logAck();
+        }
+    }
+
+    void logDeferredAck() {
+        long trimLength = ackPosition - loggedAckPosition;
+        if (trimLength >= MIN_TRIM_BYTES || (trimLength > 0 && ackPosition == backlog.getEndPosition())) {
+            logAck();
+        }
+    }
+
+    /** Returns when the next payload may be sent. */
+    long getFlushDeadlineNs() {
+        long unsentLength = backlog.getEndPosition() - nextPosition;
+        if (unsentLength == 0 || nextPosition - ackPosition >= context.config().windowBytes()) {
+            return Long.MAX_VALUE;
+        }
+        return unsentLength > ChannelPacket.MAX_PAYLOAD_LENGTH ? Long.MIN_VALUE : nextFlushNs;
+    }
+
+    /** Copies the next frames into {@code packet} and returns their length. */
+    int putPayload(ChannelPacket packet) {
+        int offset = backlog.getOffset(nextPosition);
+        int length = (int) (backlog.getEndPosition() - nextPosition);
+        if (length > ChannelPacket.MAX_PAYLOAD_LENGTH) {
+            length = MessageFrames.getCompleteLength(backlog.getBuffer(), offset, ChannelPacket.MAX_PAYLOAD_LENGTH);
+        }
+        packet.putPayload(backlog.getBuffer(), offset, length);
+        return length;
+    }
+
+    void onPayloadSent(int length, long nowNs) {
+        nextPosition += length;
+        if (nextPosition == backlog.getEndPosition()) {
+            nextFlushNs = nowNs + context.config().minFlushIntervalNs();
+        }
+    }
+
+    private void logAck() {
+        loggedAckPosition = ackPosition;
+        isStallLogged = monitor.isStalled();
+        context.input().addAcknowledgement(destinationGroup, ackPosition, isStallLogged);
+    }
+}

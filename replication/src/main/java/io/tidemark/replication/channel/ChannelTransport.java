@@ -1,0 +1,150 @@
+package io.tidemark.replication.channel;
+
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.io.Network;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The volatile half of one node's channels: moves their bytes from leader to leader.
+ *
+ * <p>Discovery does not wait for a timeout. A new leader probes all three nodes of every group that it has exchanged
+ * packets or messages with. The peer's leader redirects its traffic on seeing the higher term, and its followers note
+ * the sender in case they are elected. Probing on a timeout only recovers from the loss of these packets.
+ */
+public final class ChannelTransport implements Network.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChannelTransport.class);
+
+    private final int localGroup;
+    private final ChannelConfig config;
+    private final Network network;
+    private final ChannelCounters counters = new ChannelCounters();
+    private final ChannelPacket receivedPacket = new ChannelPacket();
+    private final boolean[] opened;
+    private final @Nullable PeerLeader[] peerLeaders;
+    private final @Nullable ChannelLink[] links;
+    private @Nullable LeaderContext context;
+    private long loopbackPosition;
+
+    public ChannelTransport(int localGroup, int groupCount, ChannelConfig config, Network network) {
+        this.localGroup = localGroup;
+        this.config = config;
+        this.network = network;
+        opened = new boolean[groupCount];
+        peerLeaders = new PeerLeader[groupCount];
+        links = new ChannelLink[groupCount];
+    }
+
+    public ChannelCounters getCounters() {
+        return counters;
+    }
+
+    /** Makes a leader find the leader of {@code group} without waiting for the first message to it. */
+    public void openChannel(int group) {
+        opened[group] = true;
+    }
+
+    /** Starts sending and receiving. {@code state} must include every entry of the earlier terms. */
+    public void startLeading(long term, ChannelState state, ChannelInput input) {
+        context = new LeaderContext(term, config, state, input, network, ChannelPacket.allocate(), counters);
+        loopbackPosition = state.getReceivedPosition(localGroup);
+    }
+
+    public void stopLeading() {
+        context = null;
+        Arrays.fill(links, null);
+    }
+
+    /** Sends what is due and returns the next deadline. */
+    public long poll(long nowNs) {
+        LeaderContext leader = context;
+        if (leader == null) {
+            return Long.MAX_VALUE;
+        }
+        pollLoopback(leader);
+        long deadlineNs = Long.MAX_VALUE;
+        for (int group = 0; group < links.length; group++) {
+            if (links[group] != null || (group != localGroup && isInUse(group, leader.state()))) {
+                deadlineNs = Math.min(deadlineNs, getOrCreateLink(group, leader).poll(nowNs));
+            }
+        }
+        return deadlineNs;
+    }
+
+    /** Adds the acknowledgements that do not justify an entry of their own. Call it when an entry is due anyway. */
+    public void logDeferredAcks() {
+        for (ChannelLink link : links) {
+            if (link != null) {
+                link.logDeferredAck();
+            }
+        }
+    }
+
+    @Override
+    public void onMessage(int node, DirectBuffer buffer, int offset, int length) {
+        if (!receivedPacket.wrap(buffer, offset, length)) {
+            if (counters.malformedPacketCount++ == 0) {
+                LOGGER.warn("Dropped a malformed channel packet of {} bytes from node {}", length, node);
+            }
+            return;
+        }
+        int group = NodeIds.getGroup(node);
+        PeerLeader source = peerLeaders[group];
+        if (source == null || receivedPacket.getTerm() > source.term()) {
+            source = new PeerLeader(node, receivedPacket.getTerm());
+            peerLeaders[group] = source;
+        }
+        if (context != null && receivedPacket.getTerm() == source.term()) {
+            getOrCreateLink(group, context).onPacket(source, receivedPacket);
+        }
+    }
+
+    @Override
+    public void onConnected(int node) {
+        ChannelLink link = links[NodeIds.getGroup(node)];
+        if (link != null) {
+            link.onConnected(node);
+        }
+    }
+
+    @Override
+    public void onDisconnected(int node) {
+        ChannelLink link = links[NodeIds.getGroup(node)];
+        if (link != null) {
+            link.onDisconnected(node);
+        }
+    }
+
+    private boolean isInUse(int group, ChannelState state) {
+        return opened[group]
+                || peerLeaders[group] != null
+                || state.getSentPosition(group) > 0
+                || state.getReceivedPosition(group) > 0;
+    }
+
+    private ChannelLink getOrCreateLink(int group, LeaderContext leader) {
+        ChannelLink link = links[group];
+        if (link == null) {
+            link = new ChannelLink(group, peerLeaders[group], leader);
+            links[group] = link;
+        }
+        return link;
+    }
+
+    /** Hands the group's messages to itself to the log. The acknowledgement follows them, so it cannot commit first. */
+    private void pollLoopback(LeaderContext leader) {
+        ByteQueue backlog = leader.state().getBacklog(localGroup);
+        while (loopbackPosition < backlog.getEndPosition()) {
+            int offset = backlog.getOffset(loopbackPosition);
+            int maxLength =
+                    (int) Math.min(backlog.getEndPosition() - loopbackPosition, ChannelPacket.MAX_PAYLOAD_LENGTH);
+            int length = MessageFrames.getCompleteLength(backlog.getBuffer(), offset, maxLength);
+            leader.input().addMessages(localGroup, loopbackPosition, backlog.getBuffer(), offset, length);
+            loopbackPosition += length;
+            leader.input().addAcknowledgement(localGroup, loopbackPosition, false);
+        }
+    }
+}

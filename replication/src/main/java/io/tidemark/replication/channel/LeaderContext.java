@@ -1,0 +1,13 @@
+package io.tidemark.replication.channel;
+
+import io.tidemark.replication.io.Network;
+
+/** What the links of one term of leadership share. {@code packet} is their scratch buffer for sending. */
+record LeaderContext(
+        long term,
+        ChannelConfig config,
+        ChannelState state,
+        ChannelInput input,
+        Network network,
+        ChannelPacket packet,
+        ChannelCounters counters) {}

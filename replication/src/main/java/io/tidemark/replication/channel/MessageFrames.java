@@ -1,0 +1,35 @@
+package io.tidemark.replication.channel;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.DirectBuffer;
+
+/** The framing of a channel's stream: each message follows its length, an unsigned 16-bit little-endian integer. */
+public final class MessageFrames {
+    public static final int HEADER_LENGTH = Short.BYTES;
+
+    private MessageFrames() {}
+
+    public static int getMessageLength(DirectBuffer buffer, int frameOffset) {
+        return Short.toUnsignedInt(buffer.getShort(frameOffset, LITTLE_ENDIAN));
+    }
+
+    static void appendFrame(ByteQueue queue, DirectBuffer buffer, int offset, int length) {
+        int frameOffset = queue.append(HEADER_LENGTH + length);
+        queue.getBuffer().putShort(frameOffset, (short) length, LITTLE_ENDIAN);
+        queue.getBuffer().putBytes(frameOffset + HEADER_LENGTH, buffer, offset, length);
+    }
+
+    /** Returns the total length of the complete frames among the {@code length} bytes at {@code offset}. */
+    static int getCompleteLength(DirectBuffer buffer, int offset, int length) {
+        int completeLength = 0;
+        while (length - completeLength >= HEADER_LENGTH) {
+            int frameLength = HEADER_LENGTH + getMessageLength(buffer, offset + completeLength);
+            if (frameLength > length - completeLength) {
+                break;
+            }
+            completeLength += frameLength;
+        }
+        return completeLength;
+    }
+}

@@ -1,0 +1,4 @@
+package io.tidemark.replication.channel;
+
+/** The node from which another group's highest term was heard. */
+record PeerLeader(int node, long term) {}

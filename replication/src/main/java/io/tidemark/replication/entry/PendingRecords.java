@@ -1,0 +1,92 @@
+package io.tidemark.replication.entry;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.tidemark.replication.channel.ByteQueue;
+import io.tidemark.replication.channel.ChannelInput;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * A leader's input that is not yet in an entry, in order of arrival. The caller bounds the commands, and the senders'
+ * windows bound the messages.
+ */
+public final class PendingRecords implements ChannelInput {
+    private final ByteQueue records = new ByteQueue();
+    private int commandByteCount;
+
+    public boolean isEmpty() {
+        return records.getLength() == 0;
+    }
+
+    public int getByteCount() {
+        return records.getLength();
+    }
+
+    public int getCommandByteCount() {
+        return commandByteCount;
+    }
+
+    public void addCommand(DirectBuffer buffer, int offset, int length) {
+        int recordLength = EntryFormat.COMMAND_HEADER_LENGTH + length;
+        int recordOffset = appendRecord(EntryFormat.COMMAND, recordLength);
+        putShort(recordOffset + EntryFormat.PAYLOAD_LENGTH_OFFSET, length);
+        records.getBuffer().putBytes(recordOffset + EntryFormat.COMMAND_HEADER_LENGTH, buffer, offset, length);
+        commandByteCount += recordLength;
+    }
+
+    @Override
+    public void addMessages(int group, long position, DirectBuffer buffer, int offset, int length) {
+        int recordOffset = appendChannelRecord(EntryFormat.MESSAGES, group, position, length);
+        putShort(recordOffset + EntryFormat.PAYLOAD_LENGTH_OFFSET, length);
+        records.getBuffer().putBytes(recordOffset + EntryFormat.CHANNEL_HEADER_LENGTH, buffer, offset, length);
+    }
+
+    @Override
+    public void addAcknowledgement(int group, long position, boolean isStalled) {
+        int recordOffset = appendChannelRecord(EntryFormat.ACKNOWLEDGEMENT, group, position, 0);
+        putShort(recordOffset + EntryFormat.IS_STALLED_OFFSET, isStalled ? 1 : 0);
+    }
+
+    /** Writes a header to {@code entry}, moves the oldest records that fit behind it, and returns the entry's length. */
+    public int buildEntry(MutableDirectBuffer entry, boolean isFirst, long leaderTimeNs, long wallTimeUs) {
+        entry.putByte(0, EntryFormat.VERSION);
+        entry.putByte(EntryFormat.IS_FIRST_OFFSET, (byte) (isFirst ? 1 : 0));
+        entry.putLong(EntryFormat.LEADER_TIME_OFFSET, leaderTimeNs, LITTLE_ENDIAN);
+        entry.putLong(EntryFormat.WALL_TIME_OFFSET, wallTimeUs, LITTLE_ENDIAN);
+
+        DirectBuffer buffer = records.getBuffer();
+        int offset = records.getOffset(records.getStartPosition());
+        int length = 0;
+        while (length < records.getLength()) {
+            int recordLength = EntryFormat.getRecordLength(buffer, offset + length);
+            if (EntryFormat.HEADER_LENGTH + length + recordLength > entry.capacity()) {
+                break;
+            }
+            if (buffer.getByte(offset + length) == EntryFormat.COMMAND) {
+                commandByteCount -= recordLength;
+            }
+            length += recordLength;
+        }
+        entry.putBytes(EntryFormat.HEADER_LENGTH, buffer, offset, length);
+        records.removeBefore(records.getStartPosition() + length);
+        return EntryFormat.HEADER_LENGTH + length;
+    }
+
+    private int appendChannelRecord(byte type, int group, long position, int payloadLength) {
+        int recordOffset = appendRecord(type, EntryFormat.CHANNEL_HEADER_LENGTH + payloadLength);
+        putShort(recordOffset + EntryFormat.GROUP_OFFSET, group);
+        records.getBuffer().putLong(recordOffset + EntryFormat.POSITION_OFFSET, position, LITTLE_ENDIAN);
+        return recordOffset;
+    }
+
+    private int appendRecord(byte type, int recordLength) {
+        int recordOffset = records.append(recordLength);
+        records.getBuffer().putByte(recordOffset, type);
+        return recordOffset;
+    }
+
+    private void putShort(int offset, int value) {
+        records.getBuffer().putShort(offset, (short) value, LITTLE_ENDIAN);
+    }
+}
