@@ -75,13 +75,15 @@
     <field name="effect" id="10" type="Effect"/>
   </sbe:message>
 
-  <!-- Holder to shard. One is in flight for each resource, until an Allocation with answersRequest or a Denial. -->
+  <!-- Holder to shard. It replaces the holder's previous request. Unless a smaller claim starts to wait,
+       one is in flight for each resource, until an Allocation with answersRequest or a Denial. -->
   <sbe:message name="CreditRequest" id="120">
     <field name="resource" id="1" type="int64"/>
     <field name="requiredAmount" id="2" type="int64" description="The sum of the waiting claims; 0 for an early refill"/>
-    <field name="smallestClaim" id="3" type="int64"/>
+    <field name="smallestClaim" id="3" type="int64" description="For an early refill, the latest claim"/>
     <field name="desiredIdle" id="4" type="int64" description="The idle amount that recent demand calls for"/>
-    <field name="epoch" id="5" type="int32"/>
+    <field name="idleAmount" id="5" type="int64"/>
+    <field name="epoch" id="6" type="int32"/>
   </sbe:message>
 
   <!-- Holder to shard. -->

@@ -1,0 +1,33 @@
+package io.tidemark.escrow;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides how much credit sits idle at each holder. Safety never depends on these amounts; false rejects and ledger load
+ * do. Every node of a cluster must use the same {@link #getShare}, because both tiers derive the opening slices from it.
+ */
+public interface AllocationPolicy {
+    long DEFAULT_PARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    static AllocationPolicy createDefault() {
+        return new DemandWeightedPolicy(DEFAULT_PARK_TIMEOUT_NS);
+    }
+
+    /** How long an order waits for credit before it is rejected with {@code credit_unavailable}. */
+    long parkTimeoutNs();
+
+    /** Returns what each of {@code holderCount} holders receives of {@code free} without having asked. */
+    long getShare(long free, int holderCount);
+
+    /** Returns the idle amount to which a requesting holder is refilled, at most {@code free}. */
+    long getRefillLevel(long free, int holderCount, long desiredIdle);
+
+    /** Returns the most that a holder may keep idle after a refill to {@code level}. It is at least {@code level}. */
+    long getAllowance(long level, long claimSize);
+
+    /** Returns the idle amount below which a holder asks for a refill. */
+    long getLowWaterMark(long allowance);
+
+    /** Returns whether the pool is so low that the holders' allowances are cut. */
+    boolean isReserveLow(long free, long allowanceTotal);
+}

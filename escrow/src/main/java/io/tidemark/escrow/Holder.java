@@ -1,0 +1,361 @@
+package io.tidemark.escrow;
+
+import io.tidemark.escrow.ParkedClaims.Claim;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.protocol.wire.AllocationDecoder;
+import io.tidemark.protocol.wire.CreditRequestEncoder;
+import io.tidemark.protocol.wire.CreditReturnEncoder;
+import io.tidemark.protocol.wire.DenialDecoder;
+import io.tidemark.protocol.wire.Flag;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Hashing;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * The basic tier of the escrow: the slices of one gateway or engine. It is part of that group's replicated state, so a
+ * return leaves the slice in a committed entry before the ledger can gain it.
+ *
+ * <p>Claims and releases only change counters. Requests and returns are sent once per entry, for the net effect.
+ */
+public final class Holder {
+    private static final long DEMAND_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    /** The desired idle amount lasts about this many refill times at the recent net demand. */
+    private static final int REFILL_TIMES_COVERED = 4;
+
+    private static final int INITIAL_TABLE_CAPACITY = 1 << 12;
+
+    private final int group;
+    private final GroupLayout layout;
+    private final OpeningAllocation opening;
+    private final AllocationPolicy policy;
+    private final ClaimListener listener;
+    private final MessageWriter writer;
+    private final CreditRequestEncoder requestEncoder = new CreditRequestEncoder();
+    private final CreditReturnEncoder returnEncoder = new CreditReturnEncoder();
+    private final AllocationDecoder allocationDecoder = new AllocationDecoder();
+    private final DenialDecoder denialDecoder = new DenialDecoder();
+
+    private final Long2ObjectHashMap<Slice> slicesByResource =
+            new Long2ObjectHashMap<>(INITIAL_TABLE_CAPACITY, Hashing.DEFAULT_LOAD_FACTOR);
+    private final List<Slice> slices = new ArrayList<>();
+    private final Queue<Slice> dirtySlices = new ArrayDeque<>();
+    private final ParkedClaims parkedClaims = new ParkedClaims();
+    private int epoch;
+    private long requestCount;
+    private long meanRefillTimeNs;
+    private long nowNs;
+    private long demandWindow;
+
+    public Holder(
+            int group,
+            GroupLayout layout,
+            OpeningAllocation opening,
+            AllocationPolicy policy,
+            MessageSink sink,
+            ClaimListener listener) {
+        this.group = group;
+        this.layout = layout;
+        this.opening = opening;
+        this.policy = policy;
+        this.listener = listener;
+        this.writer = new MessageWriter(sink);
+    }
+
+    public void beginEntry(long nowNs) {
+        this.nowNs = nowNs;
+        demandWindow = nowNs / DEMAND_WINDOW_NS;
+    }
+
+    /** Returns the slice of {@code resource}, deriving its opening amount on first use. */
+    public Slice getSlice(long resource) {
+        Slice slice = slicesByResource.get(resource);
+        return slice != null ? slice : createSlice(resource);
+    }
+
+    /** Takes {@code amount} if the slice has it idle. */
+    public boolean tryTake(Slice slice, long amount) {
+        Invariant.check(amount >= 0, "a claim is not negative", amount);
+        if (amount > slice.idle) {
+            return false;
+        }
+        slice.take(amount, demandWindow);
+        if (slice.idle < slice.lowWaterMark) {
+            markDirty(slice);
+        }
+        return true;
+    }
+
+    /** Takes {@code amount}, or parks the claim until {@code deadlineNs} while the ledger looks for the credit. */
+    public ClaimResult claim(Slice slice, long amount, long claimId, long deadlineNs) {
+        if (tryTake(slice, amount)) {
+            return ClaimResult.GRANTED;
+        }
+        if (amount >= slice.denialThreshold) {
+            return ClaimResult.DENIED;
+        }
+        parkedClaims.add(new Claim(claimId, slice, amount, deadlineNs));
+        markDirty(slice);
+        return ClaimResult.PENDING;
+    }
+
+    /** Withdraws a pending claim. The listener is not called for it. */
+    public void abandon(long claimId) {
+        Claim claim = parkedClaims.remove(claimId);
+        if (claim != null && claim.result == ClaimResult.GRANTED) {
+            release(claim.slice, claim.amount, epoch);
+        }
+    }
+
+    /**
+     * Gives back credit that was taken in {@code creditEpoch}, or adds the lots of a closing fill. Credit of an older
+     * epoch is dropped, because the ledger reclaims all of that epoch's unspent credit itself.
+     */
+    public void release(Slice slice, long amount, int creditEpoch) {
+        Invariant.check(amount >= 0, "a release is not negative", amount);
+        if (creditEpoch != epoch || amount == 0) {
+            return;
+        }
+        slice.netDemand = Math.max(0, slice.netDemand - amount);
+        if (slice.allowance == 0) {
+            // The ledger may be short of a loss or a lower limit, so no later order of this entry may reuse it.
+            slice.returning += amount;
+            markDirty(slice);
+        } else {
+            slice.idle = Math.addExact(slice.idle, amount);
+            if (slice.idle > slice.allowance || slice.requestTimeNs != Slice.NO_REQUEST) {
+                markDirty(slice);
+            }
+        }
+        slice.denialThreshold = SaturatingMath.add(slice.denialThreshold, amount);
+    }
+
+    /** Makes the next miss ask the ledger, for a caller who knows that credit was freed there, as by a closing fill. */
+    public void expireDenial(Slice slice) {
+        slice.denialThreshold = Slice.NO_DENIAL;
+    }
+
+    /** Applies an {@code Allocation} or a {@code Denial}. */
+    public void onMessage(DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case AllocationDecoder.TEMPLATE_ID -> onAllocation(Messages.wrapDecoder(allocationDecoder, buffer, offset));
+            case DenialDecoder.TEMPLATE_ID -> onDenial(Messages.wrapDecoder(denialDecoder, buffer, offset));
+            default -> throw Invariant.createViolation("a holder cannot handle template " + templateId);
+        }
+        parkedClaims.notifyListener(listener);
+    }
+
+    /** Resolves the claims that can be, and sends this entry's returns and requests. */
+    public void endEntry() {
+        do {
+            for (Slice slice = dirtySlices.poll(); slice != null; slice = dirtySlices.poll()) {
+                grantParkedClaims(slice);
+                sendReturn(slice);
+                sendRequest(slice);
+                slice.isDirty = false;
+            }
+            parkedClaims.expireClaims(nowNs);
+            parkedClaims.notifyListener(listener);
+        } while (!dirtySlices.isEmpty());
+    }
+
+    public long getNextDeadlineNs() {
+        return parkedClaims.getNextDeadlineNs();
+    }
+
+    /** Moves to {@code newEpoch} if it is later: drops all idle credit and fails the pending claims. */
+    public void advanceEpoch(int newEpoch) {
+        if (newEpoch > epoch) {
+            epoch = newEpoch;
+            slices.forEach(Slice::reset);
+            parkedClaims.expireClaims(Long.MAX_VALUE);
+            parkedClaims.notifyListener(listener);
+        }
+    }
+
+    public int getEpoch() {
+        return epoch;
+    }
+
+    /** Returns the idle amount of {@code resource} without changing any state. */
+    public long getIdle(long resource) {
+        Slice slice = slicesByResource.get(resource);
+        return slice != null ? slice.idle : getOpeningAmount(resource);
+    }
+
+    /** Returns the slices that have been used, in order of first use. */
+    public List<Slice> getSlices() {
+        return Collections.unmodifiableList(slices);
+    }
+
+    /** Returns the number of requests sent to the ledger, counting each resource separately. */
+    public long getRequestCount() {
+        return requestCount;
+    }
+
+    public void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(epoch);
+        output.writeLong(requestCount);
+        output.writeLong(meanRefillTimeNs);
+        output.writeInt(slices.size());
+        for (Slice slice : slices) {
+            slice.writeSnapshot(output);
+        }
+        parkedClaims.writeSnapshot(output);
+        Invariant.check(dirtySlices.isEmpty(), "endEntry follows the last claim or release of an entry");
+    }
+
+    public void readSnapshot(DataInput input) throws IOException {
+        epoch = input.readInt();
+        requestCount = input.readLong();
+        meanRefillTimeNs = input.readLong();
+        Invariant.check(slices.isEmpty(), "no slice handle exists before the snapshot is read");
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            addSlice(Slice.readSnapshot(input));
+        }
+        parkedClaims.readSnapshot(input, this::getSlice);
+    }
+
+    private void onAllocation(AllocationDecoder allocation) {
+        if (allocation.epoch() != epoch) {
+            return;
+        }
+        Slice slice = getSlice(allocation.resource());
+        slice.allocationNumber++;
+        slice.denialThreshold = Slice.NO_DENIAL;
+        slice.isReturnDue |= allocation.requiresReturn() == Flag.TRUE;
+        slice.allowance = allocation.allowance();
+        slice.enforceAllowance();
+        slice.idle = Math.addExact(slice.idle, allocation.amount());
+        if (allocation.answersRequest() == Flag.TRUE) {
+            completeRequest(slice);
+        }
+        grantParkedClaims(slice);
+        // After a short grant the next early request waits until half of the rest is used, which bounds their number.
+        slice.lowWaterMark = Math.min(policy.getLowWaterMark(slice.allowance), slice.idle / 2);
+        markDirty(slice);
+    }
+
+    private void onDenial(DenialDecoder denial) {
+        if (denial.epoch() != epoch) {
+            return;
+        }
+        Slice slice = getSlice(denial.resource());
+        long unseenReturns = slice.returnedTotal - denial.returnedTotal() + slice.returning;
+        slice.denialThreshold = SaturatingMath.add(denial.threshold(), unseenReturns);
+        completeRequest(slice);
+        grantParkedClaims(slice);
+        for (Claim claim : parkedClaims.listClaims(slice)) {
+            if (claim.amount >= slice.denialThreshold) {
+                parkedClaims.resolve(claim, ClaimResult.DENIED);
+            }
+        }
+        markDirty(slice);
+    }
+
+    private void grantParkedClaims(Slice slice) {
+        List<Claim> claims = parkedClaims.listClaims(slice);
+        for (int index = 0; index < claims.size(); index++) {
+            if (tryTake(slice, claims.get(index).amount)) {
+                parkedClaims.resolve(claims.get(index), ClaimResult.GRANTED);
+            }
+        }
+    }
+
+    private void sendReturn(Slice slice) {
+        slice.enforceAllowance();
+        if (slice.returning == 0 && !slice.isReturnDue) {
+            return;
+        }
+        writer.begin(returnEncoder)
+                .resource(slice.resource)
+                .amount(slice.returning)
+                .epoch(epoch)
+                .allocationNumber(slice.allocationNumber);
+        writer.send(getShardGroup(slice), returnEncoder);
+        slice.returnedTotal += slice.returning;
+        slice.returning = 0;
+        slice.isReturnDue = false;
+    }
+
+    private void sendRequest(Slice slice) {
+        List<Claim> claims = parkedClaims.listClaims(slice);
+        long requiredAmount = 0;
+        long smallestClaim = Long.MAX_VALUE;
+        for (int index = 0; index < claims.size(); index++) {
+            requiredAmount = SaturatingMath.add(requiredAmount, claims.get(index).amount);
+            smallestClaim = Math.min(smallestClaim, claims.get(index).amount);
+        }
+        // A smaller claim replaces the request in flight, which may be waiting for an unreachable holder.
+        boolean isDue = slice.requestTimeNs == Slice.NO_REQUEST
+                ? requiredAmount > 0 || slice.idle < slice.lowWaterMark
+                : smallestClaim < slice.requestedClaim;
+        if (!isDue) {
+            return;
+        }
+        long demand = SaturatingMath.add(slice.getNetDemand(demandWindow), requiredAmount);
+        int windowsPerRefill = 1 + (int) (meanRefillTimeNs / DEMAND_WINDOW_NS);
+        writer.begin(requestEncoder)
+                .resource(slice.resource)
+                .requiredAmount(requiredAmount)
+                .smallestClaim(claims.isEmpty() ? slice.lastClaim : smallestClaim)
+                .desiredIdle(SaturatingMath.multiply(demand, REFILL_TIMES_COVERED * windowsPerRefill))
+                .idleAmount(slice.idle)
+                .epoch(epoch);
+        writer.send(getShardGroup(slice), requestEncoder);
+        slice.requestTimeNs = nowNs;
+        slice.requestedClaim = smallestClaim;
+        requestCount++;
+    }
+
+    private void completeRequest(Slice slice) {
+        if (slice.requestTimeNs != Slice.NO_REQUEST) {
+            long refillTimeNs = Math.min(nowNs - slice.requestTimeNs, AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS);
+            meanRefillTimeNs += (refillTimeNs - meanRefillTimeNs) / 4;
+            slice.requestTimeNs = Slice.NO_REQUEST;
+        }
+    }
+
+    private void markDirty(Slice slice) {
+        if (!slice.isDirty) {
+            slice.isDirty = true;
+            dirtySlices.add(slice);
+        }
+    }
+
+    private Slice createSlice(long resource) {
+        Slice slice = new Slice(resource);
+        slice.idle = getOpeningAmount(resource);
+        slice.allowance = policy.getAllowance(slice.idle, 0);
+        slice.lowWaterMark = policy.getLowWaterMark(slice.allowance);
+        addSlice(slice);
+        return slice;
+    }
+
+    private void addSlice(Slice slice) {
+        slicesByResource.put(slice.resource, slice);
+        slices.add(slice);
+    }
+
+    private long getOpeningAmount(long resource) {
+        return epoch == 0 ? opening.getSlice(resource, group) : 0;
+    }
+
+    private int getShardGroup(Slice slice) {
+        return layout.getShardGroup(layout.getOwnerShard(ResourceIds.getOwner(slice.resource)));
+    }
+}

@@ -1,0 +1,312 @@
+package io.tidemark.escrow;
+
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.protocol.wire.CreditRequestDecoder;
+import io.tidemark.protocol.wire.CreditReturnDecoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.LongUnaryOperator;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * The advanced tier of the escrow: the pools of one ledger shard, and the epochs of their holders. It is part of the
+ * shard's replicated state, so a grant leaves the pool in a committed entry before the holder can gain it.
+ */
+public final class Lender {
+    private final OpeningAllocation opening;
+    private final AllocationPolicy policy;
+    private final LongUnaryOperator capacityOf;
+    private final Rebalancer rebalancer;
+    private final CreditRequestDecoder requestDecoder = new CreditRequestDecoder();
+    private final CreditReturnDecoder returnDecoder = new CreditReturnDecoder();
+
+    private final Long2ObjectHashMap<Pool> poolsByResource = new Long2ObjectHashMap<>();
+    private final List<Pool> pools = new ArrayList<>();
+    private final Queue<Pool> dirtyPools = new ArrayDeque<>();
+
+    // Indexed by holder.
+    private final int[] firstUnfencedEpoch;
+    private final int[] firstUnreclaimedEpoch;
+    private final int[] lastLentEpoch;
+
+    private long nowNs;
+
+    /** @param capacityOf gives the current capacity of a resource, which is read when its pool is first used */
+    public Lender(
+            GroupLayout layout,
+            OpeningAllocation opening,
+            AllocationPolicy policy,
+            MessageSink sink,
+            LongUnaryOperator capacityOf) {
+        this.opening = opening;
+        this.policy = policy;
+        this.capacityOf = capacityOf;
+        this.rebalancer = new Rebalancer(layout, policy, sink);
+        int holderCount = layout.gatewayCount() + layout.engineCount();
+        firstUnfencedEpoch = new int[holderCount];
+        firstUnreclaimedEpoch = new int[holderCount];
+        lastLentEpoch = new int[holderCount];
+    }
+
+    public void beginEntry(long nowNs) {
+        this.nowNs = nowNs;
+    }
+
+    /** Applies a {@code CreditRequest} or a {@code CreditReturn} from the group {@code holder}. */
+    public void onMessage(int holder, DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case CreditRequestDecoder.TEMPLATE_ID ->
+                onRequest(holder, Messages.wrapDecoder(requestDecoder, buffer, offset));
+            case CreditReturnDecoder.TEMPLATE_ID ->
+                onReturn(holder, Messages.wrapDecoder(returnDecoder, buffer, offset));
+            default -> throw Invariant.createViolation("a lender cannot handle template " + templateId);
+        }
+    }
+
+    /** Sends the grants, recalls and denials of the pools that have changed. */
+    public void endEntry() {
+        for (Pool pool = dirtyPools.poll(); pool != null; pool = dirtyPools.poll()) {
+            pool.isDirty = false;
+            rebalancer.rebalance(pool, nowNs);
+        }
+    }
+
+    /** Requests another entry if a pool changed after {@link #endEntry}. */
+    public long getNextDeadlineNs() {
+        return dirtyPools.isEmpty() ? Long.MAX_VALUE : 0;
+    }
+
+    /** Returns the pool of {@code resource}, deriving its opening loans on first use. */
+    public Pool getPool(long resource) {
+        Pool pool = poolsByResource.get(resource);
+        if (pool == null) {
+            pool = derivePool(resource);
+            addPool(pool);
+            if (pool.getDeficit() > 0) {
+                markDirty(pool);
+            }
+        }
+        return pool;
+    }
+
+    /** Like {@link #getPool}, for reads: it changes no state. */
+    public Pool peekPool(long resource) {
+        Pool pool = poolsByResource.get(resource);
+        return pool != null ? pool : derivePool(resource);
+    }
+
+    /** Returns the pools that have been used, in order of first use. */
+    public List<Pool> getPools() {
+        return Collections.unmodifiableList(pools);
+    }
+
+    /** Sets what a member's recorded equity and collected margin should be. What the pool cannot cover is recalled. */
+    public void setTargets(Pool pool, long capacity, long settled) {
+        pool.setTargets(capacity, settled);
+        markDirty(pool);
+    }
+
+    public void setCapacityTarget(Pool pool, long capacity) {
+        pool.setCapacityTarget(capacity);
+        markDirty(pool);
+    }
+
+    /** Moves the amount of an opening fill from a loan to settled. The lots of a closing fill are a negative amount. */
+    public void settle(Pool pool, int holder, int epoch, long amount) {
+        Invariant.check(
+                epoch >= firstUnreclaimedEpoch[holder], "no fill follows the barriers of its epoch", holder, epoch);
+        if (amount != 0) {
+            pool.settle(getOrAddLoan(pool, holder, epoch), amount);
+            if (pool.denialCount > 0 || !pool.requests.isEmpty()) {
+                markDirty(pool);
+            }
+        }
+    }
+
+    /** Recalls every slice. {@link Pool#isRecallComplete} tells when all holders have answered. */
+    public void startRecall(Pool pool) {
+        rebalancer.recall(pool, nowNs);
+        markDirty(pool);
+    }
+
+    /** Withholds {@code amount} from grants and recalls every slice. {@link Pool#getHoldStatus} tells the outcome. */
+    public void startHold(Pool pool, long amount) {
+        Invariant.check(pool.hold == 0 && amount > 0, "a pool has one positive hold at a time", pool.hold, amount);
+        pool.hold = amount;
+        startRecall(pool);
+    }
+
+    public void endHold(Pool pool) {
+        pool.hold = 0;
+        markDirty(pool);
+    }
+
+    /** Stops lending to {@code epoch} of {@code holder} and to its older epochs. */
+    public void fence(int holder, int epoch) {
+        if (epoch >= firstUnfencedEpoch[holder]) {
+            firstUnfencedEpoch[holder] = epoch + 1;
+            applyEpochsToAllPools();
+        }
+    }
+
+    /**
+     * Moves all credit of {@code epoch} and of older epochs to the pools. The caller must have every engine's barrier for
+     * the epoch, because only then is no further fill possible.
+     */
+    public void reclaim(int holder, int epoch) {
+        if (epoch >= firstUnreclaimedEpoch[holder]) {
+            firstUnfencedEpoch[holder] = Math.max(firstUnfencedEpoch[holder], epoch + 1);
+            firstUnreclaimedEpoch[holder] = epoch + 1;
+            applyEpochsToAllPools();
+        }
+    }
+
+    /** Is true for epoch 0, which has the derived slices. */
+    public boolean hasLent(int holder, int epoch) {
+        return lastLentEpoch[holder] >= epoch;
+    }
+
+    public void writeSnapshot(DataOutput output) throws IOException {
+        for (int holder = 0; holder < lastLentEpoch.length; holder++) {
+            output.writeInt(firstUnfencedEpoch[holder]);
+            output.writeInt(firstUnreclaimedEpoch[holder]);
+            output.writeInt(lastLentEpoch[holder]);
+        }
+        output.writeInt(pools.size());
+        for (Pool pool : pools) {
+            pool.writeSnapshot(output);
+        }
+        output.writeInt(dirtyPools.size());
+        for (Pool pool : dirtyPools) {
+            output.writeLong(pool.resource);
+        }
+    }
+
+    /** Replaces all pools, so handles obtained before this call are no longer valid. */
+    public void readSnapshot(DataInput input) throws IOException {
+        pools.clear();
+        poolsByResource.clear();
+        dirtyPools.clear();
+        for (int holder = 0; holder < lastLentEpoch.length; holder++) {
+            firstUnfencedEpoch[holder] = input.readInt();
+            firstUnreclaimedEpoch[holder] = input.readInt();
+            lastLentEpoch[holder] = input.readInt();
+        }
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            addPool(Pool.readSnapshot(input));
+        }
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            markDirty(getPool(input.readLong()));
+        }
+    }
+
+    private void onRequest(int holder, CreditRequestDecoder request) {
+        if (request.epoch() < firstUnfencedEpoch[holder]) {
+            return;
+        }
+        Pool pool = getPool(request.resource());
+        Loan loan = getOrAddLoan(pool, holder, request.epoch());
+        pool.requests.removeIf(previous -> previous.loan() == loan);
+        pool.requests.add(new WaitingRequest(
+                loan,
+                request.requiredAmount(),
+                request.smallestClaim(),
+                request.desiredIdle(),
+                request.idleAmount(),
+                nowNs));
+        markDirty(pool);
+    }
+
+    private void onReturn(int holder, CreditReturnDecoder creditReturn) {
+        if (creditReturn.epoch() < firstUnreclaimedEpoch[holder]) {
+            // The reclaim has already moved this amount to the pool.
+            return;
+        }
+        Pool pool = getPool(creditReturn.resource());
+        Loan loan = getOrAddLoan(pool, holder, creditReturn.epoch());
+        pool.lend(loan, -creditReturn.amount());
+        loan.returnedTotal += creditReturn.amount();
+        if (creditReturn.allocationNumber() >= loan.lastCutNumber) {
+            loan.idleLimit = loan.allowance;
+        }
+        if (creditReturn.allocationNumber() >= loan.awaitedNumber) {
+            loan.awaitedNumber = 0;
+        }
+        markDirty(pool);
+    }
+
+    private Pool derivePool(long resource) {
+        int[] holders = opening.getHolders(resource);
+        Pool pool = new Pool(resource, opening.getCommitted(resource), opening.getSettled(resource), holders.length);
+        for (int holder : holders) {
+            Loan loan = new Loan(holder, 0);
+            pool.loans.add(loan);
+            pool.lend(loan, opening.getSlice(resource, holder));
+            loan.allowance = policy.getAllowance(loan.outstanding, 0);
+            loan.idleLimit = loan.allowance;
+        }
+        applyEpochs(pool);
+        pool.setCapacityTarget(capacityOf.applyAsLong(resource));
+        return pool;
+    }
+
+    private void applyEpochsToAllPools() {
+        for (Pool pool : pools) {
+            if (applyEpochs(pool)) {
+                markDirty(pool);
+            }
+        }
+    }
+
+    /** Fences and reclaims the loans of ended epochs, and returns whether there were any. */
+    private boolean applyEpochs(Pool pool) {
+        boolean hasChanged = false;
+        for (int index = pool.loans.size() - 1; index >= 0; index--) {
+            Loan loan = pool.loans.get(index);
+            if (loan.epoch < firstUnfencedEpoch[loan.holder]) {
+                hasChanged = true;
+                pool.fence(loan);
+                if (loan.epoch < firstUnreclaimedEpoch[loan.holder]) {
+                    Invariant.check(loan.outstanding >= 0, "all closing fills precede the reclaim", pool.resource);
+                    pool.lend(loan, -loan.outstanding);
+                    pool.loans.remove(index);
+                }
+            }
+        }
+        return hasChanged;
+    }
+
+    private Loan getOrAddLoan(Pool pool, int holder, int epoch) {
+        Loan loan = pool.findLoan(holder, epoch);
+        if (loan == null) {
+            loan = new Loan(holder, epoch);
+            loan.isFenced = epoch < firstUnfencedEpoch[holder];
+            pool.loans.add(loan);
+            lastLentEpoch[holder] = Math.max(lastLentEpoch[holder], epoch);
+        }
+        return loan;
+    }
+
+    private void addPool(Pool pool) {
+        poolsByResource.put(pool.resource, pool);
+        pools.add(pool);
+    }
+
+    private void markDirty(Pool pool) {
+        if (!pool.isDirty) {
+            pool.isDirty = true;
+            dirtyPools.add(pool);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.tidemark.escrow;
+
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.LimitScope;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2LongCounterMap;
+
+/**
+ * The slices that exist before the first order. Position resources number in the millions, so no message carries them:
+ * both tiers derive the same amounts from the opening data, which never changes. They belong to epoch 0. An instance is
+ * immutable and may be shared.
+ */
+public final class OpeningAllocation {
+    private static final int[] NO_HOLDERS = {};
+
+    private final ReferenceData referenceData;
+    private final GroupLayout layout;
+    private final AllocationPolicy policy;
+    private final int[][] gatewaysByMember;
+    private final int[][] gatewaysByGroup;
+    private final Long2LongCounterMap settledByResource = new Long2LongCounterMap(0);
+
+    public OpeningAllocation(Exchange exchange, GroupLayout layout, AllocationPolicy policy) {
+        this.referenceData = exchange.referenceData();
+        this.layout = layout;
+        this.policy = policy;
+        gatewaysByMember = collectGateways(referenceData.getMemberCount(), referenceData::getAccountMember);
+        gatewaysByGroup = collectGateways(referenceData.getGroupCount(), referenceData::getAccountGroup);
+        PositionStore positions = exchange.createPositionStore(account -> true);
+        PortfolioCalculator calculator = new PortfolioCalculator(referenceData);
+        for (int account = 0; account < referenceData.getAccountCount(); account++) {
+            long funds = ResourceIds.getFunds(referenceData.getAccountMember(account));
+            settledByResource.addAndGet(funds, calculator.computeRequirement(positions, account));
+            addCarriedLots(exchange.positions(), account);
+        }
+    }
+
+    /** Returns the position limit {@code resource} as {@code referenceData} defines it. */
+    public static long getPositionLimit(ReferenceData referenceData, long resource) {
+        LimitScope scope = ResourceIds.isGroupLimit(resource) ? LimitScope.GROUP : LimitScope.MEMBER;
+        return referenceData.getPositionLimit(scope, ResourceIds.getOwner(resource), ResourceIds.getProduct(resource));
+    }
+
+    /** Returns the margin requirement or the weighted lots of the carried positions. */
+    public long getSettled(long resource) {
+        return settledByResource.get(resource);
+    }
+
+    /** Returns the opening slice of the group {@code holder}, which is 0 for an owner that was added later. */
+    public long getSlice(long resource, int holder) {
+        int[] gateways = getGateways(resource);
+        if (gateways.length == 0 || (holder < layout.gatewayCount() && Arrays.binarySearch(gateways, holder) < 0)) {
+            return 0;
+        }
+        long capacity = ResourceIds.isFunds(resource)
+                ? referenceData.getMember(ResourceIds.getOwner(resource)).equityCents()
+                : getPositionLimit(referenceData, resource);
+        long free = Math.max(0, capacity - getSettled(resource));
+        return Shares.getShare(layout, policy, resource, free, gateways.length, holder);
+    }
+
+    /** Returns the settled amount plus all opening slices: an unused resource needs no recall to shrink to this. */
+    public long getCommitted(long resource) {
+        long committed = getSettled(resource);
+        for (int holder : getHolders(resource)) {
+            committed += getSlice(resource, holder);
+        }
+        return committed;
+    }
+
+    /** Returns the gateways of the owner's accounts and, for funds, the engines. The caller must not change the array. */
+    int[] getHolders(long resource) {
+        int[] gateways = getGateways(resource);
+        if (!ResourceIds.isFunds(resource)) {
+            return gateways;
+        }
+        IntStream engines = IntStream.range(0, layout.engineCount()).map(layout::getEngineGroup);
+        return IntStream.concat(Arrays.stream(gateways), engines).toArray();
+    }
+
+    private int[] getGateways(long resource) {
+        int[][] gatewaysByOwner = ResourceIds.isGroupLimit(resource) ? gatewaysByGroup : gatewaysByMember;
+        int owner = ResourceIds.getOwner(resource);
+        return owner < gatewaysByOwner.length ? gatewaysByOwner[owner] : NO_HOLDERS;
+    }
+
+    private int[][] collectGateways(int ownerCount, IntUnaryOperator ownerOfAccount) {
+        BitSet[] gatewaysByOwner = new BitSet[ownerCount];
+        Arrays.setAll(gatewaysByOwner, owner -> new BitSet());
+        for (int account = 0; account < referenceData.getAccountCount(); account++) {
+            int owner = ownerOfAccount.applyAsInt(account);
+            if (owner != ReferenceData.NO_GROUP) {
+                gatewaysByOwner[owner].set(referenceData.getAccountGateway(account));
+            }
+        }
+        return Arrays.stream(gatewaysByOwner)
+                .map(gateways -> gateways.stream().toArray())
+                .toArray(int[][]::new);
+    }
+
+    private void addCarriedLots(CarriedPositions positions, int account) {
+        for (int row = positions.getStartRow(account); row < positions.getEndRow(account); row++) {
+            Contract contract = referenceData.getContract(positions.getContract(row));
+            addLots(account, contract, /* isLong= */ true, positions.getLongLots(row));
+            addLots(account, contract, /* isLong= */ false, positions.getShortLots(row));
+        }
+    }
+
+    private void addLots(int account, Contract contract, boolean isLong, long lots) {
+        if (lots == 0) {
+            return;
+        }
+        long weightedLots = Math.multiplyExact(lots, contract.weight());
+        int member = referenceData.getAccountMember(account);
+        settledByResource.addAndGet(ResourceIds.getMemberLimit(member, contract.product(), isLong), weightedLots);
+        int group = referenceData.getAccountGroup(account);
+        if (group != ReferenceData.NO_GROUP) {
+            settledByResource.addAndGet(ResourceIds.getGroupLimit(group, contract.product(), isLong), weightedLots);
+        }
+    }
+}

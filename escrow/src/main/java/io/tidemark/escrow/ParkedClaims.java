@@ -1,0 +1,119 @@
+package io.tidemark.escrow;
+
+import io.tidemark.protocol.base.Invariant;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The claims that wait for credit at one holder, by id, by slice in arrival order, and by deadline. */
+final class ParkedClaims {
+    static final class Claim {
+        final long id;
+        final Slice slice;
+        final long amount;
+        final long deadlineNs;
+        ClaimResult result = ClaimResult.PENDING;
+
+        Claim(long id, Slice slice, long amount, long deadlineNs) {
+            this.id = id;
+            this.slice = slice;
+            this.amount = amount;
+            this.deadlineNs = deadlineNs;
+        }
+    }
+
+    private final Map<Long, Claim> claimsById = new LinkedHashMap<>();
+    private final Map<Slice, Set<Claim>> claimsBySlice = new HashMap<>();
+    private final NavigableSet<Claim> claimsByDeadline = new TreeSet<>(
+            Comparator.<Claim>comparingLong(claim -> claim.deadlineNs).thenComparingLong(claim -> claim.id));
+    private final Queue<Claim> resolvedClaims = new ArrayDeque<>();
+
+    void add(Claim claim) {
+        Invariant.check(claimsById.put(claim.id, claim) == null, "claimId is not in use", claim.id);
+        claimsBySlice
+                .computeIfAbsent(claim.slice, slice -> new LinkedHashSet<>())
+                .add(claim);
+        claimsByDeadline.add(claim);
+    }
+
+    /** Returns a copy of the slice's unresolved claims, oldest first. */
+    List<Claim> listClaims(Slice slice) {
+        Set<Claim> claims = claimsBySlice.get(slice);
+        return claims == null ? List.of() : List.copyOf(claims);
+    }
+
+    /** Removes a claim whose outcome the listener has not received. */
+    @Nullable
+    Claim remove(long claimId) {
+        Claim claim = claimsById.remove(claimId);
+        if (claim != null) {
+            unpark(claim);
+            resolvedClaims.remove(claim);
+        }
+        return claim;
+    }
+
+    /**
+     * Records an outcome for {@link #notifyListener}. The two steps are separate so that a grant is pinned for all of its
+     * claims before a listener can spend it on later orders.
+     */
+    void resolve(Claim claim, ClaimResult result) {
+        unpark(claim);
+        claim.result = result;
+        resolvedClaims.add(claim);
+    }
+
+    void expireClaims(long nowNs) {
+        while (!claimsByDeadline.isEmpty() && claimsByDeadline.first().deadlineNs <= nowNs) {
+            resolve(claimsByDeadline.first(), ClaimResult.UNAVAILABLE);
+        }
+    }
+
+    void notifyListener(ClaimListener listener) {
+        for (Claim claim = resolvedClaims.poll(); claim != null; claim = resolvedClaims.poll()) {
+            claimsById.remove(claim.id);
+            listener.onClaimResolved(claim.id, claim.result);
+        }
+    }
+
+    long getNextDeadlineNs() {
+        return claimsByDeadline.isEmpty() ? Long.MAX_VALUE : claimsByDeadline.first().deadlineNs;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(claimsById.size());
+        for (Claim claim : claimsById.values()) {
+            output.writeLong(claim.id);
+            output.writeLong(claim.slice.resource);
+            output.writeLong(claim.amount);
+            output.writeLong(claim.deadlineNs);
+        }
+    }
+
+    void readSnapshot(DataInput input, LongFunction<Slice> slices) throws IOException {
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            add(new Claim(input.readLong(), slices.apply(input.readLong()), input.readLong(), input.readLong()));
+        }
+    }
+
+    private void unpark(Claim claim) {
+        claimsByDeadline.remove(claim);
+        Set<Claim> claims = claimsBySlice.get(claim.slice);
+        if (claims != null && claims.remove(claim) && claims.isEmpty()) {
+            claimsBySlice.remove(claim.slice);
+        }
+    }
+}

@@ -1,0 +1,278 @@
+package io.tidemark.escrow;
+
+import io.tidemark.protocol.base.Invariant;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ledger's account of one resource. At all times {@code capacity = free + settled + outstanding} and {@code free >=
+ * 0}. Capacity and the settled amount follow their targets as far as the credit at the ledger allows; the rest is
+ * pending. Only the {@link Lender} changes a pool.
+ */
+public final class Pool {
+    final long resource;
+    final List<Loan> loans;
+    final List<WaitingRequest> requests = new ArrayList<>(0);
+
+    private long capacity;
+    private long capacityTarget;
+    private long settled;
+    private long settledTarget;
+    private long free;
+
+    /** The amount that a withdrawal keeps from being granted. */
+    long hold;
+
+    /** The size of the latest claim that the pool could cover: a smaller slice is of no use. */
+    long claimSize;
+
+    long lastCutTimeNs;
+
+    /** Until this time allowances stay at 0, because a sweep has just ended in a denial. */
+    long exhaustedUntilNs;
+
+    int denialCount;
+
+    /** Whether a sweep has emptied slices that have not been restored. */
+    boolean isRestoreDue;
+
+    boolean isDirty;
+
+    Pool(long resource, long capacity, long settled, int loanCount) {
+        this.resource = resource;
+        this.capacity = capacity;
+        this.capacityTarget = capacity;
+        this.settled = settled;
+        this.settledTarget = settled;
+        this.free = capacity - settled;
+        this.loans = new ArrayList<>(loanCount);
+    }
+
+    public long getResource() {
+        return resource;
+    }
+
+    /** For funds, the recorded equity. */
+    public long getCapacity() {
+        return capacity;
+    }
+
+    /** Returns the credit that is at the ledger and not settled. */
+    public long getFree() {
+        return free;
+    }
+
+    /** Returns the collected margin, or the weighted lots held. */
+    public long getSettled() {
+        return settled;
+    }
+
+    /** Returns the loss, or the cut of a limit, that is not recorded yet. */
+    public long getPendingCapacity() {
+        return capacity - capacityTarget;
+    }
+
+    /** Returns the part of the requirement that is not collected yet. */
+    public long getPendingSettled() {
+        return settledTarget - settled;
+    }
+
+    /** Returns the sum of all loans: idle, frozen or in transit. */
+    public long getOutstanding() {
+        long total = 0;
+        for (Loan loan : loans) {
+            total += loan.outstanding;
+        }
+        return total;
+    }
+
+    /** Returns the loans to all epochs of {@code holder} that are not reclaimed. */
+    public long getOutstanding(int holder) {
+        long total = 0;
+        for (Loan loan : loans) {
+            total += loan.holder == holder ? loan.outstanding : 0;
+        }
+        return total;
+    }
+
+    public long getOutstanding(int holder, int epoch) {
+        Loan loan = findLoan(holder, epoch);
+        return loan == null ? 0 : loan.outstanding;
+    }
+
+    /** Returns whether {@code holder} has nothing idle, so that its outstanding amount is frozen or in transit. */
+    public boolean isSwept(int holder) {
+        return loans.stream().allMatch(loan -> loan.holder != holder || loan.getRecoverable() == 0);
+    }
+
+    public boolean isSwept() {
+        return loans.stream().allMatch(loan -> loan.getRecoverable() == 0);
+    }
+
+    /** Returns whether every holder has answered the latest {@link Lender#startRecall} or has been reclaimed. */
+    public boolean isRecallComplete() {
+        return loans.stream().allMatch(loan -> loan.awaitedNumber == 0);
+    }
+
+    public HoldStatus getHoldStatus() {
+        if (hold > capacityTarget - settledTarget) {
+            return HoldStatus.UNCOVERED;
+        }
+        if (!isRecallComplete()) {
+            return HoldStatus.WAITING;
+        }
+        if (free >= hold) {
+            return HoldStatus.COVERED;
+        }
+        return hold > getAvailableBound() ? HoldStatus.UNCOVERED : HoldStatus.WAITING;
+    }
+
+    /** Returns an upper bound on the credit that is neither frozen nor owed, apart from returns in transit. */
+    long getAvailableBound() {
+        long bound = free - getDeficit();
+        for (Loan loan : loans) {
+            bound += loan.getRecoverable();
+        }
+        for (WaitingRequest request : requests) {
+            // The requester may hold the lots of a closing fill that has not arrived here yet.
+            Loan loan = request.loan();
+            bound += Math.max(0, Math.min(request.idleAmount(), loan.idleLimit) - loan.getRecoverable());
+        }
+        return Math.max(0, bound);
+    }
+
+    long getDeficit() {
+        return getPendingCapacity() + getPendingSettled();
+    }
+
+    /** Is 0 during a deficit, because a deficit absorbs all free credit. */
+    long getGrantable() {
+        return Math.max(0, free - hold);
+    }
+
+    @Nullable
+    Loan findLoan(int holder, int epoch) {
+        for (int index = 0; index < loans.size(); index++) {
+            Loan loan = loans.get(index);
+            if (loan.holder == holder && loan.epoch == epoch) {
+                return loan;
+            }
+        }
+        return null;
+    }
+
+    /** Moves {@code amount} from the pool to {@code loan}, or back if it is negative. */
+    void lend(Loan loan, long amount) {
+        loan.outstanding = Math.addExact(loan.outstanding, amount);
+        free = Math.subtractExact(free, amount);
+        Invariant.check(free >= 0, "a pool lends only what is free", resource, free);
+        followTargets();
+    }
+
+    void settle(Loan loan, long amount) {
+        loan.outstanding = Math.subtractExact(loan.outstanding, amount);
+        settled = Math.addExact(settled, amount);
+        settledTarget = Math.addExact(settledTarget, amount);
+        Invariant.check(
+                loan.outstanding >= 0 || !ResourceIds.isFunds(resource), "a fill spends only lent funds", resource);
+    }
+
+    void setDenialThreshold(Loan loan, long threshold) {
+        denialCount += (threshold == Loan.NO_DENIAL ? 0 : 1) - (loan.denialThreshold == Loan.NO_DENIAL ? 0 : 1);
+        loan.denialThreshold = threshold;
+    }
+
+    /** Ends all messages to the loan's epoch. Its credit counts as spent until it is reclaimed. */
+    void fence(Loan loan) {
+        loan.isFenced = true;
+        loan.allowance = 0;
+        setDenialThreshold(loan, Loan.NO_DENIAL);
+        requests.removeIf(request -> request.loan() == loan);
+    }
+
+    void setTargets(long newCapacity, long newSettled) {
+        settledTarget = newSettled;
+        setCapacityTarget(newCapacity);
+    }
+
+    void setCapacityTarget(long newCapacity) {
+        Invariant.check(newCapacity >= 0, "a capacity is not negative", resource, newCapacity);
+        capacityTarget = newCapacity;
+        followTargets();
+    }
+
+    /**
+     * Records a loss before it collects margin. Collected margin is money at the ledger, so a loss may take it; lots held
+     * cannot be taken by a lower limit.
+     */
+    private void followTargets() {
+        long outstanding = capacity - free - settled;
+        if (ResourceIds.isFunds(resource)) {
+            capacity = Math.max(capacityTarget, outstanding);
+            settled = Math.min(settledTarget, capacity - outstanding);
+        } else {
+            capacity = Math.max(capacityTarget, outstanding + settled);
+        }
+        free = capacity - outstanding - settled;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Invariant.check(capacity == free + settled + getOutstanding(), "a pool conserves its capacity", resource);
+        output.writeLong(resource);
+        output.writeLong(capacity);
+        output.writeLong(settled);
+        output.writeInt(loans.size());
+        for (Loan loan : loans) {
+            loan.writeSnapshot(output);
+        }
+        output.writeLong(capacityTarget);
+        output.writeLong(settledTarget);
+        output.writeLong(hold);
+        output.writeLong(claimSize);
+        output.writeLong(lastCutTimeNs);
+        output.writeLong(exhaustedUntilNs);
+        output.writeInt(denialCount);
+        output.writeBoolean(isRestoreDue);
+        output.writeInt(requests.size());
+        for (WaitingRequest request : requests) {
+            output.writeInt(request.loan().holder);
+            output.writeInt(request.loan().epoch);
+            output.writeLong(request.requiredAmount());
+            output.writeLong(request.smallestClaim());
+            output.writeLong(request.desiredIdle());
+            output.writeLong(request.idleAmount());
+            output.writeLong(request.arrivalTimeNs());
+        }
+    }
+
+    static Pool readSnapshot(DataInput input) throws IOException {
+        long resource = input.readLong();
+        long capacity = input.readLong();
+        long settled = input.readLong();
+        int loanCount = input.readInt();
+        Pool pool = new Pool(resource, capacity, settled, loanCount);
+        for (int index = 0; index < loanCount; index++) {
+            pool.loans.add(Loan.readSnapshot(input));
+        }
+        pool.free -= pool.getOutstanding();
+        pool.capacityTarget = input.readLong();
+        pool.settledTarget = input.readLong();
+        pool.hold = input.readLong();
+        pool.claimSize = input.readLong();
+        pool.lastCutTimeNs = input.readLong();
+        pool.exhaustedUntilNs = input.readLong();
+        pool.denialCount = input.readInt();
+        pool.isRestoreDue = input.readBoolean();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            Loan loan = Objects.requireNonNull(pool.findLoan(input.readInt(), input.readInt()));
+            pool.requests.add(new WaitingRequest(
+                    loan, input.readLong(), input.readLong(), input.readLong(), input.readLong(), input.readLong()));
+        }
+        return pool;
+    }
+}

@@ -1,0 +1,226 @@
+package io.tidemark.escrow;
+
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.protocol.wire.AllocationEncoder;
+import io.tidemark.protocol.wire.DenialEncoder;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Moves credit between a pool and its holders: grants, cuts, sweeps and denials. It keeps no state of its own. */
+final class Rebalancer {
+    private static final int CUT_FACTOR = 4;
+
+    /** How long the next step waits for the answers to a cut, when some holder gives none. */
+    private static final long CUT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** How long slices stay empty after a sweep that ended in a denial, which limits the rate of sweeps. */
+    private static final long EXHAUSTED_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** After this time the claims behind a request have expired, so it no longer keeps the pool swept. */
+    private static final long REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final GroupLayout layout;
+    private final AllocationPolicy policy;
+    private final MessageWriter writer;
+    private final AllocationEncoder allocationEncoder = new AllocationEncoder();
+    private final DenialEncoder denialEncoder = new DenialEncoder();
+
+    Rebalancer(GroupLayout layout, AllocationPolicy policy, MessageSink sink) {
+        this.layout = layout;
+        this.policy = policy;
+        this.writer = new MessageWriter(sink);
+    }
+
+    /** Reacts to any change of the pool. No timer is needed: a holder that is short of credit causes a change. */
+    void rebalance(Pool pool, long nowNs) {
+        long freeBefore = pool.getFree();
+        if (!pool.requests.isEmpty()) {
+            pool.requests.removeIf(request -> tryGrant(pool, request, nowNs));
+            denyRequests(pool, nowNs);
+        }
+        boolean hasGranted = pool.getFree() < freeBefore;
+        if (!pool.requests.isEmpty() || pool.getDeficit() > 0 || pool.getFree() < pool.hold) {
+            sweep(pool, nowNs);
+        } else if (isCutComplete(pool, nowNs)) {
+            if (!pool.isRestoreDue) {
+                protectReserve(pool, nowNs);
+            } else if (nowNs >= pool.exhaustedUntilNs && (hasGranted || pool.denialCount == 0)) {
+                // While every claim is denied the slices stay empty, so a member without funds causes no messages.
+                restoreSlices(pool, listResponsiveLoans(pool));
+            }
+        }
+        if (pool.denialCount > 0) {
+            revokeStaleDenials(pool);
+        }
+    }
+
+    /**
+     * Makes every holder that has credit empty its slice and answer. A new slice follows in the same channel when the pool
+     * can spare one, so that orders do not miss in between.
+     */
+    void recall(Pool pool, long nowNs) {
+        List<Loan> activeLoans = listResponsiveLoans(pool).stream()
+                .filter(loan -> loan.allowance > 0)
+                .toList();
+        for (Loan loan : pool.loans) {
+            if (loan.isFenced) {
+                loan.awaitedNumber = Integer.MAX_VALUE;
+            } else if (loan.outstanding != 0 || loan.idleLimit > 0) {
+                cutAllowance(pool, loan, 0, nowNs);
+                loan.awaitedNumber = loan.allocationNumber;
+            }
+        }
+        restoreSlices(pool, activeLoans);
+        pool.isRestoreDue = true;
+    }
+
+    private boolean tryGrant(Pool pool, WaitingRequest request, long nowNs) {
+        Loan loan = request.loan();
+        long grantable = pool.getGrantable();
+        if (request.requiredAmount() == 0 ? grantable == 0 : grantable < request.smallestClaim()) {
+            boolean keepsWaiting = request.requiredAmount() > 0 && nowNs - request.arrivalTimeNs() < REQUEST_TIMEOUT_NS;
+            if (!keepsWaiting) {
+                sendAllocation(pool, loan, 0, loan.allowance, /* answersRequest= */ true, /* requiresReturn= */ false);
+            }
+            return !keepsWaiting;
+        }
+        long required = Math.min(request.requiredAmount(), grantable);
+        long level = policy.getRefillLevel(grantable - required, countGateways(pool), request.desiredIdle());
+        long amount = required + Math.max(0, level - request.idleAmount());
+        pool.claimSize = request.smallestClaim();
+        if (nowNs < pool.exhaustedUntilNs) {
+            // The holder uses what it can at once. The rest counts as available until it answers.
+            loan.idleLimit = SaturatingMath.add(loan.idleLimit, amount);
+            sendAllocation(pool, loan, amount, 0, /* answersRequest= */ true, /* requiresReturn= */ true);
+        } else {
+            long allowance = policy.getAllowance(Math.max(level, request.idleAmount()), pool.claimSize);
+            sendAllocation(pool, loan, amount, allowance, /* answersRequest= */ true, allowance < loan.allowance);
+        }
+        return true;
+    }
+
+    private void denyRequests(Pool pool, long nowNs) {
+        if (pool.requests.isEmpty()) {
+            return;
+        }
+        long bound = pool.getAvailableBound();
+        for (WaitingRequest request : pool.requests) {
+            if (request.smallestClaim() > bound) {
+                // Slack above the bound keeps small price moves from revoking the denial.
+                sendDenial(
+                        pool, request.loan(), Math.min(request.smallestClaim(), SaturatingMath.add(bound, bound + 1)));
+                if (pool.isSwept()) {
+                    pool.exhaustedUntilNs = nowNs + EXHAUSTED_DURATION_NS;
+                }
+            }
+        }
+        pool.requests.removeIf(request -> request.smallestClaim() > bound);
+    }
+
+    private void revokeStaleDenials(Pool pool) {
+        long bound = pool.getAvailableBound();
+        for (Loan loan : pool.loans) {
+            if (loan.denialThreshold != Loan.NO_DENIAL && loan.denialThreshold <= bound) {
+                sendAllocation(pool, loan, 0, loan.allowance, /* answersRequest= */ false, /* requiresReturn= */ false);
+            }
+        }
+    }
+
+    private void sweep(Pool pool, long nowNs) {
+        pool.isRestoreDue = true;
+        for (Loan loan : pool.loans) {
+            if (loan.allowance > 0) {
+                cutAllowance(pool, loan, 0, nowNs);
+            }
+        }
+    }
+
+    private void protectReserve(Pool pool, long nowNs) {
+        long allowanceTotal = 0;
+        for (Loan loan : pool.loans) {
+            allowanceTotal = SaturatingMath.add(allowanceTotal, loan.allowance);
+        }
+        if (policy.isReserveLow(pool.getGrantable(), allowanceTotal)) {
+            long minAllowance = policy.getAllowance(0, pool.claimSize);
+            for (Loan loan : pool.loans) {
+                if (loan.allowance / 2 > minAllowance && !loan.isCutUnanswered()) {
+                    cutAllowance(pool, loan, Math.max(minAllowance, loan.allowance / CUT_FACTOR), nowNs);
+                }
+            }
+        }
+    }
+
+    /** Raises each of {@code loans} that has less than half of an even share to a share. */
+    private void restoreSlices(Pool pool, List<Loan> loans) {
+        pool.isRestoreDue = false;
+        long grantable = pool.getGrantable();
+        int gatewayCount = countGateways(pool);
+        if (policy.getShare(grantable, gatewayCount) < pool.claimSize) {
+            return;
+        }
+        for (Loan loan : loans) {
+            long share = Shares.getShare(layout, policy, pool.resource, grantable, gatewayCount, loan.holder);
+            long allowance = policy.getAllowance(share, 0);
+            if (loan.allowance < allowance / 2) {
+                sendAllocation(pool, loan, share, allowance, /* answersRequest= */ false, /* requiresReturn= */ false);
+            }
+        }
+    }
+
+    private void cutAllowance(Pool pool, Loan loan, long allowance, long nowNs) {
+        pool.lastCutTimeNs = nowNs;
+        sendAllocation(pool, loan, 0, allowance, /* answersRequest= */ false, /* requiresReturn= */ true);
+    }
+
+    private void sendAllocation(
+            Pool pool, Loan loan, long amount, long allowance, boolean answersRequest, boolean requiresReturn) {
+        pool.lend(loan, amount);
+        pool.setDenialThreshold(loan, Loan.NO_DENIAL);
+        loan.allocationNumber++;
+        if (requiresReturn) {
+            loan.lastCutNumber = loan.allocationNumber;
+        }
+        loan.allowance = allowance;
+        loan.idleLimit = Math.max(loan.idleLimit, allowance);
+        writer.begin(allocationEncoder)
+                .resource(pool.resource)
+                .amount(amount)
+                .allowance(allowance)
+                .epoch(loan.epoch)
+                .answersRequest(Messages.toFlag(answersRequest))
+                .requiresReturn(Messages.toFlag(requiresReturn));
+        writer.send(loan.holder, allocationEncoder);
+    }
+
+    private void sendDenial(Pool pool, Loan loan, long threshold) {
+        pool.setDenialThreshold(loan, threshold);
+        writer.begin(denialEncoder)
+                .resource(pool.resource)
+                .threshold(threshold)
+                .returnedTotal(loan.returnedTotal)
+                .epoch(loan.epoch);
+        writer.send(loan.holder, denialEncoder);
+    }
+
+    private int countGateways(Pool pool) {
+        int count = 0;
+        for (Loan loan : pool.loans) {
+            count += loan.holder < layout.gatewayCount() ? 1 : 0;
+        }
+        return Math.max(1, count);
+    }
+
+    private static boolean isCutComplete(Pool pool, long nowNs) {
+        return nowNs - pool.lastCutTimeNs >= CUT_TIMEOUT_NS
+                || pool.loans.stream().noneMatch(Loan::isCutUnanswered);
+    }
+
+    private static List<Loan> listResponsiveLoans(Pool pool) {
+        return pool.loans.stream()
+                .filter(loan -> !loan.isFenced && !loan.isCutUnanswered())
+                .toList();
+    }
+}

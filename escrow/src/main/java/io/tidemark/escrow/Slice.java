@@ -1,0 +1,117 @@
+package io.tidemark.escrow;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** The part of one resource that one holder alone may spend. The handle stays valid across epochs. */
+public final class Slice {
+    static final long NO_DENIAL = Long.MAX_VALUE;
+    static final long NO_REQUEST = -1;
+
+    // The order path touches only the first six fields, which the JVM lays out in this order.
+    long idle;
+    long lowWaterMark;
+    long allowance;
+    long lastClaim;
+
+    /** Claims less releases, never below 0, and halved in each demand window. */
+    long netDemand;
+
+    long demandWindow;
+
+    final long resource;
+
+    /** Credit that has left {@link #idle} and goes back to the ledger at the end of the entry. */
+    long returning;
+
+    long returnedTotal;
+
+    /** A claim of at least this amount is denied without asking the ledger. */
+    long denialThreshold = NO_DENIAL;
+
+    long requestTimeNs = NO_REQUEST;
+
+    /** The smallest parked claim in the request in flight, or {@code Long.MAX_VALUE} for an early refill. */
+    long requestedClaim;
+
+    int allocationNumber;
+    boolean isReturnDue;
+    boolean isDirty;
+
+    Slice(long resource) {
+        this.resource = resource;
+    }
+
+    public long getResource() {
+        return resource;
+    }
+
+    public long getIdle() {
+        return idle;
+    }
+
+    void take(long amount, long currentWindow) {
+        idle -= amount;
+        lastClaim = amount;
+        netDemand = getNetDemand(currentWindow) + amount;
+        demandWindow = currentWindow;
+    }
+
+    long getNetDemand(long currentWindow) {
+        return netDemand >> Math.min(currentWindow - demandWindow, Long.SIZE - 1);
+    }
+
+    /** Returns down to half of the allowance, so that the next releases cause no further message. */
+    void enforceAllowance() {
+        if (idle > allowance) {
+            returning += idle - allowance / 2;
+            idle = allowance / 2;
+        }
+    }
+
+    /** Forgets all credit and protocol state, as at the start of an epoch. */
+    void reset() {
+        idle = 0;
+        lowWaterMark = 0;
+        allowance = 0;
+        returning = 0;
+        returnedTotal = 0;
+        denialThreshold = NO_DENIAL;
+        requestTimeNs = NO_REQUEST;
+        allocationNumber = 0;
+        isReturnDue = false;
+    }
+
+    /** Omits the fields that are always clear between entries. */
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(resource);
+        output.writeLong(idle);
+        output.writeLong(lowWaterMark);
+        output.writeLong(allowance);
+        output.writeLong(lastClaim);
+        output.writeLong(netDemand);
+        output.writeLong(demandWindow);
+        output.writeLong(returnedTotal);
+        output.writeLong(denialThreshold);
+        output.writeLong(requestTimeNs);
+        output.writeLong(requestedClaim);
+        output.writeInt(allocationNumber);
+    }
+
+    static Slice readSnapshot(DataInput input) throws IOException {
+        Slice slice = new Slice(input.readLong());
+        slice.idle = input.readLong();
+        slice.lowWaterMark = input.readLong();
+        slice.allowance = input.readLong();
+        slice.lastClaim = input.readLong();
+        slice.netDemand = input.readLong();
+        slice.demandWindow = input.readLong();
+        slice.returnedTotal = input.readLong();
+        slice.denialThreshold = input.readLong();
+        slice.requestTimeNs = input.readLong();
+        slice.requestedClaim = input.readLong();
+        slice.allocationNumber = input.readInt();
+        return slice;
+    }
+}
