@@ -44,11 +44,7 @@ final class AccountTable {
     /** Appends an account, and its group if {@code groupName} is new. An empty name means no group. */
     void add(String name, int member, int gateway, String groupName) {
         int start = names.add(name) * STRIDE;
-        int group = ReferenceData.NO_GROUP;
-        if (!groupName.isEmpty()) {
-            int existingGroup = groupNames.findIndex(groupName);
-            group = existingGroup == ReferenceData.NOT_FOUND ? groupNames.add(groupName) : existingGroup;
-        }
+        int group = groupName.isEmpty() ? ReferenceData.NO_GROUP : groupNames.findOrAdd(groupName);
         if (start == fields.length) {
             fields = Arrays.copyOf(fields, 2 * start + STRIDE);
         }

@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Maps identifiers to dense indexes and back. Three primitive arrays hold it, so the collector has nothing to trace. */
-final class NameTable {
+public final class NameTable {
     private final String field;
     private final int maxSize;
     private byte[] characters = new byte[64];
@@ -21,22 +21,28 @@ final class NameTable {
     private int size;
 
     /** {@code field} is what error messages call a name, such as "account". */
-    NameTable(String field, int maxSize) {
+    public NameTable(String field, int maxSize) {
         this.field = field;
         this.maxSize = maxSize;
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
-    String getName(int index) {
+    public String getName(int index) {
         return new String(characters, offsets[index], offsets[index + 1] - offsets[index], StandardCharsets.US_ASCII);
     }
 
     /** Returns the index of {@code name} or {@link ReferenceData#NOT_FOUND}, without allocating. */
-    int findIndex(CharSequence name) {
+    public int findIndex(CharSequence name) {
         return slots[findSlot(name)] - 1;
+    }
+
+    /** Returns the index of {@code name}, which is validated and appended if it is new. */
+    public int findOrAdd(CharSequence name) {
+        int index = findIndex(name);
+        return index == ReferenceData.NOT_FOUND ? add(name.toString()) : index;
     }
 
     int requireIndex(CharSequence name) {

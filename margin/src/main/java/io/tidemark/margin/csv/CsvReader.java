@@ -1,0 +1,196 @@
+package io.tidemark.margin.csv;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import io.tidemark.margin.Bounds;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * Reads every CSV input of the project, without allocating per row.
+ *
+ * <p>Columns are found by name in any letter case. A byte order mark, title rows, blank rows, padding, and semicolons,
+ * tabs or vertical bars as separators are accepted. A file whose name ends in {@code .gz} is decompressed. Every
+ * failure is an {@link InvalidInputException} that names the file, and the line and column where there is one.
+ *
+ * <pre>{@code
+ * CsvReader.read(file, List.of("member", "equity"), csv -> {
+ *     Column member = csv.getColumn("member");
+ *     Column equity = csv.getColumn("equity");
+ *     csv.forEachRow(() -> members.add(new Member(member.getString(), equity.getMoney())));
+ * });
+ * }</pre>
+ */
+public final class CsvReader {
+    static final int BUFFER_SIZE = 1 << 16;
+
+    private static final int ABSENT_COLUMN = Integer.MAX_VALUE;
+
+    private final Path file;
+    private final CsvHeader header;
+    private final NumberParser numberParser;
+    private final RowBuffer row = new RowBuffer();
+    private final Iterator<RowBuffer> rows;
+
+    private CsvReader(Path file, InputStream input, List<String> requiredColumns) throws IOException {
+        this.file = file;
+        byte[] prefix = input.readNBytes(CsvHeader.MAX_PREFIX_LENGTH);
+        header = CsvHeader.locate(prefix, requiredColumns);
+        List<String> missingColumns = header.findMissing(requiredColumns);
+        if (!missingColumns.isEmpty()) {
+            throw createError(
+                    file, header.lineNumber(), "the header has no column " + String.join(", ", missingColumns));
+        }
+        numberParser = new NumberParser(header.separator());
+        var wholeInput =
+                new BufferedInputStream(new SequenceInputStream(new ByteArrayInputStream(prefix), input), BUFFER_SIZE);
+        rows = CsvHeader.parseRows(wholeInput, header.separator(), row);
+    }
+
+    /** Opens {@code file}, checks that it has {@code requiredColumns}, passes it to {@code body} and closes it. */
+    public static void read(Path file, List<String> requiredColumns, Consumer<CsvReader> body) {
+        try (InputStream stored = Files.newInputStream(file);
+                InputStream input = isCompressed(file) ? new GZIPInputStream(stored, BUFFER_SIZE) : stored) {
+            body.accept(new CsvReader(file, input, requiredColumns));
+        } catch (NoSuchFileException error) {
+            throw new InvalidInputException(file + ": no such file", error);
+        } catch (IOException error) {
+            throw new InvalidInputException(file + ": cannot be read: " + error, error);
+        }
+    }
+
+    /** Returns an error in the form {@code FILE:LINE: problem}. */
+    public static InvalidInputException createError(Path file, long lineNumber, String problem) {
+        return new InvalidInputException(file + ":" + lineNumber + ": " + problem);
+    }
+
+    /** Runs {@code rowHandler} on each data row, and adds the file and line to its {@link InvalidInputException}. */
+    public void forEachRow(Runnable rowHandler) {
+        try {
+            while (rows.hasNext()) {
+                int fieldCount = rows.next().getUsedFieldCount();
+                if (fieldCount == 0 || getLineNumber() <= header.lineNumber()) {
+                    continue;
+                }
+                if (fieldCount > header.names().size()) {
+                    throw new InvalidInputException("the row has " + fieldCount + " fields, but the header has "
+                            + header.names().size());
+                }
+                rowHandler.run();
+            }
+        } catch (InvalidInputException error) {
+            throw createError(file, getLineNumber(), String.valueOf(error.getMessage()));
+        } catch (CsvParseException | UncheckedIOException error) {
+            Throwable cause = error.getCause() == null ? error : error.getCause();
+            throw createError(file, getLineNumber(), "cannot be parsed: " + cause.getMessage());
+        }
+    }
+
+    public long getLineNumber() {
+        return row.getLineNumber();
+    }
+
+    /** Returns the column with the lower-case {@code name}. One that the file lacks is empty in every row. */
+    public Column getColumn(String name) {
+        int index = header.names().indexOf(name);
+        if (index != header.names().lastIndexOf(name)) {
+            throw createError(file, header.lineNumber(), "the header has column " + name + " more than once");
+        }
+        return new Column(name, index < 0 ? ABSENT_COLUMN : index);
+    }
+
+    static boolean isCompressed(Path file) {
+        return file.toString().endsWith(".gz");
+    }
+
+    /** A view of one column in the current row. */
+    public final class Column {
+        private final String name;
+        private final int index;
+
+        private Column(String name, int index) {
+            this.name = name;
+            this.index = index;
+        }
+
+        public boolean isEmpty() {
+            return getText().isEmpty();
+        }
+
+        /** Returns the trimmed field, which is valid until the next row. */
+        public CharSequence getText() {
+            return row.getField(index);
+        }
+
+        public String getString() {
+            return getText().toString();
+        }
+
+        /** Returns the field in units of 10<sup>-scale</sup>. */
+        public long getDecimal(int scale) {
+            if (isEmpty()) {
+                throw new InvalidInputException(name + " is empty");
+            }
+            try {
+                return numberParser.parse(getText(), scale);
+            } catch (InvalidInputException error) {
+                throw new InvalidInputException(name + " " + error.getMessage(), error);
+            }
+        }
+
+        public long getLong() {
+            return getDecimal(0);
+        }
+
+        public int getInt() {
+            long value = getLong();
+            Bounds.checkRange(name, value, Integer.MIN_VALUE, Integer.MAX_VALUE);
+            return (int) value;
+        }
+
+        /** Returns the field in cents. */
+        public long getMoney() {
+            return getDecimal(Money.SCALE);
+        }
+
+        public long getPrice() {
+            return getDecimal(Prices.SCALE);
+        }
+
+        /** Returns the one of {@code choices} whose name equals the field in any letter case. */
+        public <E extends Enum<E>> E getChoice(List<E> choices) {
+            CharSequence text = getText();
+            for (int choice = 0; choice < choices.size(); choice++) {
+                if (equalsUpperCase(text, choices.get(choice).name())) {
+                    return choices.get(choice);
+                }
+            }
+            throw new InvalidInputException(name + " " + Decimals.quote(text) + " must be one of "
+                    + choices.stream().map(Codes::getCode).collect(Collectors.joining(", ")));
+        }
+
+        private static boolean equalsUpperCase(CharSequence text, String upperCase) {
+            boolean equal = text.length() == upperCase.length();
+            for (int offset = 0; equal && offset < text.length(); offset++) {
+                equal = Character.toUpperCase(text.charAt(offset)) == upperCase.charAt(offset);
+            }
+            return equal;
+        }
+    }
+}

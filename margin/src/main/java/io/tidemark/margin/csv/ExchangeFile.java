@@ -1,0 +1,38 @@
+package io.tidemark.margin.csv;
+
+import io.tidemark.protocol.Codes;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The files of an exchange directory and their required columns. */
+enum ExchangeFile {
+    PRODUCTS("product,margin_rate,calendar_charge,member_limit,group_limit"),
+    CONTRACTS(
+            "contract,product,engine,multiplier,tick_size,settlement_price,lower_limit,upper_limit,min_margin,weight"),
+    MEMBERS("member,equity"),
+    ACCOUNTS("account,member,gateway,group"),
+    POSITIONS("account,contract,long,short"),
+    LIMITS("scope,id,product,limit"),
+    SPREADS("product_a,ratio_a,product_b,ratio_b,credit_rate");
+
+    /** The optional column of {@link #PRODUCTS}. */
+    static final String MAX_ORDER_QUANTITY = "max_order_quantity";
+
+    private final String header;
+
+    ExchangeFile(String header) {
+        this.header = header;
+    }
+
+    List<String> getColumns() {
+        return List.of(header.split(","));
+    }
+
+    Path getPath(Path directory) {
+        return directory.resolve(Codes.getCode(this) + ".csv");
+    }
+
+    boolean isOptional() {
+        return this == POSITIONS || this == LIMITS || this == SPREADS;
+    }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.margin.csv;
+
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.math.BigDecimal;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Parses the numbers of one file, including the forms that spreadsheets write: digit grouping, a decimal comma, an
+ * exponent, a percent or currency sign, and parentheses for a negative number.
+ *
+ * <p>{@code 1,234} has two readings, and so has {@code 1.234} in a file that is separated by semicolons. Such a number
+ * is accepted only if an earlier one has shown which decimal separator the file uses.
+ */
+final class NumberParser {
+    private static final char UNKNOWN = 0;
+    private static final Pattern DECORATED = Pattern.compile(
+            "(?<sign>[-+\u2212]?)\\p{Sc}?\\h?(?<digits>[\\d.,'\\h]{1,60}?)(?:[eE](?<exponent>[-+]?\\d{1,2}))?\\h?(?:(?<percent>%)|\\p{Sc})?");
+    private static final Pattern WITH_DECIMAL_POINT =
+            Pattern.compile("(?=.*\\d)(\\d*|[1-9]\\d{0,2}([,'\\h]\\d{3})+)(\\.\\d*)?");
+    private static final Pattern WITH_DECIMAL_COMMA = Pattern.compile("(\\d+|[1-9]\\d{0,2}([.'\\h]\\d{3})+)(,\\d+)?");
+
+    private final boolean pointMayGroupDigits;
+    private char decimalSeparator = UNKNOWN;
+
+    NumberParser(char fieldSeparator) {
+        pointMayGroupDigits = fieldSeparator == ';';
+    }
+
+    long parse(CharSequence text, int scale) {
+        int pointCount = 0;
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character == '.') {
+                pointCount++;
+            } else if ((character < '0' || character > '9') && character != '-') {
+                return parseFormatted(text.toString(), scale);
+            }
+        }
+        if (pointCount > 1 || (pointCount == 1 && (pointMayGroupDigits || decimalSeparator == ','))) {
+            return parseFormatted(text.toString(), scale);
+        }
+        if (pointCount == 1) {
+            decimalSeparator = '.';
+        }
+        return Decimals.parse(text, scale);
+    }
+
+    private long parseFormatted(String text, int scale) {
+        boolean parenthesized = text.startsWith("(") && text.endsWith(")");
+        Matcher parts = DECORATED.matcher(parenthesized ? "-" + text.substring(1, text.length() - 1) : text);
+        if (!parts.matches()) {
+            throw new InvalidInputException(Decimals.quote(text) + " is not a number");
+        }
+        int exponent = parts.group("exponent") == null ? 0 : Integer.parseInt(parts.group("exponent"));
+        BigDecimal magnitude = parseDigits(text, parts.group("digits"))
+                .scaleByPowerOfTen(parts.group("percent") == null ? exponent : exponent - 2);
+        return Decimals.parse(parts.group("sign").replace('\u2212', '-') + magnitude.toPlainString(), scale);
+    }
+
+    private BigDecimal parseDigits(String text, String digits) {
+        boolean fitsPoint = WITH_DECIMAL_POINT.matcher(digits).matches();
+        boolean fitsComma = WITH_DECIMAL_COMMA.matcher(digits).matches();
+        if (!fitsPoint && !fitsComma) {
+            throw new InvalidInputException(Decimals.quote(text) + " is not a number");
+        }
+        if (fitsPoint != fitsComma) {
+            decimalSeparator = fitsPoint ? '.' : ',';
+        } else if (decimalSeparator == UNKNOWN && (digits.contains(".") || digits.contains(","))) {
+            throw new InvalidInputException(Decimals.quote(text) + " is ambiguous: write "
+                    + digits.replaceAll("\\D", "") + " or " + digits.replace(',', '.') + "0");
+        }
+        return new BigDecimal(
+                decimalSeparator == ','
+                        ? digits.replaceAll("[^\\d,]", "").replace(',', '.')
+                        : digits.replaceAll("[^\\d.]", ""));
+    }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.margin.csv;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The trimmed fields of the parser's current row, in buffers that are reused for every row. */
+final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
+    private static final Field EMPTY_FIELD = new Field();
+
+    private final List<Field> fields = new ArrayList<>();
+    private int usedFieldCount;
+
+    long getLineNumber() {
+        return getStartingLineNumber();
+    }
+
+    /** Returns the number of fields up to the last one that is not empty. */
+    int getUsedFieldCount() {
+        return usedFieldCount;
+    }
+
+    /** Returns a field, which is empty if the row ends before {@code index}. */
+    CharSequence getField(int index) {
+        return index < usedFieldCount ? fields.get(index) : EMPTY_FIELD;
+    }
+
+    @Override
+    protected void handleBegin(long lineNumber) {
+        usedFieldCount = 0;
+    }
+
+    @Override
+    protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
+        int start = offset;
+        int end = offset + length;
+        while (start < end && isBlank(buffer[start])) {
+            start++;
+        }
+        while (start < end && isBlank(buffer[end - 1])) {
+            end--;
+        }
+        if (index == fields.size()) {
+            fields.add(new Field());
+        }
+        fields.get(index).copyFrom(buffer, start, end - start);
+        if (start < end) {
+            usedFieldCount = index + 1;
+        }
+    }
+
+    @Override
+    protected RowBuffer buildRecord() {
+        return this;
+    }
+
+    private static boolean isBlank(char character) {
+        return character == ' ' || character == '\t' || character == '\u00a0';
+    }
+
+    private static final class Field implements CharSequence {
+        private char[] characters = new char[0];
+        private int length;
+
+        void copyFrom(char[] source, int offset, int count) {
+            if (count > characters.length) {
+                characters = new char[count];
+            }
+            System.arraycopy(source, offset, characters, 0, count);
+            length = count;
+        }
+
+        @Override
+        public int length() {
+            return length;
+        }
+
+        @Override
+        public char charAt(int index) {
+            return characters[index];
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return new String(characters, start, end - start);
+        }
+
+        @Override
+        public String toString() {
+            return new String(characters, 0, length);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The order tape: timed requests, in memory and as CSV. */
+package io.tidemark.workload.tape;
