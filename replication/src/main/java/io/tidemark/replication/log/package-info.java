@@ -1,2 +1,2 @@
-/** The replicated log of one group of three replicas: its contract, its configuration and an offline reader. */
+/** The replicated log of one group of three replicas: its contract and its configuration. */
 package io.tidemark.replication.log;

@@ -1,0 +1,168 @@
+package io.tidemark.replication.io;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** A directory of the file system. Each queue gets its own thread when it is first used. */
+public final class FileDisk implements Disk, AutoCloseable {
+    private final Path directory;
+    private final TaskRunner commitRunner;
+    private final TaskRunner maintenanceRunner;
+    private final TaskRunner bulkRunner;
+    private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+
+    /**
+     * Wraps an existing directory.
+     *
+     * @param wakeUp called on a background thread when {@link #pollCompletions} has work
+     */
+    public FileDisk(Path directory, Runnable wakeUp) {
+        this.directory = directory;
+        commitRunner = createRunner(Queue.COMMIT, wakeUp);
+        maintenanceRunner = createRunner(Queue.MAINTENANCE, wakeUp);
+        bulkRunner = createRunner(Queue.BULK, wakeUp);
+    }
+
+    @Override
+    public List<String> listFiles() throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public DiskFile openFile(String name) throws IOException {
+        return openChannel(name, CREATE, READ, WRITE);
+    }
+
+    @Override
+    public DiskFile openReadOnlyFile(String name) throws IOException {
+        return openChannel(name, READ);
+    }
+
+    @Override
+    public void renameFile(String sourceName, String targetName) throws IOException {
+        Files.move(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        Files.deleteIfExists(directory.resolve(name));
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public void submitTask(Queue queue, Task task) {
+        switch (queue) {
+            case COMMIT -> commitRunner.submitTask(task);
+            case MAINTENANCE -> maintenanceRunner.submitTask(task);
+            case BULK -> bulkRunner.submitTask(task);
+        }
+    }
+
+    @Override
+    public void pollCompletions() {
+        try {
+            commitRunner.pollCompletions();
+            maintenanceRunner.pollCompletions();
+            bulkRunner.pollCompletions();
+        } catch (IOException e) {
+            throw new StorageException(this, e);
+        }
+    }
+
+    /** Waits for the running tasks, discards the queued ones and closes all files. */
+    @Override
+    public void close() {
+        commitRunner.stop();
+        maintenanceRunner.stop();
+        bulkRunner.stop();
+        try {
+            for (DiskFile file : openFiles) {
+                file.close();
+            }
+        } catch (IOException e) {
+            throw new StorageException(this, e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return directory.toString();
+    }
+
+    private static TaskRunner createRunner(Queue queue, Runnable wakeUp) {
+        return new TaskRunner("disk-" + queue.name().toLowerCase(Locale.ROOT), wakeUp);
+    }
+
+    private DiskFile openChannel(String name, OpenOption... options) throws IOException {
+        DiskFile file = new ChannelFile(FileChannel.open(directory.resolve(name), options));
+        openFiles.add(file);
+        return file;
+    }
+
+    private final class ChannelFile implements DiskFile {
+        private final FileChannel channel;
+
+        ChannelFile(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public long getSize() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public int read(long position, ByteBuffer target) throws IOException {
+            int totalLength = 0;
+            while (target.hasRemaining()) {
+                int length = channel.read(target, position + totalLength);
+                if (length < 0) {
+                    break;
+                }
+                totalLength += length;
+            }
+            return totalLength;
+        }
+
+        @Override
+        public void write(long position, ByteBuffer source) throws IOException {
+            long nextPosition = position;
+            while (source.hasRemaining()) {
+                nextPosition += channel.write(source, nextPosition);
+            }
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            openFiles.remove(this);
+            channel.close();
+        }
+    }
+}

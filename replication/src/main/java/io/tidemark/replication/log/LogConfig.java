@@ -1,0 +1,132 @@
+package io.tidemark.replication.log;
+
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.replication.NodeIds;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The settings of one replica's log.
+ *
+ * @param retentionBytes the disk budget for segments and snapshots. The latest snapshot and the entries after it are kept
+ *     even if they exceed it
+ * @param bufferBytes the memory for recent entries, a power of two. It bounds how far a disk may lag
+ * @param electionTimeoutNs how long a leader may be silent before it is replaced
+ * @param pipelineDepth the largest number of uncommitted entries
+ * @param minAppendIntervalNs the shortest time between two entries. It saves syncs in a group for which no client waits
+ * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches
+ * @param preferredLeader the replica that campaigns first when the whole group starts
+ * @param lostReplica the replica that an operator has declared lost, or {@link #NO_REPLICA}. Recovery does not wait for
+ *     it. The declaration asserts that its process is stopped and that the other two disks are intact
+ */
+public record LogConfig(
+        long retentionBytes,
+        int bufferBytes,
+        long electionTimeoutNs,
+        int pipelineDepth,
+        long minAppendIntervalNs,
+        boolean isStandbyLazy,
+        int preferredLeader,
+        int lostReplica) {
+    public static final int NO_REPLICA = -1;
+    public static final int MIN_RETENTION_BYTES = 16 << 10;
+    public static final int MIN_BUFFER_BYTES = 2 * ReplicatedLog.MAX_ENTRY_LENGTH;
+
+    private static final long MIN_ELECTION_TIMEOUT_NS = 10_000_000;
+    private static final long MAX_DURATION_NS = 60_000_000_000L;
+
+    public LogConfig {
+        checkRange("retentionBytes", retentionBytes, MIN_RETENTION_BYTES, Long.MAX_VALUE);
+        checkRange("bufferBytes", bufferBytes, MIN_BUFFER_BYTES, 1 << 28);
+        checkRange("electionTimeoutNs", electionTimeoutNs, MIN_ELECTION_TIMEOUT_NS, MAX_DURATION_NS);
+        checkRange("pipelineDepth", pipelineDepth, 1, 1024);
+        checkRange("minAppendIntervalNs", minAppendIntervalNs, 0, MAX_DURATION_NS);
+        checkRange("preferredLeader", preferredLeader, 0, NodeIds.REPLICA_COUNT - 1);
+        checkRange("lostReplica", lostReplica, NO_REPLICA, NodeIds.REPLICA_COUNT - 1);
+        if (Integer.bitCount(bufferBytes) != 1) {
+            throw new InvalidInputException("bufferBytes must be a power of two, but is " + bufferBytes);
+        }
+    }
+
+    /** Returns a builder that holds the defaults. */
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    /** Returns how many bytes of entries are appended between two snapshots. */
+    public long getSnapshotIntervalBytes() {
+        return retentionBytes / 4;
+    }
+
+    private static void checkRange(String name, long value, long minValue, long maxValue) {
+        if (value < minValue || value > maxValue) {
+            throw new InvalidInputException(
+                    name + " must be from " + minValue + " to " + maxValue + ", but is " + value);
+        }
+    }
+
+    /** Sets the components of a {@link LogConfig} by name. */
+    public static final class Builder {
+        private long retentionBytes = 256 << 20;
+        private int bufferBytes = 4 << 20;
+        private long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(350);
+        private int pipelineDepth = 8;
+        private long minAppendIntervalNs;
+        private boolean isStandbyLazy = true;
+        private int preferredLeader;
+        private int lostReplica = NO_REPLICA;
+
+        private Builder() {}
+
+        public Builder setRetentionBytes(long retentionBytes) {
+            this.retentionBytes = retentionBytes;
+            return this;
+        }
+
+        public Builder setBufferBytes(int bufferBytes) {
+            this.bufferBytes = bufferBytes;
+            return this;
+        }
+
+        public Builder setElectionTimeoutNs(long electionTimeoutNs) {
+            this.electionTimeoutNs = electionTimeoutNs;
+            return this;
+        }
+
+        public Builder setPipelineDepth(int pipelineDepth) {
+            this.pipelineDepth = pipelineDepth;
+            return this;
+        }
+
+        public Builder setMinAppendIntervalNs(long minAppendIntervalNs) {
+            this.minAppendIntervalNs = minAppendIntervalNs;
+            return this;
+        }
+
+        public Builder setStandbyLazy(boolean isStandbyLazy) {
+            this.isStandbyLazy = isStandbyLazy;
+            return this;
+        }
+
+        public Builder setPreferredLeader(int preferredLeader) {
+            this.preferredLeader = preferredLeader;
+            return this;
+        }
+
+        public Builder setLostReplica(int lostReplica) {
+            this.lostReplica = lostReplica;
+            return this;
+        }
+
+        public LogConfig build() {
+            return new LogConfig(
+                    retentionBytes,
+                    bufferBytes,
+                    electionTimeoutNs,
+                    pipelineDepth,
+                    minAppendIntervalNs,
+                    isStandbyLazy,
+                    preferredLeader,
+                    lostReplica);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package io.tidemark.replication.log.store;
+
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.io.FileDisk;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Reads the committed entries in a replica's directory, from the oldest snapshot that the retained log continues. It writes
+ * nothing and keeps no file open, so the replica may be running: the reader then ends at what was committed when it was
+ * created.
+ *
+ * <p>An entry counts as committed once a later record says so. A leader appends such a record when it becomes idle.
+ */
+public final class CommittedLogReader {
+    private final Disk disk;
+    private final SegmentScanner scanner;
+    private final Snapshot snapshot;
+    private final Iterator<Segment> remainingSegments;
+    private long commitIndex;
+    private long lastReadIndex;
+    private boolean isSegmentOpen;
+
+    public CommittedLogReader(Path directory) throws IOException {
+        this(new FileDisk(directory, () -> {}));
+    }
+
+    public CommittedLogReader(Disk disk) throws IOException {
+        this.disk = disk;
+        scanner = new SegmentScanner(disk);
+        snapshot = findOldestSnapshot(verifySegments());
+        lastReadIndex = snapshot.index();
+        commitIndex = Math.max(commitIndex, snapshot.index());
+        remainingSegments = scanner.findSegmentsFrom(snapshot.index() + 1).iterator();
+    }
+
+    /** Returns the index behind which reading starts. It is 0 if the whole log is retained. */
+    public long getSnapshotIndex() {
+        return snapshot.index();
+    }
+
+    /** Returns the index at which reading ends. */
+    public long getCommitIndex() {
+        return commitIndex;
+    }
+
+    /** Passes the state at {@link #getSnapshotIndex} to {@code reader}. Does nothing if that index is 0. */
+    public void loadSnapshot(Snapshot.StateReader reader) throws IOException {
+        if (snapshot.index() > 0) {
+            try (DiskFile file = disk.openReadOnlyFile(SnapshotFile.FILE_NAMES.formatName(snapshot.index()))) {
+                SnapshotFile.readState(file, snapshot, reader);
+            }
+        }
+    }
+
+    /**
+     * Moves to the next committed entry that has a payload. Returns false if there is none.
+     *
+     * @throws IOException if the running replica has trimmed the entry in the meantime
+     */
+    public boolean nextEntry() throws IOException {
+        while (lastReadIndex < commitIndex) {
+            if (!isSegmentOpen || !scanner.nextRecord()) {
+                openNextSegment();
+            } else if (getEntry().getIndex() == lastReadIndex + 1) {
+                lastReadIndex++;
+                if (getEntry().getPayloadLength() > 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns a batch whose current record is the entry. It is valid until {@link #nextEntry} is called again. */
+    public RecordBatch getEntry() {
+        return scanner.getRecord();
+    }
+
+    private void openNextSegment() throws IOException {
+        isSegmentOpen = remainingSegments.hasNext() && tryOpenSegment(remainingSegments.next());
+        if (!isSegmentOpen) {
+            throw new IOException("entry " + (lastReadIndex + 1) + " in " + disk
+                    + " was trimmed while it was being read: read again, or raise the retention budget");
+        }
+    }
+
+    private boolean tryOpenSegment(Segment segment) throws IOException {
+        try {
+            scanner.openSegment(segment);
+            return true;
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    /** Scans backward up to the first gap, finds the commit index, and returns the first index behind that gap. */
+    private long verifySegments() throws IOException {
+        List<Segment> segments = scanner.findSegmentsFrom(1);
+        long firstIndex = 1;
+        for (int i = segments.size() - 1; i >= 0 && tryOpenSegment(segments.get(i)); i--) {
+            while (scanner.nextRecord()) {
+                commitIndex = Math.max(commitIndex, getEntry().getCommitIndex());
+            }
+            if (i + 1 < segments.size() && !scanner.isContinuedBy(segments.get(i + 1))) {
+                break;
+            }
+            firstIndex = segments.get(i).getFirstIndex();
+        }
+        return firstIndex;
+    }
+
+    private Snapshot findOldestSnapshot(long firstIndex) throws IOException {
+        if (firstIndex == 1) {
+            return Snapshot.INITIAL;
+        }
+        for (long index : SnapshotFile.FILE_NAMES.listNumbers(disk)) {
+            if (index + 1 >= firstIndex) {
+                try (DiskFile file = disk.openReadOnlyFile(SnapshotFile.FILE_NAMES.formatName(index))) {
+                    if (SnapshotFile.isIntact(file)) {
+                        return SnapshotFile.readHeader(file).orElseThrow();
+                    }
+                }
+            }
+        }
+        throw new IOException("the log in " + disk + " is intact from entry " + firstIndex
+                + " on, but no intact snapshot covers the entries before it");
+    }
+}

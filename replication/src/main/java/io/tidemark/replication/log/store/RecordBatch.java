@@ -1,0 +1,180 @@
+package io.tidemark.replication.log.store;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.tidemark.replication.io.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A reusable buffer of consecutive log records, with a cursor. A record has the same bytes on disk and on the wire, so the
+ * checksum that the leader computes protects it everywhere.
+ *
+ * <pre>
+ *  0 int32 CRC-32C of bytes 4 to the end of the payload
+ *  4 int32 payload length
+ *  8 int64 index
+ * 16 int64 term
+ * 24 int64 term of the previous entry
+ * 32 int64 commit index at the time of the append
+ * 40       payload, padded with zeros to a multiple of 8 bytes
+ * </pre>
+ */
+public final class RecordBatch {
+    static final int HEADER_LENGTH = 40;
+
+    private static final int ALIGNMENT = 8;
+    private static final int PAYLOAD_LENGTH_OFFSET = 4;
+    private static final int INDEX_OFFSET = 8;
+    private static final int TERM_OFFSET = 16;
+    private static final int PREVIOUS_TERM_OFFSET = 24;
+    private static final int COMMIT_INDEX_OFFSET = 32;
+
+    private final CRC32C checksum = new CRC32C();
+    private byte[] bytes = new byte[1024];
+    private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+    private int length;
+    private int recordOffset;
+    private int nextRecordOffset;
+
+    static int computeRecordLength(int payloadLength) {
+        return HEADER_LENGTH + BitUtil.align(payloadLength, ALIGNMENT);
+    }
+
+    /** Replaces the content and moves the cursor before the first record. */
+    public void copyFrom(DirectBuffer source, int offset, int sourceLength) {
+        source.getBytes(offset, resetContent(sourceLength), 0, sourceLength);
+    }
+
+    /** Moves to the next record. Returns false at the end of the batch and at a damaged record. */
+    public boolean nextRecord() {
+        if (!isIntactAt(nextRecordOffset)) {
+            return false;
+        }
+        recordOffset = nextRecordOffset;
+        nextRecordOffset += computeRecordLength(getPayloadLength());
+        return true;
+    }
+
+    /** Returns whether no bytes follow the current record. */
+    public boolean isAtEnd() {
+        return nextRecordOffset >= length;
+    }
+
+    public DirectBuffer getBuffer() {
+        return buffer;
+    }
+
+    /** Returns the length of all records together. They start at offset 0 of {@link #getBuffer}. */
+    public int getLength() {
+        return length;
+    }
+
+    public long getIndex() {
+        return buffer.getLong(recordOffset + INDEX_OFFSET, LITTLE_ENDIAN);
+    }
+
+    public long getTerm() {
+        return buffer.getLong(recordOffset + TERM_OFFSET, LITTLE_ENDIAN);
+    }
+
+    public long getPreviousTerm() {
+        return buffer.getLong(recordOffset + PREVIOUS_TERM_OFFSET, LITTLE_ENDIAN);
+    }
+
+    public long getCommitIndex() {
+        return buffer.getLong(recordOffset + COMMIT_INDEX_OFFSET, LITTLE_ENDIAN);
+    }
+
+    public int getPayloadOffset() {
+        return recordOffset + HEADER_LENGTH;
+    }
+
+    public int getPayloadLength() {
+        return buffer.getInt(recordOffset + PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN);
+    }
+
+    int getRecordOffset() {
+        return recordOffset;
+    }
+
+    int getRecordLength() {
+        return nextRecordOffset - recordOffset;
+    }
+
+    /** Replaces the content with one record, and moves the cursor to it. */
+    void encodeRecord(
+            long index,
+            long term,
+            long previousTerm,
+            long commitIndex,
+            DirectBuffer payload,
+            int payloadOffset,
+            int payloadLength) {
+        resetContent(computeRecordLength(payloadLength));
+        buffer.putLong(length - ALIGNMENT, 0);
+        buffer.putInt(PAYLOAD_LENGTH_OFFSET, payloadLength, LITTLE_ENDIAN);
+        buffer.putLong(INDEX_OFFSET, index, LITTLE_ENDIAN);
+        buffer.putLong(TERM_OFFSET, term, LITTLE_ENDIAN);
+        buffer.putLong(PREVIOUS_TERM_OFFSET, previousTerm, LITTLE_ENDIAN);
+        buffer.putLong(COMMIT_INDEX_OFFSET, commitIndex, LITTLE_ENDIAN);
+        buffer.putBytes(HEADER_LENGTH, payload, payloadOffset, payloadLength);
+        buffer.putInt(0, computeChecksum(0, payloadLength), LITTLE_ENDIAN);
+        nextRecordOffset = length;
+    }
+
+    /** Replaces the content with up to {@code maxLength} bytes of a file. */
+    void readFrom(DiskFile file, long position, int maxLength) throws IOException {
+        length = file.read(position, ByteBuffer.wrap(resetContent(maxLength), 0, maxLength));
+    }
+
+    /** Skips damaged bytes, and moves to the next intact record that was appended within {@code term}, if any. */
+    boolean findNextRecord(long term) {
+        for (; nextRecordOffset + HEADER_LENGTH <= length; nextRecordOffset += ALIGNMENT) {
+            if (buffer.getLong(nextRecordOffset + TERM_OFFSET, LITTLE_ENDIAN) == term
+                    && buffer.getLong(nextRecordOffset + PREVIOUS_TERM_OFFSET, LITTLE_ENDIAN) == term
+                    && nextRecord()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Moves the cursor before the first record. */
+    void rewind() {
+        recordOffset = 0;
+        nextRecordOffset = 0;
+    }
+
+    /** Rewinds, and returns the array whose first {@code newLength} bytes the caller fills. */
+    byte[] resetContent(int newLength) {
+        if (newLength > bytes.length) {
+            bytes = new byte[Math.max(newLength, bytes.length + bytes.length / 2)];
+            buffer.wrap(bytes);
+        }
+        length = newLength;
+        rewind();
+        return bytes;
+    }
+
+    private boolean isIntactAt(int offset) {
+        int maxPayloadLength = length - offset - HEADER_LENGTH;
+        if (maxPayloadLength < 0) {
+            return false;
+        }
+        int payloadLength = buffer.getInt(offset + PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN);
+        return payloadLength >= 0
+                && payloadLength <= maxPayloadLength / ALIGNMENT * ALIGNMENT
+                && buffer.getInt(offset, LITTLE_ENDIAN) == computeChecksum(offset, payloadLength);
+    }
+
+    private int computeChecksum(int offset, int payloadLength) {
+        checksum.reset();
+        checksum.update(bytes, offset + Integer.BYTES, HEADER_LENGTH - Integer.BYTES + payloadLength);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,153 @@
+package io.tidemark.replication.log.store;
+
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of the log: a {@link FileHeader} with the sequence number, then consecutive records, then zeros or the stale
+ * records of a recycled file. A <em>position</em> counts record bytes across all segments since the process started.
+ */
+final class Segment {
+    static final NumberedFiles FILE_NAMES = new NumberedFiles("segment-");
+
+    private static final ByteBuffer ZEROS = ByteBuffer.allocate(64 << 10).asReadOnlyBuffer();
+
+    private final long sequence;
+    private final long preparedSize;
+    private final IntArrayList recordEnds = new IntArrayList();
+    private long firstIndex;
+    private long previousTerm;
+    private long startPosition;
+    private @Nullable DiskFile file;
+
+    Segment(long sequence, long preparedSize) {
+        this.sequence = sequence;
+        this.preparedSize = preparedSize;
+    }
+
+    /** Reads the header and the first record of a file. Returns null unless both are intact. */
+    static @Nullable Segment inspectFile(Disk disk, long sequence, RecordBatch records) throws IOException {
+        try (DiskFile file = disk.openReadOnlyFile(FILE_NAMES.formatName(sequence))) {
+            if (FileHeader.readFields(file)
+                    .filter(fields -> fields[0] == sequence)
+                    .isEmpty()) {
+                return null;
+            }
+            records.readFrom(file, FileHeader.LENGTH, RecordBatch.HEADER_LENGTH);
+            int payloadLength = (int) Math.min(Math.max(0, records.getPayloadLength()), file.getSize());
+            records.readFrom(file, FileHeader.LENGTH, RecordBatch.computeRecordLength(payloadLength));
+            if (!records.nextRecord()) {
+                return null;
+            }
+            Segment segment = new Segment(sequence, file.getSize());
+            segment.setFirstRecord(records);
+            return segment;
+        }
+    }
+
+    /**
+     * Creates the file, or takes over that of {@code recycledSegment}, and writes every block of it, so that a later sync
+     * has no file system metadata to flush. Blocks.
+     */
+    DiskFile prepareFile(Disk disk, @Nullable Segment recycledSegment) throws IOException {
+        if (recycledSegment != null) {
+            recycledSegment.closeFile();
+            disk.renameFile(recycledSegment.getName(), getName());
+        }
+        DiskFile preparedFile = disk.openFile(getName());
+        if (recycledSegment != null) {
+            // The old header does not match the new name, so the file is ignored until its first record is erased.
+            preparedFile.write(FileHeader.LENGTH, ZEROS.slice(0, RecordBatch.HEADER_LENGTH));
+            preparedFile.sync();
+        }
+        for (long offset = preparedFile.getSize(); offset < preparedSize; offset += ZEROS.capacity()) {
+            preparedFile.write(offset, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), preparedSize - offset)));
+        }
+        FileHeader.writeFields(preparedFile, sequence);
+        preparedFile.sync();
+        disk.syncDirectory();
+        return preparedFile;
+    }
+
+    /** Reads everything behind the file header into {@code records}. */
+    void readContent(Disk disk, RecordBatch records) throws IOException {
+        try (DiskFile readOnlyFile = disk.openReadOnlyFile(getName())) {
+            records.readFrom(readOnlyFile, FileHeader.LENGTH, Math.toIntExact(readOnlyFile.getSize()));
+        }
+    }
+
+    void setFirstRecord(RecordBatch record) {
+        firstIndex = record.getIndex();
+        previousTerm = record.getPreviousTerm();
+    }
+
+    void setStartPosition(long startPosition) {
+        this.startPosition = startPosition;
+    }
+
+    void addRecord(int recordLength) {
+        recordEnds.addInt(Math.toIntExact(getEndPosition() - startPosition + recordLength));
+    }
+
+    boolean hasSpace(int recordLength) {
+        return toFileOffset(getEndPosition()) + recordLength <= preparedSize;
+    }
+
+    /** Returns the position at which the record {@code index} starts, which is where its predecessor ends. */
+    long getPosition(long index) {
+        return index == firstIndex ? startPosition : startPosition + recordEnds.getInt((int) (index - firstIndex - 1));
+    }
+
+    long getEndPosition() {
+        return getPosition(getLastIndex() + 1);
+    }
+
+    long toFileOffset(long position) {
+        return FileHeader.LENGTH + position - startPosition;
+    }
+
+    long getFileSize() {
+        return Math.max(preparedSize, toFileOffset(getEndPosition()));
+    }
+
+    String getName() {
+        return FILE_NAMES.formatName(sequence);
+    }
+
+    long getFirstIndex() {
+        return firstIndex;
+    }
+
+    /** Returns the index of the last added record, which a later segment may have superseded. */
+    long getLastIndex() {
+        return firstIndex + recordEnds.size() - 1;
+    }
+
+    /** Returns the term of the entry before the first one. */
+    long getPreviousTerm() {
+        return previousTerm;
+    }
+
+    boolean isOpen() {
+        return file != null;
+    }
+
+    DiskFile getFile() {
+        return Objects.requireNonNull(file);
+    }
+
+    void setFile(DiskFile file) {
+        this.file = file;
+    }
+
+    void closeFile() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+    }
+}

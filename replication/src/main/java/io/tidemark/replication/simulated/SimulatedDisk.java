@@ -1,0 +1,329 @@
+package io.tidemark.replication.simulated;
+
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.io.StorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An in-memory directory with injectable faults. It outlives the processes that use it.
+ *
+ * <p>A task takes effect at the end of a random latency. A crash runs each task in progress up to a random file operation,
+ * so every intermediate state of a multi-step update is reachable.
+ */
+public final class SimulatedDisk implements Disk {
+    private static final int MAX_OPERATIONS_BEFORE_CRASH = 12;
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final Map<String, SimulatedFile> files = new TreeMap<>();
+    private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
+    private final List<Runnable> unsyncedDirectoryChanges = new ArrayList<>();
+    private final Map<Queue, ArrayDeque<Task>> queues = new EnumMap<>(Queue.class);
+    private final ArrayDeque<Task> finishedTasks = new ArrayDeque<>();
+    private Runnable wakeUp = () -> {};
+    private long minLatencyNs = 100_000;
+    private long maxLatencyNs = 500_000;
+    private long capacityBytes = Long.MAX_VALUE;
+    private boolean isNextSyncFailing;
+    private long remainingOperationCount = Long.MAX_VALUE;
+    private long crashCount;
+    private long syncCount;
+    private @Nullable IOException failure;
+
+    public SimulatedDisk(Scheduler scheduler, RandomGenerator random) {
+        this.scheduler = scheduler;
+        this.random = random;
+    }
+
+    /** Sets the callback that runs when {@link #pollCompletions} has work. */
+    public void setWakeUp(Runnable wakeUp) {
+        this.wakeUp = wakeUp;
+    }
+
+    /** Sets the range of the duration of each task that starts from now on. */
+    public void setLatency(long minLatencyNs, long maxLatencyNs) {
+        this.minLatencyNs = minLatencyNs;
+        this.maxLatencyNs = maxLatencyNs;
+    }
+
+    /** Makes every write fail that would grow the total size of the files beyond {@code capacityBytes}. */
+    public void setCapacity(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Makes the next file sync fail and discard part of that file's unsynced data. */
+    public void failNextSync() {
+        isNextSyncFailing = true;
+    }
+
+    public long getSyncCount() {
+        return syncCount;
+    }
+
+    public long getUsedBytes() {
+        return files.values().stream().mapToLong(SimulatedFile::getSize).sum();
+    }
+
+    /** Ends the process as {@code kill -9} does: its tasks stop, and its unsynced writes stay in the page cache. */
+    public void crashProcess() {
+        for (ArrayDeque<Task> tasks : queues.values()) {
+            if (!tasks.isEmpty()) {
+                remainingOperationCount = random.nextInt(MAX_OPERATIONS_BEFORE_CRASH);
+                runTask(tasks.remove());
+            }
+        }
+        remainingOperationCount = Long.MAX_VALUE;
+        queues.clear();
+        finishedTasks.clear();
+        failure = null;
+        crashCount++;
+    }
+
+    /** Ends the process, and discards none, some or all of the unsynced sectors and directory changes. */
+    public void losePower() {
+        crashProcess();
+        double survivalProbability = random.nextBoolean() ? 0 : random.nextDouble();
+        unsyncedDirectoryChanges.stream()
+                .filter(change -> random.nextDouble() < survivalProbability)
+                .forEach(Runnable::run);
+        replaceFiles(new TreeMap<>(durableFiles));
+        files.values().forEach(file -> file.losePower(random, survivalProbability));
+    }
+
+    /** Ends the process and deletes all files. */
+    public void wipe() {
+        crashProcess();
+        replaceFiles(Map.of());
+    }
+
+    public Backup createBackup() {
+        return new Backup(copyFiles(files));
+    }
+
+    /** Ends the process and rolls the directory back to {@code backup}. */
+    public void restoreBackup(Backup backup) {
+        crashProcess();
+        replaceFiles(copyFiles(backup.files));
+    }
+
+    /** Inverts one random bit of one random file. */
+    public void flipRandomBit() {
+        damageRandomFile(file -> file.flipBit(random.nextInt(file.getSize()), random.nextInt(Byte.SIZE)));
+    }
+
+    public void flipBit(String name, int position) {
+        Objects.requireNonNull(files.get(name), name).flipBit(position, random.nextInt(Byte.SIZE));
+    }
+
+    /** Removes a random suffix of one random file. */
+    public void truncateRandomFile() {
+        damageRandomFile(file -> file.truncate(random.nextInt(file.getSize())));
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public DiskFile openFile(String name) throws IOException {
+        countOperation();
+        if (!files.containsKey(name)) {
+            SimulatedFile file = new SimulatedFile();
+            files.put(name, file);
+            unsyncedDirectoryChanges.add(() -> durableFiles.put(name, file));
+        }
+        return new OpenFile(getFile(name));
+    }
+
+    @Override
+    public DiskFile openReadOnlyFile(String name) throws IOException {
+        return new OpenFile(getFile(name));
+    }
+
+    @Override
+    public void renameFile(String sourceName, String targetName) throws IOException {
+        countOperation();
+        SimulatedFile file = getFile(sourceName);
+        files.remove(sourceName);
+        files.put(targetName, file);
+        unsyncedDirectoryChanges.add(() -> {
+            durableFiles.values().remove(file);
+            durableFiles.put(targetName, file);
+        });
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        countOperation();
+        files.remove(name);
+        unsyncedDirectoryChanges.add(() -> durableFiles.remove(name));
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        countOperation();
+        replaceFiles(new TreeMap<>(files));
+    }
+
+    @Override
+    public void submitTask(Queue queue, Task task) {
+        ArrayDeque<Task> tasks = queues.computeIfAbsent(queue, key -> new ArrayDeque<>());
+        tasks.add(task);
+        if (tasks.size() == 1) {
+            startFirstTask(tasks);
+        }
+    }
+
+    @Override
+    public void pollCompletions() {
+        if (failure != null) {
+            throw new StorageException(this, failure);
+        }
+        while (!finishedTasks.isEmpty()) {
+            finishedTasks.remove().onComplete();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "the simulated disk";
+    }
+
+    private void startFirstTask(ArrayDeque<Task> tasks) {
+        long initialCrashCount = crashCount;
+        scheduler.schedule(random.nextLong(minLatencyNs, maxLatencyNs + 1), () -> {
+            if (crashCount == initialCrashCount) {
+                runTask(tasks.remove());
+                if (!tasks.isEmpty()) {
+                    startFirstTask(tasks);
+                }
+                wakeUp.run();
+            }
+        });
+    }
+
+    private void runTask(Task task) {
+        try {
+            task.run();
+            finishedTasks.add(task);
+        } catch (IOException e) {
+            failure = e;
+        }
+    }
+
+    private void countOperation() throws IOException {
+        if (remainingOperationCount-- <= 0) {
+            throw new IOException("the process has crashed");
+        }
+    }
+
+    private SimulatedFile getFile(String name) throws NoSuchFileException {
+        SimulatedFile file = files.get(name);
+        if (file == null) {
+            throw new NoSuchFileException(name);
+        }
+        return file;
+    }
+
+    private void replaceFiles(Map<String, SimulatedFile> newFiles) {
+        files.clear();
+        files.putAll(newFiles);
+        durableFiles.clear();
+        durableFiles.putAll(newFiles);
+        unsyncedDirectoryChanges.clear();
+    }
+
+    private void damageRandomFile(Consumer<SimulatedFile> damage) {
+        List<SimulatedFile> candidates =
+                files.values().stream().filter(file -> file.getSize() > 0).toList();
+        if (!candidates.isEmpty()) {
+            damage.accept(candidates.get(random.nextInt(candidates.size())));
+        }
+    }
+
+    private static Map<String, SimulatedFile> copyFiles(Map<String, SimulatedFile> source) {
+        Map<String, SimulatedFile> copies = new TreeMap<>();
+        source.forEach((name, file) -> copies.put(name, file.copy()));
+        return copies;
+    }
+
+    /** A copy of all files at one instant. */
+    public static final class Backup {
+        private final Map<String, SimulatedFile> files;
+
+        private Backup(Map<String, SimulatedFile> files) {
+            this.files = files;
+        }
+    }
+
+    private final class OpenFile implements DiskFile {
+        private final SimulatedFile file;
+        private boolean isClosed;
+
+        OpenFile(SimulatedFile file) {
+            this.file = file;
+        }
+
+        @Override
+        public long getSize() throws IOException {
+            checkOpen();
+            return file.getSize();
+        }
+
+        @Override
+        public int read(long position, ByteBuffer target) throws IOException {
+            checkOpen();
+            return file.read(position, target);
+        }
+
+        @Override
+        public void write(long position, ByteBuffer source) throws IOException {
+            checkOpen();
+            countOperation();
+            long growthBytes = position + source.remaining() - file.getSize();
+            if (growthBytes > 0 && getUsedBytes() + growthBytes > capacityBytes) {
+                throw new IOException("No space left on device");
+            }
+            file.write(position, source);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            checkOpen();
+            countOperation();
+            if (isNextSyncFailing) {
+                isNextSyncFailing = false;
+                file.losePower(random, 0.5);
+                throw new IOException("Input/output error");
+            }
+            syncCount++;
+            file.sync();
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+        }
+
+        private void checkOpen() throws ClosedChannelException {
+            if (isClosed) {
+                throw new ClosedChannelException();
+            }
+        }
+    }
+}
