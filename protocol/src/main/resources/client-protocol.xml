@@ -85,4 +85,31 @@
     <field name="requestId" id="1" type="int64"/>
     <field name="reason" id="2" type="Reason"/>
   </sbe:message>
+
+  <!-- A query or an operator's command, to a group's leader. Answered by one AdminReply. -->
+  <sbe:message name="AdminCall" id="40">
+    <field name="correlationId" id="1" type="int64"/>
+    <data name="request" id="2" type="Bytes" description="An AdminRequest as JSON"/>
+  </sbe:message>
+
+  <sbe:message name="AdminReply" id="41">
+    <field name="correlationId" id="1" type="int64"/>
+    <field name="status" id="2" type="AdminStatus"/>
+    <data name="body" id="3" type="Bytes" description="The result as JSON, or an error message in UTF-8"/>
+  </sbe:message>
+
+  <!-- In a ledger's log only: an operator's command and who sent it. -->
+  <sbe:message name="LoggedCommand" id="42">
+    <data name="actor" id="1" type="Text"/>
+    <data name="request" id="2" type="Bytes" description="A Submit as JSON, in the zlib format"/>
+  </sbe:message>
+
+  <!-- In a ledger's log only: a Transfer and who sent it. -->
+  <sbe:message name="LoggedTransfer" id="43">
+    <field name="transferId" id="1" type="int64"/>
+    <field name="amount" id="2" type="int64"/>
+    <field name="member" id="3" type="int32"/>
+    <field name="transferType" id="4" type="TransferType"/>
+    <data name="actor" id="5" type="Text"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -58,6 +58,7 @@
     <field name="price" id="1" type="int64"/>
     <field name="contract" id="2" type="int32"/>
     <field name="fromOperator" id="3" type="Flag"/>
+    <field name="wallTimeUs" id="4" type="int64" description="Of the log entry at the engine, for metrics"/>
   </sbe:message>
 
   <!-- Engine to the shard of the account's member, and to the shard of its group if that differs: one side of a
@@ -153,5 +154,49 @@
   <sbe:message name="ReduceFrozen" id="141">
     <field name="maxFrozen" id="1" type="int64"/>
     <field name="member" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Shard to every responsive gateway, behind the corrections that an operator's mark caused. For metrics. -->
+  <sbe:message name="CorrectionNotice" id="142">
+    <field name="markWallTimeUs" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Shard 0 rolls out an operator's change as messages 143 to 146 or a SetMark, followed by a ChangeEnd. -->
+  <sbe:message name="ReferenceChange" id="143">
+    <field name="updateCount" id="1" type="int32"/>
+    <data name="updates" id="2" type="Bytes" description="Each ReferenceUpdate in its binary form"/>
+  </sbe:message>
+
+  <sbe:message name="MemberToken" id="144">
+    <field name="member" id="1" type="int32"/>
+    <data name="tokenHash" id="2" type="Text"/>
+  </sbe:message>
+
+  <sbe:message name="KillSwitch" id="145">
+    <field name="party" id="1" type="int32" description="The index of the member, group or account"/>
+    <field name="partyType" id="2" type="PartyType"/>
+    <field name="engaged" id="3" type="Flag"/>
+  </sbe:message>
+
+  <!-- Ends the trading day. The next day's prices precede it. -->
+  <sbe:message name="CloseDay" id="146">
+    <field name="tradingDay" id="1" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="ChangeEnd" id="147">
+    <field name="changeNumber" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Any group to shard 0: the answer to a ChangeEnd. A shard that has work left answers again when it is done. -->
+  <sbe:message name="ChangeAck" id="148">
+    <field name="changeNumber" id="1" type="int64"/>
+    <field name="exceededLimitCount" id="2" type="int32" description="Changed limits that lots in use exceed"/>
+    <field name="complete" id="3" type="Flag"/>
+  </sbe:message>
+
+  <!-- Sent on a CloseDay. Engine to every shard, behind the day's last fill. Gateway to every engine, behind the
+       day's last order. -->
+  <sbe:message name="DayClosed" id="149">
+    <field name="tradingDay" id="1" type="int32"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -45,6 +45,17 @@
     <validValue name="FALSE">0</validValue>
     <validValue name="TRUE">1</validValue>
   </enum>
+  <enum name="AdminStatus" encodingType="uint8">
+    <validValue name="OK">0</validValue>
+    <validValue name="INVALID_REQUEST">1</validValue>
+    <validValue name="NOT_AUTHORIZED">2</validValue>
+    <validValue name="RETRY" description="The node is not the leader or is overloaded">3</validValue>
+  </enum>
+  <enum name="PartyType" encodingType="uint8">
+    <validValue name="MEMBER">0</validValue>
+    <validValue name="GROUP">1</validValue>
+    <validValue name="ACCOUNT">2</validValue>
+  </enum>
   <enum name="Reason" encodingType="uint8">
     <validValue name="NONE">0</validValue>
     <validValue name="UNKNOWN_ACCOUNT">1</validValue>

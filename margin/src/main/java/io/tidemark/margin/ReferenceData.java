@@ -62,8 +62,13 @@ public final class ReferenceData {
 
     /** Returns the data after {@code update}, or throws an {@code InvalidInputException} that names the bad field. */
     public ReferenceData apply(ReferenceUpdate update) {
+        return applyAll(List.of(update));
+    }
+
+    /** Applies {@code updates} in order, at the cost of one copy of the data. */
+    public ReferenceData applyAll(List<? extends ReferenceUpdate> updates) {
         ReferenceDataBuilder builder = toBuilder();
-        update.applyTo(builder);
+        updates.forEach(update -> update.applyTo(builder));
         return builder.build();
     }
 

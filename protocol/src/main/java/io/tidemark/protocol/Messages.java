@@ -4,12 +4,15 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MessageHeaderDecoder;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
-/** Reads and writes the SBE header that precedes every message. Nothing here allocates. */
+/** Reads and writes the SBE header that precedes every message. Only {@link #encode} allocates. */
 public final class Messages {
     public static final int HEADER_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH;
 
@@ -43,6 +46,13 @@ public final class Messages {
         buffer.putLong(offset, header, LITTLE_ENDIAN);
         encoder.wrap(buffer, offset + HEADER_LENGTH);
         return encoder;
+    }
+
+    /** Returns a whole message whose fields {@code writeFields} sets. It allocates, so it is for rare messages. */
+    public static <E extends MessageEncoderFlyweight> byte[] encode(E encoder, Consumer<E> writeFields) {
+        ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+        writeFields.accept(wrapEncoder(encoder, buffer, 0));
+        return Arrays.copyOf(buffer.byteArray(), HEADER_LENGTH + encoder.encodedLength());
     }
 
     public static Flag toFlag(boolean value) {

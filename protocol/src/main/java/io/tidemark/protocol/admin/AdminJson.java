@@ -1,0 +1,120 @@
+package io.tidemark.protocol.admin;
+
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.lang.reflect.RecordComponent;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.EnumNamingStrategies;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The JSON form of the admin records: names in snake case, enums in lower case. Thread-safe. */
+public final class AdminJson {
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .annotationIntrospector(new RequiredPrimitives())
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .build();
+
+    private AdminJson() {}
+
+    public static byte[] write(Object value) {
+        return MAPPER.writeValueAsBytes(value);
+    }
+
+    public static String writeIndented(Object value) {
+        return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value);
+    }
+
+    /**
+     * Parses untrusted input. Every record component that is not {@code @Nullable} is required.
+     *
+     * @throws InvalidInputException naming the malformed, unknown or missing field
+     */
+    public static <T> T read(byte[] json, Class<T> type) {
+        try {
+            T value = MAPPER.readValue(json, type);
+            checkPresent("body", value);
+            return value;
+        } catch (JacksonException error) {
+            String path = error.getPath().stream()
+                    .map(step -> Objects.toString(step.getPropertyName(), Integer.toString(step.getIndex())))
+                    .collect(Collectors.joining("."));
+            String problem = error.getCause() instanceof InvalidInputException cause
+                    ? cause.getMessage()
+                    : error.getOriginalMessage();
+            throw new InvalidInputException((path.isEmpty() ? "body" : path) + ": " + problem, error);
+        }
+    }
+
+    /** Parses a node's answer to {@code request}. */
+    public static <R> R readResult(byte[] json, AdminRequest<R> request) {
+        return MAPPER.readValue(json, getResultType(request.getClass()));
+    }
+
+    /** Builds the codecs that a node of {@code role} needs. It takes hundreds of milliseconds on a fresh JVM. */
+    public static void warmUp(Role role) {
+        read(write(new AdminRequest.GetCounters()), AdminRequest.class);
+        write(new Counters(Map.of(Counters.ORDERS, 0L), Map.of()));
+        if (role == Role.LEDGER) {
+            // Every replica of a shard parses commands on its event loop.
+            read(
+                    write(new LedgerRequest.Submit("key", new Command.SetKillSwitch(Scope.MEMBER, "id", false))),
+                    AdminRequest.class);
+            for (Class<?> command : Command.class.getPermittedSubclasses()) {
+                MAPPER.readerFor(command);
+                MAPPER.writerFor(command);
+            }
+        }
+    }
+
+    private static JavaType getResultType(Class<?> requestClass) {
+        return MAPPER.getTypeFactory().findTypeParameters(MAPPER.constructType(requestClass), AdminRequest.class)[0];
+    }
+
+    private static void checkPresent(String field, @Nullable Object value) {
+        if (value == null) {
+            throw new InvalidInputException(field + " is required");
+        } else if (value instanceof List<?> elements) {
+            elements.forEach(element -> checkPresent("every element of " + field, element));
+        } else if (value instanceof Record) {
+            for (RecordComponent component : value.getClass().getRecordComponents()) {
+                Object child = readComponent(value, component);
+                if (child != null || !component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+                    checkPresent(component.getName().replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT), child);
+                }
+            }
+        }
+    }
+
+    private static @Nullable Object readComponent(Object owner, RecordComponent component) {
+        try {
+            return component.getAccessor().invoke(owner);
+        } catch (ReflectiveOperationException error) {
+            throw new LinkageError("record " + owner.getClass().getName() + " must be public", error);
+        }
+    }
+
+    /** Without this, an omitted limit would be read as 0 and an omitted flag as false. */
+    private static final class RequiredPrimitives extends JacksonAnnotationIntrospector {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
+            return member.getRawType().isPrimitive();
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.protocol.admin;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.protocol.Role;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to a group's leader, with a result of type {@code R}. A node serves every request in the same way:
+ *
+ * <ol>
+ *   <li>It checks {@link #isAllowedFor} and {@link #isServedBy}.
+ *   <li>For a {@link LedgerRequest.Submit} only, it appends {@link AdminCodec#encodeLoggedCommand} to the log.
+ *   <li>It waits for a read barrier, then calls {@link #readResult} on the event-loop thread. Results are immutable, so
+ *       any thread may encode them.
+ * </ol>
+ *
+ * Every request may be sent again after a failover.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface AdminRequest<R>
+        permits AdminRequest.GetCounters,
+                AdminRequest.GetHeldFunds,
+                AdminRequest.GetIdleLots,
+                AdminRequest.GetEngineProgress,
+                GatewayQuery,
+                LedgerRequest {
+    boolean isServedBy(Role role);
+
+    default boolean isAllowedFor(Principal principal) {
+        return principal.role() != AccessRole.MEMBER;
+    }
+
+    /** Reads the result, or throws an {@code InvalidInputException} that names the bad field. Changes no state. */
+    R readResult(GroupView view);
+
+    /** Reads the counters of any group. */
+    record GetCounters() implements AdminRequest<Counters> {
+        @Override
+        public boolean isServedBy(Role role) {
+            return true;
+        }
+
+        @Override
+        public Counters readResult(GroupView view) {
+            return view.getCounters();
+        }
+    }
+
+    /** Reads the funds that a gateway or an engine holds. */
+    record GetHeldFunds(@Nullable String member) implements AdminRequest<List<HeldFunds>> {
+        @Override
+        public boolean isServedBy(Role role) {
+            return role != Role.LEDGER;
+        }
+
+        @Override
+        public boolean isAllowedFor(Principal principal) {
+            return principal.canRead(member);
+        }
+
+        @Override
+        public List<HeldFunds> readResult(GroupView view) {
+            return ((GroupView.HolderView) view).listHeldFunds(member);
+        }
+    }
+
+    /** Reads a gateway's idle weighted lots of each of {@code resources}, in the same order. */
+    record GetIdleLots(List<Long> resources) implements AdminRequest<List<Long>> {
+        public GetIdleLots {
+            resources = List.copyOf(resources);
+            Page.checkRowCount("resources", resources.size());
+        }
+
+        @Override
+        public boolean isServedBy(Role role) {
+            return role == Role.GATEWAY;
+        }
+
+        @Override
+        public List<Long> readResult(GroupView view) {
+            return resources.stream()
+                    .map(((GroupView.GatewayView) view)::getIdleLots)
+                    .toList();
+        }
+    }
+
+    /** Reads, for each shard, what it must have received to reflect the engine's fills and marks so far. */
+    record GetEngineProgress() implements AdminRequest<List<FeedPosition>> {
+        @Override
+        public boolean isServedBy(Role role) {
+            return role == Role.ENGINE;
+        }
+
+        @Override
+        public List<FeedPosition> readResult(GroupView view) {
+            return ((GroupView.EngineView) view).listFeedPositions();
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.tidemark.protocol.admin;
+
+/**
+ * The record of a command or a transfer.
+ *
+ * @param timeUs the Unix time at which it was recorded, adjusted by microseconds to be unique in the cluster
+ * @param key the idempotency key of a command, or the transfer id
+ * @param detail the cause of a rejection, the groups that have yet to answer, or a remark on the outcome
+ */
+public record Change(long timeUs, String actor, String key, String description, Status status, String detail) {
+    public enum Status {
+        /** Committed and irrevocable, but not yet in force everywhere. */
+        IN_PROGRESS,
+        COMPLETED,
+        /** Nothing was changed. */
+        REJECTED
+    }
+}

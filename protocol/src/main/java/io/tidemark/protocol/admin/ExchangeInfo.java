@@ -1,0 +1,40 @@
+package io.tidemark.protocol.admin;
+
+import io.tidemark.protocol.admin.FixedPoint.Cents;
+import io.tidemark.protocol.admin.FixedPoint.Price;
+import io.tidemark.protocol.admin.FixedPoint.Rate;
+import java.util.List;
+
+/**
+ * The current reference data that every member may see. A product's or a contract's index is its list position.
+ *
+ * @param tradingDay starts at 1 and increases with each settlement
+ */
+public record ExchangeInfo(int tradingDay, List<ProductInfo> products, List<ContractInfo> contracts) {
+    public record ProductInfo(
+            String product,
+            @Rate long marginRate,
+            @Cents long calendarCharge,
+            long memberLimit,
+            long groupLimit,
+            long maxOrderQuantity) {}
+
+    public record ContractInfo(
+            String contract,
+            String product,
+            int engine,
+            @Price long multiplier,
+            @Price long tickSize,
+            @Price long settlementPrice,
+            @Price long lowerLimit,
+            @Price long upperLimit,
+            @Cents long minMargin,
+            int weight,
+            @Price long mark) {}
+
+    /** {@code group} is empty for an account that belongs to no group. */
+    public record AccountInfo(
+            String account, int accountIndex, String member, int memberIndex, int gateway, String group) {}
+
+    public record KillSwitchInfo(Scope scope, String id) {}
+}

@@ -1,0 +1,60 @@
+package io.tidemark.protocol.admin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What queries read of a state machine. Only the event-loop thread may call, between entries. No method changes the
+ * state, and one that is given an unknown name throws an {@code InvalidInputException}.
+ */
+public interface GroupView {
+    Counters getCounters();
+
+    /** Returns the token hash that a command set for {@code member}. It replaces the one in the configuration. */
+    @Nullable
+    String findTokenHash(String member);
+
+    /** A gateway or an engine. */
+    interface HolderView extends GroupView {
+        /** Lists {@code member}, or every member if it is null. Rows that hold nothing may be left out. */
+        List<HeldFunds> listHeldFunds(@Nullable String member);
+    }
+
+    interface GatewayView extends HolderView {
+        /** Returns the idle amount of an escrow resource. The id comes from a client and may be invalid. */
+        long getIdleLots(long resource);
+
+        Page<GatewayQuery.OpenOrder> listOrders(GatewayQuery.ListOrders query);
+
+        Page<GatewayQuery.AccountPosition> listPositions(GatewayQuery.ListPositions query);
+    }
+
+    interface EngineView extends HolderView {
+        /** Returns one position per shard. It includes the marks of trades that are not published yet. */
+        List<FeedPosition> listFeedPositions();
+    }
+
+    /** Each method answers the {@link LedgerRequest} of the same name. */
+    interface LedgerView extends GroupView {
+        /** Returns the record of a submitted command, unless its key was first used for a different command. */
+        Change getOutcome(LedgerRequest.Submit request);
+
+        Change getChange(String key);
+
+        List<Change> listChanges(LedgerRequest.ListChanges query);
+
+        Page<LedgerFunds> listFunds(LedgerRequest.ListFunds query);
+
+        Page<ExchangeInfo.AccountInfo> listAccounts(LedgerRequest.ListAccounts query);
+
+        List<LedgerLimit> listLimits(LedgerRequest.ListLimits query);
+
+        Statement getStatement(LedgerRequest.GetStatement query);
+
+        ExchangeInfo getExchange();
+
+        List<ExchangeInfo.KillSwitchInfo> listKillSwitches();
+
+        LedgerProgress getProgress();
+    }
+}

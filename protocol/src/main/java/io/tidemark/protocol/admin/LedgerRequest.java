@@ -1,0 +1,142 @@
+package io.tidemark.protocol.admin;
+
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.GroupView.LedgerView;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request to a ledger shard. Every shard knows the reference data, and only its own members' funds. */
+public sealed interface LedgerRequest<R> extends AdminRequest<R> {
+    /** The shard that puts all commands in order and rolls them out. */
+    int AUTHORITY_SHARD = 0;
+
+    R readFrom(LedgerView ledger);
+
+    @Override
+    default R readResult(GroupView view) {
+        return readFrom((LedgerView) view);
+    }
+
+    @Override
+    default boolean isServedBy(Role role) {
+        return role == Role.LEDGER;
+    }
+
+    /** A query that a member may send about itself. A null member selects all, where the query allows it. */
+    sealed interface MemberQuery<R> extends LedgerRequest<R> {
+        @Nullable
+        String member();
+
+        @Override
+        default boolean isAllowedFor(Principal principal) {
+            return principal.canRead(member());
+        }
+    }
+
+    /**
+     * Applies {@code command} once per {@code key}, at {@link #AUTHORITY_SHARD}. Poll {@link GetChange} while the result
+     * is in progress.
+     */
+    record Submit(String key, Command command) implements LedgerRequest<Change> {
+        public Submit {
+            if (!key.matches("[!-~]{1,128}")) {
+                throw new InvalidInputException(
+                        "key " + Decimals.quote(key) + " must have 1 to 128 printable ASCII characters");
+            }
+        }
+
+        @Override
+        public boolean isAllowedFor(Principal principal) {
+            return principal.role() == AccessRole.OPERATOR;
+        }
+
+        @Override
+        public Change readFrom(LedgerView ledger) {
+            return ledger.getOutcome(this);
+        }
+    }
+
+    /** Reads the record of the command that was submitted with {@code key}. */
+    record GetChange(String key) implements LedgerRequest<Change> {
+        @Override
+        public Change readFrom(LedgerView ledger) {
+            return ledger.getChange(key);
+        }
+    }
+
+    /** Lists the shard's commands and transfers with a time before {@code beforeTimeUs}, newest first. */
+    record ListChanges(long beforeTimeUs, int maxCount) implements LedgerRequest<List<Change>> {
+        public ListChanges {
+            Page.checkRowCount("max_count", maxCount);
+        }
+
+        @Override
+        public List<Change> readFrom(LedgerView ledger) {
+            return ledger.listChanges(this);
+        }
+    }
+
+    record ListFunds(@Nullable String member, Page.Cursor start) implements MemberQuery<Page<LedgerFunds>> {
+        @Override
+        public Page<LedgerFunds> readFrom(LedgerView ledger) {
+            return ledger.listFunds(this);
+        }
+    }
+
+    record ListAccounts(@Nullable String member, Page.Cursor start)
+            implements MemberQuery<Page<ExchangeInfo.AccountInfo>> {
+        @Override
+        public Page<ExchangeInfo.AccountInfo> readFrom(LedgerView ledger) {
+            return ledger.listAccounts(this);
+        }
+    }
+
+    /** Lists the position limits whose held lots are the largest fraction of the limit. Null selects any. */
+    record ListLimits(@Nullable Scope scope, @Nullable String id, int maxCount)
+            implements LedgerRequest<List<LedgerLimit>> {
+        public ListLimits {
+            Page.checkRowCount("max_count", maxCount);
+        }
+
+        @Override
+        public List<LedgerLimit> readFrom(LedgerView ledger) {
+            return ledger.listLimits(this);
+        }
+    }
+
+    record GetStatement(String member, int tradingDay) implements MemberQuery<Statement> {
+        @Override
+        public Statement readFrom(LedgerView ledger) {
+            return ledger.getStatement(this);
+        }
+    }
+
+    record GetExchange() implements LedgerRequest<ExchangeInfo> {
+        @Override
+        public boolean isAllowedFor(Principal principal) {
+            return true;
+        }
+
+        @Override
+        public ExchangeInfo readFrom(LedgerView ledger) {
+            return ledger.getExchange();
+        }
+    }
+
+    /** Lists the kill switches that are engaged. */
+    record ListKillSwitches() implements LedgerRequest<List<ExchangeInfo.KillSwitchInfo>> {
+        @Override
+        public List<ExchangeInfo.KillSwitchInfo> readFrom(LedgerView ledger) {
+            return ledger.listKillSwitches();
+        }
+    }
+
+    record GetLedgerProgress() implements LedgerRequest<LedgerProgress> {
+        @Override
+        public LedgerProgress readFrom(LedgerView ledger) {
+            return ledger.getProgress();
+        }
+    }
+}

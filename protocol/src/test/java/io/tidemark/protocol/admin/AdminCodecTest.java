@@ -1,0 +1,119 @@
+package io.tidemark.protocol.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.LedgerRequest.Submit;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.LoggedCommandDecoder;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdminCodecTest {
+    private static final Principal MEMBER = new Principal("M1", AccessRole.MEMBER);
+    private static final Principal READER = new Principal("auditor", AccessRole.READ_ONLY);
+    private static final Principal OPERATOR = new Principal("operator", AccessRole.OPERATOR);
+
+    @Test
+    void resultShowsMoneyAsDecimalStringsAndParsesToItsDeclaredType() {
+        List<HeldFunds> result = List.of(new HeldFunds(3, 1_250, -5));
+
+        byte[] json = AdminJson.write(result);
+
+        assertThat(json).asString(UTF_8).isEqualTo("[{\"member_index\":3,\"idle\":\"12.50\",\"frozen\":\"-0.05\"}]");
+        assertThat(AdminJson.readResult(json, new AdminRequest.GetHeldFunds(null)))
+                .isEqualTo(result);
+    }
+
+    @Test
+    void pageOfOrdersSurvivesEncoding() {
+        var query = new GatewayQuery.ListOrders("M1", null, Page.Cursor.START);
+        var order = new GatewayQuery.OpenOrder("A", 1, "ESH", Side.SELL, Effect.OPEN, TimeInForce.DAY, -15, 2, 1, 99);
+        var page = new Page<>(List.of(order), new Page.Cursor(1, 2));
+
+        assertThat(AdminCodec.decodeRequest(AdminJson.write(query))).isEqualTo(query);
+        assertThat(AdminJson.readResult(AdminJson.write(page), query)).isEqualTo(page);
+    }
+
+    @Test
+    void settlementOf2000ContractsFitsInOneLoggedCommand() {
+        AdminJson.warmUp(Role.LEDGER);
+        Submit request = createSettlement(2_000);
+
+        var buffer = new UnsafeBuffer(AdminCodec.encodeLoggedCommand("operator", request));
+
+        LoggedCommandDecoder command = Messages.wrapDecoder(new LoggedCommandDecoder(), buffer, 0);
+        assertThat(command.actor()).isEqualTo("operator");
+        assertThat(AdminCodec.decodeLoggedRequest(command)).isEqualTo(request);
+    }
+
+    @Test
+    void commandThatExceedsALogEntryIsRefused() {
+        assertThatThrownBy(() -> AdminCodec.encodeLoggedCommand("operator", createSettlement(6_000)))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("maximum is 59000");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "type":"SetMarginRate","product":"ES","margin_rate":"0.00001"    | command.margin_rate: '0.00001' has more
+            "type":"SetMarginRate","product":"ES"                            | margin_rate
+            "type":"SetMarginRate","product":"ES","margin_rate":null         | margin_rate
+            "type":"SetMarginRate","margin_rate":"0.05"                      | product is required
+            "type":"SetMaxOrderQuantity","product":"ES","quantity":1.5       | command.quantity
+            "type":"SetKillSwitch","scope":"member","id":"M1"                | engaged
+            "type":"SetKillSwitch","scope":"firm","id":"M1","engaged":true   | command.scope
+            "type":"AddAccounts","accounts":[null]                           | every element of accounts is required
+            "type":"Settle","prices":[],"day":1                              | day
+            "type":"Delete"                                                  | Delete
+            """)
+    void malformedCommandIsRefusedWithItsField(String fields, String expectedMessage) {
+        byte[] json = ("{\"type\":\"Submit\",\"key\":\"k\",\"command\":{" + fields + "}}").getBytes(UTF_8);
+
+        assertThatThrownBy(() -> AdminCodec.decodeRequest(json))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void memberReadsOnlyItsOwnDataAndOnlyAnOperatorSubmits() {
+        assertThat(listAllowed(new LedgerRequest.ListFunds("M1", Page.Cursor.START)))
+                .containsExactly(MEMBER, READER, OPERATOR);
+        assertThat(listAllowed(new LedgerRequest.ListFunds(null, Page.Cursor.START)))
+                .containsExactly(READER, OPERATOR);
+        assertThat(listAllowed(new GatewayQuery.ListOrders("M2", null, Page.Cursor.START)))
+                .containsExactly(READER, OPERATOR);
+        assertThat(listAllowed(new AdminRequest.GetHeldFunds("M2"))).containsExactly(READER, OPERATOR);
+        assertThat(listAllowed(new LedgerRequest.ListChanges(0, 1))).containsExactly(READER, OPERATOR);
+        assertThat(listAllowed(createSettlement(0))).containsExactly(OPERATOR);
+    }
+
+    private static List<Principal> listAllowed(AdminRequest<?> request) {
+        return Stream.of(MEMBER, READER, OPERATOR).filter(request::isAllowedFor).toList();
+    }
+
+    private static Submit createSettlement(int contractCount) {
+        SplittableRandom random = new SplittableRandom(1);
+        LongSupplier prices = () -> random.nextLong(1_000_000) * (Prices.ONE / 100);
+        return new Submit(
+                "key",
+                new Command.Settle(IntStream.range(0, contractCount)
+                        .mapToObj(index -> new Command.ContractPrices(
+                                "C" + index, prices.getAsLong(), prices.getAsLong(), prices.getAsLong()))
+                        .toList()));
+    }
+}
