@@ -1,0 +1,156 @@
+package io.tidemark.replication.simulated;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidemark.replication.NodeIds;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Injects random, overlapping faults into a cluster. The only restriction is the system's fault model: at most one
+ * replica of a group lacks data that it once synced.
+ */
+public final class FaultInjector {
+    private final SimulatedCluster<?> cluster;
+    private final RandomGenerator random;
+    private final Consumer<String> trace;
+    private final Map<Integer, SimulatedNode<?>> damagedNodeByGroup = new HashMap<>();
+    private boolean isStopped;
+
+    /** {@code trace} receives a description of each fault. */
+    public FaultInjector(SimulatedCluster<?> cluster, RandomGenerator random, Consumer<String> trace) {
+        this.cluster = cluster;
+        this.random = random;
+        this.trace = trace;
+    }
+
+    /** Applies {@code fault} to {@code group}, or to one of its nodes, and schedules its end. */
+    public void injectFault(Fault fault, int group, long durationNs) {
+        SimulatedNode<?> node = selectNode(group);
+        trace.accept(fault + " at node " + node.getId() + " of group " + group + " for " + durationNs / 1000 + " us");
+        Runnable repair = startFault(fault, node, durationNs);
+        cluster.getScheduler().schedule(durationNs, () -> {
+            if (!isStopped) {
+                repair.run();
+            }
+        });
+    }
+
+    /** Ends all faults. */
+    public void healFaults() {
+        isStopped = true;
+        cluster.getNodes().forEach(FaultInjector::repairDisk);
+        cluster.healFaults();
+    }
+
+    /** Prefers the leader, whose failure exercises the most code. */
+    private SimulatedNode<?> selectNode(int group) {
+        SimulatedNode<?> anyNode = cluster.getGroupNodes(group).get(random.nextInt(NodeIds.REPLICA_COUNT));
+        var leader = cluster.findLeader(group);
+        return leader.isPresent() && random.nextBoolean() ? leader.get() : anyNode;
+    }
+
+    private Runnable startFault(Fault fault, SimulatedNode<?> node, long durationNs) {
+        List<? extends SimulatedNode<?>> group = cluster.getGroupNodes(NodeIds.getGroup(node.getId()));
+        SimulatedDisk disk = node.getDisk();
+        switch (fault) {
+            case CRASH -> node.crashProcess();
+            case POWER_LOSS -> node.losePower();
+            case PAUSE -> node.pauseProcess();
+            case ISOLATION -> cluster.getNetwork().isolateNode(node.getId());
+            case ONE_WAY_PARTITION -> blockRandomLinks(node.getId());
+            case BROKEN_CONNECTIONS -> breakRandomConnections(node.getId());
+            case CLOCK_JUMP -> node.shiftClocks(durationNs, random.nextLong(-HOURS.toMicros(1), HOURS.toMicros(1)));
+            case HANDOVER -> startHandover(node);
+            case SLOW_DISK -> disk.setLatency(MILLISECONDS.toNanos(5), MILLISECONDS.toNanos(200));
+            case FAILED_SYNC -> disk.failNextSync();
+            case FULL_DISK -> disk.setCapacity(disk.getUsedBytes());
+            case GROUP_POWER_LOSS -> group.forEach(SimulatedNode::losePower);
+            case GROUP_PAUSE -> group.forEach(SimulatedNode::pauseProcess);
+            case GROUP_PARTITION -> partitionGroup(NodeIds.getGroup(node.getId()));
+            case WIPED_DISK -> damageDisk(node, disk::wipe);
+            case FLIPPED_BIT -> damageDisk(node, disk::flipRandomBit);
+            case TRUNCATED_FILE -> damageDisk(node, disk::truncateRandomFile);
+            case ROLLED_BACK_DISK -> {
+                SimulatedDisk.Backup backup = disk.createBackup();
+                return () -> {
+                    damageDisk(node, () -> disk.restoreBackup(backup));
+                    repairNode(node);
+                };
+            }
+        }
+        return switch (fault) {
+            case ISOLATION, ONE_WAY_PARTITION, GROUP_PARTITION -> cluster.getNetwork()::healPartitions;
+            case GROUP_POWER_LOSS, GROUP_PAUSE -> () -> group.forEach(FaultInjector::repairNode);
+            default -> () -> repairNode(node);
+        };
+    }
+
+    private void blockRandomLinks(int node) {
+        for (int otherNode = 0; otherNode < cluster.getNodes().size(); otherNode++) {
+            switch (random.nextInt(3)) {
+                case 0 -> cluster.getNetwork().blockLink(node, otherNode);
+                case 1 -> cluster.getNetwork().blockLink(otherNode, node);
+                default -> {}
+            }
+        }
+    }
+
+    private void breakRandomConnections(int node) {
+        for (int otherNode = 0; otherNode < cluster.getNodes().size(); otherNode++) {
+            if (random.nextBoolean()) {
+                cluster.getNetwork().breakConnection(node, otherNode);
+            }
+        }
+    }
+
+    private void partitionGroup(int group) {
+        boolean isTotal = random.nextBoolean();
+        for (int otherGroup = 0; otherGroup < cluster.getGroupCount(); otherGroup++) {
+            if (otherGroup != group && (isTotal || random.nextBoolean())) {
+                cluster.blockGroupLink(group, otherGroup);
+            }
+            if (otherGroup != group && (isTotal || random.nextBoolean())) {
+                cluster.blockGroupLink(otherGroup, group);
+            }
+        }
+    }
+
+    private void damageDisk(SimulatedNode<?> node, Runnable damage) {
+        int group = NodeIds.getGroup(node.getId());
+        SimulatedNode<?> damagedNode = damagedNodeByGroup.getOrDefault(group, node);
+        boolean isRecovered =
+                damagedNode.isRunning() && !damagedNode.getReplica().isRecovering();
+        node.crashProcess();
+        if (damagedNode.getId() == node.getId() || isRecovered) {
+            damagedNodeByGroup.put(group, node);
+            damage.run();
+        }
+    }
+
+    private static void startHandover(SimulatedNode<?> node) {
+        if (node.isRunning() && !node.isPaused()) {
+            node.getReplica().startHandover();
+            node.wakeUp();
+        }
+    }
+
+    private static void repairNode(SimulatedNode<?> node) {
+        repairDisk(node);
+        if (node.isRunning()) {
+            node.resumeProcess();
+        } else {
+            node.startProcess();
+        }
+    }
+
+    private static void repairDisk(SimulatedNode<?> node) {
+        node.getDisk().setLatency(MICROSECONDS.toNanos(100), MICROSECONDS.toNanos(500));
+        node.getDisk().setCapacity(Long.MAX_VALUE);
+    }
+}
