@@ -1,0 +1,15 @@
+package io.tidemark.replication;
+
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.microraft.MicroRaftLog;
+
+/** The consensus implementations. All replicas of a group must use the same one. */
+public enum LogImplementation {
+    MICRORAFT;
+
+    public LogFactory createFactory(LogConfig config) {
+        return (node, environment, host) -> switch (this) {
+            case MICRORAFT -> new MicroRaftLog(node, config, host, environment);
+        };
+    }
+}

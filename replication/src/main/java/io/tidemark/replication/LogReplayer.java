@@ -1,0 +1,42 @@
+package io.tidemark.replication;
+
+import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.replication.entry.ReplicatedState;
+import io.tidemark.replication.log.store.CommittedLogReader;
+import io.tidemark.replication.log.store.RecordBatch;
+import java.io.IOException;
+import java.util.function.Function;
+
+/** Drives a state machine from the snapshot and committed entries in a replica's data directory, without changing it. */
+public final class LogReplayer<S extends StateMachine> {
+    private final CommittedLogReader reader;
+    private final ReplicatedState<S> state;
+
+    /**
+     * Creates the state at {@link CommittedLogReader#getSnapshotIndex}.
+     *
+     * @param observer receives each message that the state machine sends from there on
+     */
+    public LogReplayer(
+            CommittedLogReader reader, int groupCount, Function<Outbox, S> stateMachineFactory, MessageSink observer)
+            throws IOException {
+        this.reader = reader;
+        state = new ReplicatedState<>(
+                groupCount, outbox -> stateMachineFactory.apply(new ObservedOutbox(outbox, observer)));
+        reader.loadSnapshot(state::readSnapshot);
+    }
+
+    public S getStateMachine() {
+        return state.getStateMachine();
+    }
+
+    /** Applies the next committed entry. Returns false if there is none. */
+    public boolean applyNextEntry() throws IOException {
+        if (!reader.nextEntry()) {
+            return false;
+        }
+        RecordBatch entry = reader.getEntry();
+        state.applyEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+        return true;
+    }
+}

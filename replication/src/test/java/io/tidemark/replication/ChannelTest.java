@@ -1,0 +1,109 @@
+package io.tidemark.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.replication.channel.ChannelConfig;
+import io.tidemark.replication.channel.ChannelCounters;
+import io.tidemark.replication.simulated.SimulatedNode;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ChannelTest {
+    private SequenceCluster cluster = new SequenceCluster(config -> config);
+
+    @ParameterizedTest
+    @CsvSource({"0,crash", "0,pause", "0,isolation", "1,crash", "1,pause", "1,isolation"})
+    void trafficResumesWithoutTimeoutAfterElection(int group, String fault) {
+        cluster.sendMessages(0, 1, 10, 8);
+        cluster.runForMs(20);
+        var leader = cluster.waitForLeader(group);
+        switch (fault) {
+            case "crash" -> leader.crashProcess();
+            case "pause" -> leader.pauseProcess();
+            default -> cluster.simulation.getNetwork().isolateNode(leader.getId());
+        }
+        cluster.waitUntil(
+                () -> cluster.simulation.findLeader(group).orElse(leader).getId() != leader.getId(), 5000);
+
+        cluster.sendMessages(0, 1, 10, 8);
+        cluster.runForMs(10);
+        assertThat(cluster.getMachine(1).receivedCounts[0]).isEqualTo(20);
+    }
+
+    @Test
+    void peerIsUnresponsiveFromStallTimeoutUntilItCatchesUp() {
+        Outbox outbox = cluster.getMachine(0).outbox;
+        cluster.simulation.getGroupNodes(1).forEach(SimulatedNode::crashProcess);
+        cluster.sendMessages(0, 1, 1, 8);
+        cluster.runForMs(950);
+        assertThat(outbox.isResponsive(1)).isTrue();
+        cluster.runForMs(100);
+        assertThat(outbox.isResponsive(1)).isFalse();
+        assertThat(outbox.isResponsive(2)).isTrue();
+
+        cluster.simulation.healFaults();
+        cluster.waitForLeader(1);
+        cluster.runForMs(30);
+        assertThat(outbox.isResponsive(1)).isTrue();
+    }
+
+    @Test
+    void peerIsUnresponsiveWhileBacklogExceedsItsLimit() {
+        SequenceMachine sender = cluster.getMachine(0);
+        cluster.sendMessages(0, 1, 150, Outbox.MAX_MESSAGE_LENGTH);
+        cluster.waitUntil(() -> sender.sentCounts[1] > 0, 100);
+        assertThat(sender.outbox.isResponsive(1)).isFalse();
+
+        cluster.runForMs(500);
+        assertThat(sender.outbox.isResponsive(1)).isTrue();
+        assertThat(cluster.getMachine(1).receivedCounts[0]).isEqualTo(150);
+    }
+
+    @Test
+    void windowBoundsInputOfSlowReceiver() {
+        cluster = new SequenceCluster(config -> config.withChannels(ChannelConfig.DEFAULT.withWindowBytes(100_000)));
+        cluster.simulation.getGroupNodes(1).forEach(node -> node.getDisk().setLatency(50_000_000, 50_000_000));
+        cluster.sendMessages(0, 1, 1000, 1000);
+        cluster.runForMs(40);
+        assertThat(cluster.getCounters(0).channels().getSentByteCount()).isBetween(100_000L, 170_000L);
+
+        cluster.runForMs(5000);
+        assertThat(cluster.getMachine(1).receivedCounts[0]).isEqualTo(1000);
+    }
+
+    @Test
+    void flushIntervalLimitsPacketsAndDataCarriesAcknowledgements() {
+        ChannelConfig channels = ChannelConfig.DEFAULT.withMinFlushIntervalNs(MILLISECONDS.toNanos(10));
+        cluster = new SequenceCluster(config -> config.withChannels(channels));
+        for (int index = 0; index < 2000; index++) {
+            cluster.sendMessages(0, 1, 1, 8);
+            cluster.sendMessages(1, 0, 1, 8);
+            cluster.runForMs(1);
+        }
+        cluster.runForMs(10_000);
+
+        ChannelCounters counters = cluster.getCounters(0).channels();
+        assertThat(cluster.getMachine(1).receivedCounts[0]).isEqualTo(2000);
+        assertThat(counters.getDataPacketCount()).isBetween(195L, 205L);
+        assertThat(counters.getControlPacketCount()).isLessThan(10);
+    }
+
+    @Test
+    void malformedPacketIsDropped() {
+        var packet = new UnsafeBuffer(new byte[29]);
+        packet.putByte(0, (byte) 1);
+        packet.putByte(26, (byte) 2);
+        Replica<SequenceMachine> receiver = cluster.waitForLeader(1).getReplica();
+        receiver.onMessage(0, packet, 0, 29);
+        receiver.onMessage(0, packet, 0, 3);
+        receiver.onMessage(0, packet, 1, 26);
+        cluster.sendMessages(0, 1, 1, 8);
+        cluster.runForMs(100);
+
+        assertThat(cluster.getCounters(1).channels().getMalformedPacketCount()).isEqualTo(3);
+        assertThat(cluster.getMachine(1).receivedCounts[0]).isOne();
+    }
+}
