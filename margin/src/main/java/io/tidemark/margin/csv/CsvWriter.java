@@ -19,15 +19,21 @@ public final class CsvWriter implements Closeable {
     private final StringBuilder buffer = new StringBuilder();
     private boolean atRowStart = true;
 
-    /** Writes the header row {@code columns} to {@code output}, which {@link #close} closes. */
+    /** Writes the header row {@code columns}, unless empty, to {@code output}, which {@link #close} closes. */
     public CsvWriter(OutputStream output, List<String> columns) {
         this.output = output;
-        buffer.append(String.join(",", columns)).append('\n');
+        if (!columns.isEmpty()) {
+            buffer.append(String.join(",", columns)).append('\n');
+        }
     }
 
     /** Creates or replaces {@code file}, compressed if its name ends in {@code .gz}. */
     public static CsvWriter create(Path file, List<String> columns) throws IOException {
-        OutputStream stored = Files.newOutputStream(file);
+        return createPart(file, Files.newOutputStream(file), columns);
+    }
+
+    /** Writes a part of {@code file} to {@code stored}. Parts may be concatenated; only the first has columns. */
+    public static CsvWriter createPart(Path file, OutputStream stored, List<String> columns) throws IOException {
         return new CsvWriter(CsvReader.isCompressed(file) ? new FastGzipOutputStream(stored) : stored, columns);
     }
 
