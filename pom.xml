@@ -146,6 +146,15 @@
                     <key>sbe.java.generate.interfaces</key>
                     <value>true</value>
                   </systemProperty>
+                  <!-- An error fails the build. The only warnings are about 32-bit group counts, which are intended. -->
+                  <systemProperty>
+                    <key>sbe.validation.stop.on.error</key>
+                    <value>true</value>
+                  </systemProperty>
+                  <systemProperty>
+                    <key>sbe.validation.suppress.output</key>
+                    <value>true</value>
+                  </systemProperty>
                 </systemProperties>
               </configuration>
             </execution>

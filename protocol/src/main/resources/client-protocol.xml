@@ -86,6 +86,133 @@
     <field name="reason" id="2" type="Reason"/>
   </sbe:message>
 
+  <!-- Sessions: template ids 10 to 39. docs/protocol.md gives the order in which these messages are exchanged. -->
+
+  <!-- The first frame of a client, to any node. Answered by LogonAccepted and NodeStatus, or by ProtocolError. -->
+  <sbe:message name="Logon" id="10">
+    <field name="protocolVersion" id="1" type="int32"/>
+    <group name="tokens" id="2" dimensionType="GroupSize" description="Of members, or one of another role">
+      <data name="token" id="3" type="Text"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="LogonAccepted" id="11">
+    <field name="clusterId" id="1" type="int64" description="Event positions and indexes are valid in this cluster only"/>
+    <field name="group" id="2" type="int32"/>
+    <field name="replica" id="3" type="int32"/>
+    <field name="idleTimeoutMs" id="4" type="int32" description="The node closes a connection that is silent for this long"/>
+    <field name="userRole" id="5" type="UserRole"/>
+  </sbe:message>
+
+  <!-- Client to node, at least once a second while it sends nothing else. Answered by NodeStatus. -->
+  <sbe:message name="Heartbeat" id="12"/>
+
+  <!-- Sent after the logon, at once when the leader or the readiness changes, and after 100 ms without another frame
+       while a session is open. With isLeader FALSE it is the redirect: any session on this connection has ended, and
+       its unanswered requests must be sent again to the leader. -->
+  <sbe:message name="NodeStatus" id="13">
+    <field name="term" id="1" type="int64" description="Of two nodes that claim to lead, the higher term is right"/>
+    <field name="appliedIndex" id="2" type="int64"/>
+    <field name="pid" id="3" type="int64"/>
+    <field name="leaderReplica" id="4" type="int32" description="-1 if unknown"/>
+    <field name="isLeader" id="5" type="Flag"/>
+    <field name="isReady" id="6" type="Flag" description="Has caught up with a leader; a gateway also holds its leases"/>
+    <!-- The remaining fields are 0 on a member's connection, and the last four on a node that is not a gateway. -->
+    <field name="channelBacklogBytes" id="7" type="int64" description="Sent to other groups and not yet acknowledged"/>
+    <field name="eventPosition" id="8" type="int64" description="Of the next account event"/>
+    <field name="creditCheckCount" id="9" type="int64" description="Orders checked against slices"/>
+    <field name="sliceHitCount" id="10" type="int64" description="Those of them answered without waiting for the ledger"/>
+    <field name="ledgerRequestCount" id="11" type="int64"/>
+  </sbe:message>
+
+  <!-- To a leader, before any RequestBatch or Transfer. Answered by SessionOpened, or by the NodeStatus redirect. It
+       ends any other session with this clientId on the node. -->
+  <sbe:message name="OpenSession" id="14">
+    <field name="clientId" id="1" type="int64" description="As in RequestBatch: 1 to 2^62"/>
+    <field name="resumePosition" id="2" type="int64" description="The last nextPosition received, 0 for all events, or -1 for new events only"/>
+    <field name="dropCopy" id="3" type="Flag" description="The session receives events and may send no request"/>
+    <field name="cancelOnDisconnect" id="4" type="Flag"/>
+  </sbe:message>
+
+  <sbe:message name="SessionOpened" id="15">
+    <field name="nextRequestId" id="1" type="int64" description="The client's first request that is not applied"/>
+    <field name="nextPosition" id="2" type="int64" description="Where the events of this session start"/>
+  </sbe:message>
+
+  <!-- Followed in its frame by zero or more AccountEvents: those of the logged-on members, or all of the gateway for
+       another role. -->
+  <sbe:message name="EventBatch" id="16">
+    <field name="nextPosition" id="1" type="int64" description="The resumePosition that follows this batch"/>
+  </sbe:message>
+
+  <!-- The events from firstMissedPosition up to nextPosition are no longer retained. Followed by accountCount
+       AccountSnapshot frames with the state at nextPosition, and then by the events from there. -->
+  <sbe:message name="ResumeGap" id="17">
+    <field name="firstMissedPosition" id="1" type="int64"/>
+    <field name="nextPosition" id="2" type="int64"/>
+    <field name="accountCount" id="3" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="AccountSnapshot" id="18">
+    <field name="lastSequence" id="1" type="int64"/>
+    <field name="account" id="2" type="int32"/>
+    <group name="orders" id="3" dimensionType="GroupSize">
+      <field name="orderId" id="4" type="int64"/>
+      <field name="quantity" id="5" type="int64" description="The total, filled lots included"/>
+      <field name="filledQuantity" id="6" type="int64"/>
+      <field name="price" id="7" type="int64"/>
+      <field name="frozenAmount" id="8" type="int64"/>
+      <field name="contract" id="9" type="int32"/>
+      <field name="side" id="10" type="Side"/>
+      <field name="effect" id="11" type="Effect"/>
+      <field name="timeInForce" id="12" type="TimeInForce"/>
+    </group>
+    <group name="positions" id="13" dimensionType="GroupSize">
+      <field name="longLots" id="14" type="int64"/>
+      <field name="shortLots" id="15" type="int64"/>
+      <field name="contract" id="16" type="int32"/>
+    </group>
+  </sbe:message>
+
+  <!-- To any node. Answered by Directory. -->
+  <sbe:message name="DirectoryRequest" id="19"/>
+
+  <!-- A member's connection is told its own members and accounts only. -->
+  <sbe:message name="Directory" id="20">
+    <field name="gatewayCount" id="1" type="int32"/>
+    <field name="engineCount" id="2" type="int32"/>
+    <field name="shardCount" id="3" type="int32"/>
+    <group name="nodes" id="4" dimensionType="GroupSize" description="Three for each group, in group order">
+      <field name="port" id="5" type="int32"/>
+      <data name="host" id="6" type="Text"/>
+    </group>
+    <group name="contracts" id="7" dimensionType="GroupSize" description="In index order">
+      <field name="tickSize" id="8" type="int64"/>
+      <field name="engine" id="9" type="int32"/>
+      <data name="name" id="10" type="Text"/>
+    </group>
+    <group name="members" id="11" dimensionType="GroupSize">
+      <field name="member" id="12" type="int32"/>
+      <data name="name" id="13" type="Text"/>
+    </group>
+    <group name="accounts" id="14" dimensionType="GroupSize">
+      <field name="account" id="15" type="int32"/>
+      <field name="member" id="16" type="int32"/>
+      <field name="gateway" id="17" type="int32"/>
+      <data name="name" id="18" type="Text"/>
+    </group>
+  </sbe:message>
+
+  <!-- From an operator: if this node leads, it passes leadership to a follower. Answered by NodeStatus, at once and
+       again when the leader has changed. -->
+  <sbe:message name="HandoverRequest" id="21"/>
+
+  <!-- The last frame of a connection that the node closes. The offending frame has changed nothing. -->
+  <sbe:message name="ProtocolError" id="22">
+    <field name="errorCode" id="1" type="ErrorCode"/>
+    <data name="text" id="2" type="Text"/>
+  </sbe:message>
+
   <!-- A query or an operator's command, to a group's leader. Answered by one AdminReply. -->
   <sbe:message name="AdminCall" id="40">
     <field name="correlationId" id="1" type="int64"/>

@@ -7,6 +7,10 @@
     <type name="schemaId" primitiveType="uint16"/>
     <type name="version" primitiveType="uint16"/>
   </composite>
+  <composite name="GroupSize">
+    <type name="blockLength" primitiveType="uint16"/>
+    <type name="numInGroup" primitiveType="uint32" maxValue="1073741824"/>
+  </composite>
   <composite name="Bytes">
     <type name="length" primitiveType="uint32" maxValue="1073741824"/>
     <type name="varData" primitiveType="uint8" length="0"/>
@@ -44,6 +48,21 @@
   <enum name="Flag" encodingType="uint8">
     <validValue name="FALSE">0</validValue>
     <validValue name="TRUE">1</validValue>
+  </enum>
+  <enum name="UserRole" encodingType="uint8">
+    <validValue name="MEMBER">0</validValue>
+    <validValue name="READ_ONLY">1</validValue>
+    <validValue name="OPERATOR">2</validValue>
+  </enum>
+  <enum name="ErrorCode" encodingType="uint8">
+    <validValue name="MALFORMED_FRAME">0</validValue>
+    <validValue name="UNSUPPORTED_VERSION">1</validValue>
+    <validValue name="AUTHENTICATION_FAILED">2</validValue>
+    <validValue name="NOT_AUTHORIZED">3</validValue>
+    <validValue name="UNEXPECTED_MESSAGE">4</validValue>
+    <validValue name="SESSION_REPLACED">5</validValue>
+    <validValue name="IDLE_TIMEOUT" description="The client may connect again">6</validValue>
+    <validValue name="LIMIT_EXCEEDED" description="The client may connect again later">7</validValue>
   </enum>
   <enum name="AdminStatus" encodingType="uint8">
     <validValue name="OK">0</validValue>

@@ -1,0 +1,159 @@
+package io.tidemark.protocol.net;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.CancelledKeyException;
+import java.nio.channels.SelectionKey;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLEngineResult.Status;
+import javax.net.ssl.SSLException;
+
+/**
+ * TLS over a non-blocking socket. The public-key steps of a handshake take milliseconds, so they run on a background
+ * thread, which then makes the selector report the socket. No {@code close_notify} is sent: frames carry their length,
+ * so a truncated one is never delivered.
+ */
+final class TlsTransport extends Transport {
+    private static final int RECORDS_PER_BUFFER = 2;
+
+    /** Its queue holds at most one task for each connection. */
+    private static final Executor HANDSHAKE_EXECUTOR = Executors.newSingleThreadExecutor(task -> {
+        Thread thread = new Thread(task, "tls-handshake");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    private final SSLEngine engine;
+    private final int maxRecordLength;
+    private final ByteBuffer emptyBuffer = ByteBuffer.allocate(0);
+
+    // Both hold their bytes from index 0 up to their position.
+    private final ByteBuffer encryptedInput;
+    private final ByteBuffer encryptedOutput;
+
+    private volatile boolean isTaskRunning;
+
+    /** Set from the start of a handshake task until the first read after its end. The engine is not used meanwhile. */
+    private boolean isAwaitingTask;
+
+    private boolean hasBufferedInput;
+
+    TlsTransport(SelectionKey key, SSLEngine engine) throws SSLException {
+        super(key);
+        this.engine = engine;
+        engine.setEnabledProtocols(new String[] {Tls.PROTOCOL});
+        maxRecordLength = engine.getSession().getPacketBufferSize();
+        encryptedInput = ByteBuffer.allocate(RECORDS_PER_BUFFER * maxRecordLength);
+        encryptedOutput = ByteBuffer.allocate(RECORDS_PER_BUFFER * maxRecordLength);
+        engine.beginHandshake();
+    }
+
+    @Override
+    void read(ByteBuffer destination) throws IOException {
+        hasBufferedInput = false;
+        if (isTaskRunning) {
+            return;
+        }
+        isAwaitingTask = false;
+        int start = destination.position();
+        boolean isEndOfStream = channel.read(encryptedInput) < 0;
+        Status status = Status.OK;
+        while (status == Status.OK && advanceHandshake() && encryptedInput.position() > 0) {
+            status = engine.unwrap(encryptedInput.flip(), destination).getStatus();
+            encryptedInput.compact();
+        }
+        boolean hasDelivered = destination.position() > start;
+        if (status == Status.BUFFER_OVERFLOW && !hasDelivered) {
+            throw new SSLException("a TLS record is longer than " + maxRecordLength + " bytes");
+        }
+        isEndOfStream |= status == Status.CLOSED;
+        if (isEndOfStream && !hasDelivered) {
+            throw createEndOfStream();
+        }
+        hasBufferedInput = isEndOfStream || status == Status.BUFFER_OVERFLOW;
+    }
+
+    @Override
+    void write(ByteBuffer source) throws IOException {
+        if (isAwaitingTask || !writeRecords() || !advanceHandshake() || isHandshaking()) {
+            return;
+        }
+        do {
+            while (source.hasRemaining() && encryptedOutput.remaining() >= maxRecordLength) {
+                encryptRecord(source);
+            }
+        } while (writeRecords() && source.hasRemaining());
+    }
+
+    @Override
+    int getMinReadSpace() {
+        return maxRecordLength;
+    }
+
+    @Override
+    boolean hasBufferedInput() {
+        return hasBufferedInput;
+    }
+
+    @Override
+    void setInterest(boolean isReading, boolean hasOutput) {
+        if (!isAwaitingTask) {
+            boolean isSocketFull = encryptedOutput.position() > 0;
+            boolean mustWriteFirst = isSocketFull && engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP;
+            super.setInterest(isReading && !mustWriteFirst, isSocketFull || (hasOutput && !isHandshaking()));
+        }
+    }
+
+    private boolean isHandshaking() {
+        return engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING;
+    }
+
+    /** Runs the handshake steps that need no input. Returns false if the engine waits for a task or a full socket. */
+    private boolean advanceHandshake() throws IOException {
+        while (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+            if (encryptedOutput.remaining() < maxRecordLength && !writeRecords()) {
+                return false;
+            }
+            encryptRecord(emptyBuffer);
+        }
+        writeRecords();
+        if (engine.getHandshakeStatus() != HandshakeStatus.NEED_TASK) {
+            return true;
+        }
+        Runnable task = engine.getDelegatedTask();
+        isAwaitingTask = true;
+        isTaskRunning = true;
+        key.interestOps(0);
+        HANDSHAKE_EXECUTOR.execute(() -> runTask(task));
+        return false;
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            if (key.isValid()) {
+                task.run();
+                isTaskRunning = false;
+                key.interestOpsOr(SelectionKey.OP_WRITE);
+                key.selector().wakeup();
+            }
+        } catch (CancelledKeyException e) {
+            // The connection was closed during the task, so nothing waits for the result.
+        }
+    }
+
+    private void encryptRecord(ByteBuffer source) throws IOException {
+        Status status = engine.wrap(source, encryptedOutput).getStatus();
+        if (status != Status.OK) {
+            throw new SSLException("cannot encrypt a TLS record: status " + status);
+        }
+    }
+
+    /** Returns whether the socket has taken every encrypted byte. */
+    private boolean writeRecords() throws IOException {
+        super.write(encryptedOutput.flip());
+        return encryptedOutput.compact().position() == 0;
+    }
+}

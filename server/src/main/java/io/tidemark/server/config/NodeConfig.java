@@ -1,0 +1,50 @@
+package io.tidemark.server.config;
+
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.replication.NodeIds;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node of the topology.
+ *
+ * @param id its number in {@link NodeIds}
+ * @param name its group's name and a replica letter, such as {@code gateway-3-b}
+ * @param address where clients and peers reach it
+ * @param fixAddress present only on a gateway that serves FIX
+ * @param bindHost the local address of its listeners
+ */
+public record NodeConfig(
+        int id,
+        String name,
+        Endpoint address,
+        Endpoint httpAddress,
+        @Nullable Endpoint fixAddress,
+        String bindHost,
+        Path dataDirectory) {
+    private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|::1|127(\\.[0-9]{1,3}){3}");
+
+    public static String formatName(GroupLayout layout, int node) {
+        return layout.getGroupName(NodeIds.getGroup(node)) + "-" + (char) ('a' + NodeIds.getReplica(node));
+    }
+
+    /** Decides by the text alone, so that the result is the same on every host and needs no name service. */
+    public static boolean isLoopbackHost(String host) {
+        return LOOPBACK_HOST.matcher(host).matches();
+    }
+
+    public int getGroup() {
+        return NodeIds.getGroup(id);
+    }
+
+    boolean isLoopback() {
+        return isLoopbackHost(address.host()) && isLoopbackHost(bindHost);
+    }
+
+    public List<Endpoint> listEndpoints() {
+        return fixAddress == null ? List.of(address, httpAddress) : List.of(address, httpAddress, fixAddress);
+    }
+}

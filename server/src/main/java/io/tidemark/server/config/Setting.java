@@ -1,0 +1,70 @@
+package io.tidemark.server.config;
+
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.util.Arrays;
+import java.util.List;
+
+/** The keys of the topology file's {@code [tuning]} table. {@code docs/configuration.md} describes each. */
+@SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
+public enum Setting {
+    LOG_IMPLEMENTATION("microraft", List.of("microraft", "raft")),
+    MAX_CONNECTIONS(1_024, 1, 65_536),
+    MAX_CONNECTIONS_PER_USER(64, 1, 65_536),
+    MAX_REQUESTS_PER_SECOND(5_000_000, 1, 1_000_000_000),
+    MAX_REQUESTS_IN_FLIGHT(32_768, 1, 1 << 20),
+    CLIENT_IDLE_TIMEOUT_MS(5_000, 2_000, 3_600_000),
+    EVENT_RING_CAPACITY(262_144, 16, 1 << 24);
+
+    private final long defaultValue;
+    private final long minValue;
+    private final long maxValue;
+
+    /** The names of the values 0, 1 and so on, or empty for a number. */
+    private final List<String> choices;
+
+    Setting(long defaultValue, long minValue, long maxValue) {
+        this.defaultValue = defaultValue;
+        this.minValue = minValue;
+        this.maxValue = maxValue;
+        this.choices = List.of();
+    }
+
+    Setting(String defaultChoice, List<String> choices) {
+        this.defaultValue = choices.indexOf(defaultChoice);
+        this.minValue = 0;
+        this.maxValue = choices.size() - 1L;
+        this.choices = choices;
+    }
+
+    static Setting parseKey(String key) {
+        List<String> keys = Arrays.stream(values()).map(Setting::getKey).toList();
+        if (!keys.contains(key)) {
+            throw new InvalidInputException(
+                    "unknown setting '" + key + "'; expected one of " + String.join(", ", keys));
+        }
+        return values()[keys.indexOf(key)];
+    }
+
+    public String getKey() {
+        return Codes.getCode(this);
+    }
+
+    long getDefaultValue() {
+        return defaultValue;
+    }
+
+    long parseValue(String text) {
+        long value = choices.isEmpty() && text.matches("[0-9]{1,18}") ? Long.parseLong(text) : choices.indexOf(text);
+        if (value < minValue || value > maxValue) {
+            String expected =
+                    choices.isEmpty() ? "an integer from " + minValue + " to " + maxValue : "one of " + choices;
+            throw new InvalidInputException("setting " + getKey() + " is '" + text + "'; expected " + expected);
+        }
+        return value;
+    }
+
+    String formatValue(long value) {
+        return choices.isEmpty() ? Long.toString(value) : choices.get((int) value);
+    }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/** Bearer tokens. They hold 192 random bits, so a fast hash without a salt is enough to store them. */
+public final class Tokens {
+    private static final int TOKEN_BYTE_COUNT = 24;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private Tokens() {}
+
+    public static String generateToken() {
+        byte[] bytes = new byte[TOKEN_BYTE_COUNT];
+        RANDOM.nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    /** Returns the SHA-256 hash of {@code token} in lower-case hexadecimal. */
+    public static String hashToken(String token) {
+        return HexFormat.of().formatHex(createSha256().digest(token.getBytes(UTF_8)));
+    }
+
+    public static MessageDigest createSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform must provide SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.tidemark.server.config;
+
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.replication.NodeIds;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Parses and validates one topology file. Relative paths in it start at the file's directory. */
+final class TopologyReader {
+    static final int VERSION = 1;
+
+    private static final Pattern NODE_NAME = Pattern.compile("(gateway|engine|ledger)-(0|[1-9][0-9]{0,2})-[abc]");
+
+    private final TomlTable root;
+    private final Path file;
+    private final Map<String, TomlTable> nodeTables = new HashMap<>();
+
+    TopologyReader(Path file) {
+        this.root = TomlTable.read(file, VERSION);
+        this.file = file.toAbsolutePath();
+    }
+
+    Topology readTopology() {
+        root.checkKeys(
+                "version",
+                "cluster_id",
+                "exchange_file",
+                "data_directory",
+                "node_credentials_file",
+                "tls",
+                "tls_directory",
+                "tuning",
+                "nodes");
+        GroupLayout layout = readLayout();
+        List<NodeConfig> nodes = IntStream.range(0, layout.getGroupCount() * NodeIds.REPLICA_COUNT)
+                .mapToObj(node -> readNode(layout, node))
+                .toList();
+        checkDistinctEndpoints(nodes);
+        boolean usesTls =
+                root.hasKey("tls") ? root.getBoolean("tls") : !nodes.stream().allMatch(NodeConfig::isLoopback);
+        return new Topology(
+                readClusterId(),
+                layout,
+                nodes,
+                readPath(root, "exchange_file", ClusterFiles.EXCHANGE_FILE),
+                readPath(root, "node_credentials_file", ClusterFiles.NODE_CREDENTIALS_FILE),
+                usesTls ? readPath(root, "tls_directory", ClusterFiles.TLS_DIRECTORY) : null,
+                readTuning());
+    }
+
+    private long readClusterId() {
+        String text = root.getString("cluster_id");
+        if (!text.matches("[0-9a-f]{16}")) {
+            throw root.createError("cluster_id '" + text + "' must be 16 lower-case hexadecimal digits");
+        }
+        return HexFormat.fromHexDigitsToLong(text);
+    }
+
+    private GroupLayout readLayout() {
+        Map<String, Integer> groupCounts = new HashMap<>();
+        for (TomlTable table : root.getTables("nodes")) {
+            String name = table.getString("name");
+            Matcher matcher = NODE_NAME.matcher(name);
+            if (!matcher.matches()) {
+                throw table.createError("name '" + name + "' must be like gateway-0-a, engine-2-b or ledger-1-c");
+            }
+            if (nodeTables.put(name, table) != null) {
+                throw table.createError("node " + name + " is listed twice");
+            }
+            groupCounts.merge(matcher.group(1), Integer.parseInt(matcher.group(2)) + 1, Math::max);
+        }
+        return new GroupLayout(
+                groupCounts.getOrDefault(Role.GATEWAY.getCode(), 1),
+                groupCounts.getOrDefault(Role.ENGINE.getCode(), 1),
+                groupCounts.getOrDefault(Role.LEDGER.getCode(), 1));
+    }
+
+    private NodeConfig readNode(GroupLayout layout, int node) {
+        String name = NodeConfig.formatName(layout, node);
+        TomlTable table = nodeTables.get(name);
+        if (table == null) {
+            throw root.createError("node " + name + " is missing; each group needs the replicas a, b and c");
+        }
+        table.checkKeys("name", "host", "port", "http_port", "fix_port", "bind_host", "data_directory");
+        if (table.hasKey("fix_port") && layout.getRole(NodeIds.getGroup(node)) != Role.GATEWAY) {
+            throw table.createError("fix_port applies to gateways only, not to " + name);
+        }
+        Endpoint address = readEndpoint(table, "port");
+        Path defaultDirectory =
+                readPath(root, "data_directory", ClusterFiles.DATA_DIRECTORY).resolve(name);
+        return new NodeConfig(
+                node,
+                name,
+                address,
+                readEndpoint(table, "http_port"),
+                table.hasKey("fix_port") ? readEndpoint(table, "fix_port") : null,
+                table.getString("bind_host", address.host()),
+                readPath(table, "data_directory", defaultDirectory.toString()));
+    }
+
+    private static Endpoint readEndpoint(TomlTable table, String portKey) {
+        String host = table.getString("host");
+        int port = table.getInt(portKey);
+        return table.locateErrors(() -> new Endpoint(host, port));
+    }
+
+    private void checkDistinctEndpoints(List<NodeConfig> nodes) {
+        Map<Endpoint, String> owners = new HashMap<>();
+        for (NodeConfig node : nodes) {
+            for (Endpoint endpoint : node.listEndpoints()) {
+                String owner = owners.put(endpoint, node.name());
+                if (owner != null) {
+                    throw root.createError(endpoint + " is used by both " + owner + " and " + node.name());
+                }
+            }
+        }
+    }
+
+    private Path readPath(TomlTable table, String key, String defaultPath) {
+        String path = table.getString(key, defaultPath);
+        return table.locateErrors(() -> file.resolveSibling(path).normalize());
+    }
+
+    private Tuning readTuning() {
+        TomlTable table = root.getTable("tuning");
+        Map<String, String> values = new HashMap<>();
+        table.getKeys().forEach(key -> values.put(key, table.getScalarText(key)));
+        return table.locateErrors(() -> Tuning.parse(values));
+    }
+}
