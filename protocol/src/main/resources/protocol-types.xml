@@ -50,9 +50,9 @@
     <validValue name="TRUE">1</validValue>
   </enum>
   <enum name="UserRole" encodingType="uint8">
-    <validValue name="MEMBER">0</validValue>
-    <validValue name="READ_ONLY">1</validValue>
-    <validValue name="OPERATOR">2</validValue>
+    <validValue name="MEMBER" description="Trades and reads its own accounts and funds">0</validValue>
+    <validValue name="READ_ONLY" description="Reads everything">1</validValue>
+    <validValue name="OPERATOR" description="Reads everything, moves funds and sends commands">2</validValue>
   </enum>
   <enum name="ErrorCode" encodingType="uint8">
     <validValue name="MALFORMED_FRAME">0</validValue>

@@ -2,6 +2,7 @@ package io.tidemark.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.wire.UserRole;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public sealed interface AdminRequest<R>
     boolean isServedBy(Role role);
 
     default boolean isAllowedFor(Principal principal) {
-        return principal.role() != AccessRole.MEMBER;
+        return principal.role() != UserRole.MEMBER;
     }
 
     /** Reads the result, or throws an {@code InvalidInputException} that names the bad field. Changes no state. */

@@ -4,6 +4,7 @@ import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.GroupView.LedgerView;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.UserRole;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
 
         @Override
         public boolean isAllowedFor(Principal principal) {
-            return principal.role() == AccessRole.OPERATOR;
+            return principal.role() == UserRole.OPERATOR;
         }
 
         @Override

@@ -13,6 +13,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.protocol.wire.UserRole;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
@@ -24,9 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminCodecTest {
-    private static final Principal MEMBER = new Principal("M1", AccessRole.MEMBER);
-    private static final Principal READER = new Principal("auditor", AccessRole.READ_ONLY);
-    private static final Principal OPERATOR = new Principal("operator", AccessRole.OPERATOR);
+    private static final Principal MEMBER = new Principal("M1", UserRole.MEMBER);
+    private static final Principal READER = new Principal("auditor", UserRole.READ_ONLY);
+    private static final Principal OPERATOR = new Principal("operator", UserRole.OPERATOR);
 
     @Test
     void resultShowsMoneyAsDecimalStringsAndParsesToItsDeclaredType() {

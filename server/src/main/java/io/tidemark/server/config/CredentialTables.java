@@ -1,6 +1,7 @@
 package io.tidemark.server.config;
 
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.UserRole;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,21 +15,21 @@ final class CredentialTables {
 
     private CredentialTables() {}
 
-    static Map<User, String> readTables(TomlTable root) {
-        Map<User, String> values = new LinkedHashMap<>();
+    static Map<Principal, String> readTables(TomlTable root) {
+        Map<Principal, String> values = new LinkedHashMap<>();
         for (UserRole role : ROLES) {
             TomlTable table = root.getTable(Codes.getCode(role));
             for (String name : table.getKeys()) {
                 if (!name.matches("[A-Za-z0-9_.-]{1,32}")) {
                     throw table.createError("a user name must be 1 to 32 characters of A-Z a-z 0-9 _ . -");
                 }
-                values.put(new User(role, name), table.getString(name));
+                values.put(new Principal(name, role), table.getString(name));
             }
         }
         return values;
     }
 
-    static String formatTables(Map<User, String> values) {
+    static String formatTables(Map<Principal, String> values) {
         StringBuilder text = new StringBuilder();
         for (UserRole role : ROLES) {
             text.append("\n[").append(Codes.getCode(role)).append("]\n");

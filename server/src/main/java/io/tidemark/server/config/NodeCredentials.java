@@ -2,6 +2,7 @@ package io.tidemark.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.protocol.admin.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,9 +16,9 @@ public final class NodeCredentials {
     private static final int MIN_SECRET_LENGTH = 32;
 
     private final String peerSecret;
-    private final Map<String, User> usersByTokenHash;
+    private final Map<String, Principal> usersByTokenHash;
 
-    private NodeCredentials(String peerSecret, Map<String, User> usersByTokenHash) {
+    private NodeCredentials(String peerSecret, Map<String, Principal> usersByTokenHash) {
         this.peerSecret = peerSecret;
         this.usersByTokenHash = usersByTokenHash;
     }
@@ -38,12 +39,12 @@ public final class NodeCredentials {
         if (peerSecret.length() < MIN_SECRET_LENGTH) {
             throw root.createError("peer_secret must have at least " + MIN_SECRET_LENGTH + " characters");
         }
-        Map<String, User> users = new LinkedHashMap<>();
+        Map<String, Principal> users = new LinkedHashMap<>();
         CredentialTables.readTables(root).forEach((user, hash) -> {
             if (!hash.matches("[0-9a-f]{64}")) {
                 throw root.createError("the token hash of " + user + " must be 64 lower-case hexadecimal digits");
             }
-            User previous = users.put(hash, user);
+            Principal previous = users.put(hash, user);
             if (previous != null) {
                 throw root.createError(previous + " and " + user + " have the same token hash");
             }
@@ -52,7 +53,7 @@ public final class NodeCredentials {
     }
 
     public void write(Path file) throws IOException {
-        Map<User, String> hashes = new LinkedHashMap<>();
+        Map<Principal, String> hashes = new LinkedHashMap<>();
         usersByTokenHash.forEach((hash, user) -> hashes.put(user, hash));
         String text =
                 "# Tidemark node credentials: the nodes' shared secret, and the SHA-256 hash of each user token.\n"
@@ -67,7 +68,7 @@ public final class NodeCredentials {
     }
 
     /** The time that this lookup takes depends on the hash only, so it reveals nothing about a token. */
-    public @Nullable User findUser(String tokenHash) {
+    public @Nullable Principal findUser(String tokenHash) {
         return usersByTokenHash.get(tokenHash);
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.UserRole;
 import java.io.IOException;
@@ -13,18 +14,18 @@ import java.util.Map;
 
 /** The users' tokens in clear text, for the operator to distribute and for the command line to use. Immutable. */
 public final class UserCredentials {
-    private final Map<User, String> tokens;
+    private final Map<Principal, String> tokens;
 
-    private UserCredentials(Map<User, String> tokens) {
+    private UserCredentials(Map<Principal, String> tokens) {
         this.tokens = tokens;
     }
 
     /** Creates tokens for the operator {@code admin}, the read-only user {@code monitor} and each member. */
     public static UserCredentials generate(List<String> memberNames) {
-        Map<User, String> tokens = new LinkedHashMap<>();
-        tokens.put(new User(UserRole.OPERATOR, "admin"), Tokens.generateToken());
-        tokens.put(new User(UserRole.READ_ONLY, "monitor"), Tokens.generateToken());
-        memberNames.forEach(name -> tokens.put(new User(UserRole.MEMBER, name), Tokens.generateToken()));
+        Map<Principal, String> tokens = new LinkedHashMap<>();
+        tokens.put(new Principal("admin", UserRole.OPERATOR), Tokens.generateToken());
+        tokens.put(new Principal("monitor", UserRole.READ_ONLY), Tokens.generateToken());
+        memberNames.forEach(name -> tokens.put(new Principal(name, UserRole.MEMBER), Tokens.generateToken()));
         return new UserCredentials(tokens);
     }
 
@@ -41,8 +42,8 @@ public final class UserCredentials {
     }
 
     /** Returns a copy in which {@code user} has {@code token}. */
-    public UserCredentials withToken(User user, String token) {
-        Map<User, String> copy = new LinkedHashMap<>(tokens);
+    public UserCredentials withToken(Principal user, String token) {
+        Map<Principal, String> copy = new LinkedHashMap<>(tokens);
         copy.put(user, token);
         return new UserCredentials(copy);
     }
@@ -65,8 +66,8 @@ public final class UserCredentials {
                         "the credentials file has no token in its [" + Codes.getCode(role) + "] table"));
     }
 
-    Map<String, User> indexUsersByTokenHash() {
-        Map<String, User> users = new LinkedHashMap<>();
+    Map<String, Principal> indexUsersByTokenHash() {
+        Map<String, Principal> users = new LinkedHashMap<>();
         tokens.forEach((user, token) -> users.put(Tokens.hashToken(token), user));
         return users;
     }
