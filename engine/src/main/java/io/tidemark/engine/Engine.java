@@ -1,0 +1,228 @@
+package io.tidemark.engine;
+
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.ClaimResult;
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.wire.AmendOrderDecoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.FenceDecoder;
+import io.tidemark.protocol.wire.PlaceOrderDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RemoveOrderDecoder;
+import io.tidemark.protocol.wire.SetMarkDecoder;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.replication.Outbox;
+import io.tidemark.replication.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/** The state machine of one matching engine: the authority on the fills and the marks of its contracts. */
+public final class Engine implements StateMachine {
+    private final int index;
+    private final long parkTimeoutNs;
+    private final ReferenceData openingReferenceData;
+    private final EngineListener listener;
+    private final Holder holder;
+    private final OrderTable orders;
+    private final Reporter reporter;
+    private final MarkPublisher marks;
+    private final Matcher matcher;
+    private final RequestDeduplicator requests = new RequestDeduplicator();
+    private final int[] firstUnfencedEpoch;
+
+    private final PlaceOrderDecoder placeDecoder = new PlaceOrderDecoder();
+    private final RemoveOrderDecoder removeDecoder = new RemoveOrderDecoder();
+    private final AmendOrderDecoder amendDecoder = new AmendOrderDecoder();
+    private final FenceDecoder fenceDecoder = new FenceDecoder();
+    private final SetMarkDecoder setMarkDecoder = new SetMarkDecoder();
+    private long nowNs;
+
+    public Engine(
+            int index,
+            GroupLayout layout,
+            Exchange exchange,
+            OpeningAllocation opening,
+            AllocationPolicy policy,
+            Outbox outbox,
+            EngineListener listener) {
+        this.index = index;
+        this.parkTimeoutNs = policy.parkTimeoutNs();
+        this.openingReferenceData = exchange.referenceData();
+        this.listener = listener;
+        MessageWriter writer = new MessageWriter(outbox);
+        holder = new Holder(layout.getEngineGroup(index), layout, opening, policy, outbox, this::onClaimResolved);
+        orders = new OrderTable(layout.gatewayCount());
+        reporter = new Reporter(layout, writer);
+        marks = new MarkPublisher(layout, openingReferenceData.getContractCount(), outbox, writer);
+        matcher = new Matcher(index, openingReferenceData, orders, holder, reporter, marks);
+        firstUnfencedEpoch = new int[layout.gatewayCount()];
+    }
+
+    /** Returns the engine's slices, for reads only. */
+    public Holder getHolder() {
+        return holder;
+    }
+
+    public ReferenceData getReferenceData() {
+        return matcher.getReferenceData();
+    }
+
+    public long getTradeCount() {
+        return matcher.getTradeCount();
+    }
+
+    public int getLiveOrderCount() {
+        return orders.getOrderCount();
+    }
+
+    public long getNextRequestId(long clientId) {
+        return requests.getNextRequestId(clientId);
+    }
+
+    @Override
+    public void beginEntry(long logTimeNs, long wallTimeUs) {
+        nowNs = logTimeNs;
+        holder.beginEntry(logTimeNs);
+    }
+
+    @Override
+    public void onLeaderChange() {}
+
+    @Override
+    public void onCommand(DirectBuffer buffer, int offset, int length) {
+        requests.applyBatch(buffer, offset, length, this::onSetMark);
+    }
+
+    @Override
+    public void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case PlaceOrderDecoder.TEMPLATE_ID ->
+                onPlace(sourceGroup, Messages.wrapDecoder(placeDecoder, buffer, offset));
+            case RemoveOrderDecoder.TEMPLATE_ID ->
+                onRemove(sourceGroup, Messages.wrapDecoder(removeDecoder, buffer, offset));
+            case AmendOrderDecoder.TEMPLATE_ID ->
+                onAmend(sourceGroup, Messages.wrapDecoder(amendDecoder, buffer, offset));
+            case FenceDecoder.TEMPLATE_ID -> onFence(Messages.wrapDecoder(fenceDecoder, buffer, offset));
+            default -> holder.onMessage(buffer, offset);
+        }
+    }
+
+    @Override
+    public void endEntry() {
+        holder.endEntry();
+        marks.endEntry(nowNs);
+    }
+
+    @Override
+    public long getNextDeadlineNs() {
+        return Math.min(holder.getNextDeadlineNs(), marks.getNextDeadlineNs());
+    }
+
+    @Override
+    public void writeSnapshot(DataOutput output) throws IOException {
+        for (int epoch : firstUnfencedEpoch) {
+            output.writeInt(epoch);
+        }
+        requests.writeSnapshot(output);
+        holder.writeSnapshot(output);
+        marks.writeSnapshot(output);
+        matcher.writeSnapshot(output);
+    }
+
+    @Override
+    public void readSnapshot(DataInput input) throws IOException {
+        for (int gateway = 0; gateway < firstUnfencedEpoch.length; gateway++) {
+            firstUnfencedEpoch[gateway] = input.readInt();
+        }
+        requests.readSnapshot(input);
+        holder.readSnapshot(input);
+        marks.readSnapshot(input);
+        matcher.readSnapshot(input);
+    }
+
+    private void onPlace(int gateway, PlaceOrderDecoder message) {
+        Order order = orders.add(gateway, message.orderKey());
+        order.price = message.price();
+        order.lotMargin = message.lotMargin();
+        order.deadlineNs = nowNs + parkTimeoutNs;
+        order.claimedTopUp = 0;
+        order.epoch = message.epoch();
+        order.account = message.account();
+        order.contract = message.contract();
+        order.quantity = message.quantity();
+        order.filledQuantity = 0;
+        order.isBuy = message.side() == Side.BUY;
+        order.isOpening = message.effect() == Effect.OPEN;
+        order.isImmediateOrCancel = message.timeInForce() == TimeInForce.IOC;
+        if (order.epoch < firstUnfencedEpoch[gateway]) {
+            matcher.end(order, Reason.GATEWAY_FENCED);
+        } else {
+            matcher.place(order);
+        }
+    }
+
+    private void onRemove(int gateway, RemoveOrderDecoder message) {
+        Order order = orders.find(gateway, message.orderKey());
+        if (order != null) {
+            matcher.cancel(order, Reason.NONE);
+        }
+    }
+
+    private void onAmend(int gateway, AmendOrderDecoder message) {
+        Order order = orders.find(gateway, message.orderKey());
+        if (order != null) {
+            matcher.amend(order, message.quantity(), message.price(), message.lotMargin(), nowNs + parkTimeoutNs);
+        }
+    }
+
+    /** A repeated fence needs no answer, because the first one sent a barrier to every shard. */
+    private void onFence(FenceDecoder fence) {
+        int gateway = fence.gateway();
+        int epoch = fence.epoch();
+        if (epoch < firstUnfencedEpoch[gateway]) {
+            return;
+        }
+        firstUnfencedEpoch[gateway] = epoch + 1;
+        reporter.reportFence(gateway, epoch);
+        List<Order> fencedOrders = orders.listOrders(gateway).stream()
+                .filter(order -> order.epoch <= epoch)
+                .toList();
+        matcher.cancelAll(fencedOrders, Reason.GATEWAY_FENCED);
+        reporter.sendBarriers(gateway, epoch);
+    }
+
+    private void onSetMark(long requestId, DirectBuffer buffer, int offset) {
+        SetMarkDecoder request = Messages.wrapDecoder(setMarkDecoder, buffer, offset);
+        Reason reason = validateMark(request.contract(), request.price());
+        if (reason == Reason.NONE) {
+            marks.recordOperatorMark(request.contract(), request.price());
+        }
+        listener.onRequestResult(requestId, reason);
+    }
+
+    private Reason validateMark(int contract, long price) {
+        List<Contract> contracts = getReferenceData().getContracts();
+        if (contract < 0
+                || contract >= contracts.size()
+                || contracts.get(contract).engine() != index) {
+            return Reason.UNKNOWN_CONTRACT;
+        }
+        return contracts.get(contract).isValidMark(price) ? Reason.NONE : Reason.INVALID_PRICE;
+    }
+
+    private void onClaimResolved(long account, ClaimResult result) {
+        matcher.onClaimResolved(Math.toIntExact(account), result);
+    }
+}

@@ -1,0 +1,9 @@
+package io.tidemark.engine;
+
+import io.tidemark.protocol.wire.Reason;
+
+/** Receives an engine's answers to its clients. It is called on every replica. */
+@FunctionalInterface
+public interface EngineListener {
+    void onRequestResult(long requestId, Reason reason);
+}

@@ -1,0 +1,258 @@
+package io.tidemark.engine;
+
+import io.tidemark.escrow.ClaimResult;
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.Slice;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.Reason;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Matches orders in price-time priority. An opening order trades only once its freeze, plus a top-up from the engine's
+ * slice, covers the margin at the trade price. While it waits for the top-up it is off the book, and only the later
+ * orders of its account wait with it. The id of its claim is the account.
+ */
+final class Matcher {
+    private final int engine;
+    private final int engineCount;
+    private final OrderTable orders;
+    private final Holder holder;
+    private final Reporter reporter;
+    private final MarkPublisher marks;
+    private final Books books;
+    private final WaitingOrders waitingOrders = new WaitingOrders();
+    private ReferenceData referenceData;
+    private long tradeCount;
+
+    /** The granted top-up that the order being matched has not spent yet. It is 0 between calls. */
+    private long pinnedCredit;
+
+    Matcher(
+            int engine,
+            ReferenceData referenceData,
+            OrderTable orders,
+            Holder holder,
+            Reporter reporter,
+            MarkPublisher marks) {
+        this.engine = engine;
+        this.engineCount = referenceData.getEngineCount();
+        this.referenceData = referenceData;
+        this.orders = orders;
+        this.holder = holder;
+        this.reporter = reporter;
+        this.marks = marks;
+        this.books = new Books(referenceData.getContractCount());
+    }
+
+    ReferenceData getReferenceData() {
+        return referenceData;
+    }
+
+    void setReferenceData(ReferenceData referenceData) {
+        this.referenceData = referenceData;
+    }
+
+    long getTradeCount() {
+        return tradeCount;
+    }
+
+    void place(Order order) {
+        if (waitingOrders.hasQueue(order.account) || !tryComplete(order)) {
+            waitingOrders.append(order);
+        }
+    }
+
+    void amend(Order order, int quantity, long price, long lotMargin, long deadlineNs) {
+        if (quantity <= order.filledQuantity) {
+            reporter.reportAmendment(order, Reason.INVALID_QUANTITY);
+            return;
+        }
+        reporter.reportAmendment(order, Reason.NONE);
+        boolean losesPriority = order.level != null && (price != order.price || quantity > order.quantity);
+        if (losesPriority) {
+            books.remove(order);
+        }
+        order.quantity = quantity;
+        order.price = price;
+        order.lotMargin = lotMargin;
+        if (losesPriority) {
+            order.deadlineNs = deadlineNs;
+            place(order);
+        } else if (holdsClaim(order)) {
+            restartQueue(order.account);
+        }
+    }
+
+    void cancel(Order order, Reason reason) {
+        int account = order.account;
+        boolean heldClaim = holdsClaim(order);
+        withdraw(order, reason);
+        if (heldClaim) {
+            restartQueue(account);
+        }
+    }
+
+    /** Cancels all of {@code cancelledOrders} before any order that waited behind one of them may trade. */
+    void cancelAll(List<Order> cancelledOrders, Reason reason) {
+        int[] unblockedAccounts = cancelledOrders.stream()
+                .filter(this::holdsClaim)
+                .mapToInt(order -> order.account)
+                .toArray();
+        cancelledOrders.forEach(order -> withdraw(order, reason));
+        for (int account : unblockedAccounts) {
+            restartQueue(account);
+        }
+    }
+
+    void onClaimResolved(int account, ClaimResult result) {
+        Order order = waitingOrders.getFirst(account);
+        if (result == ClaimResult.GRANTED) {
+            pinnedCredit = order.claimedTopUp;
+            resumeQueue(account);
+        } else {
+            cancel(order, getReason(result));
+        }
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(tradeCount);
+        books.writeSnapshot(output);
+        waitingOrders.writeSnapshot(output);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        tradeCount = input.readLong();
+        books.readSnapshot(input, orders);
+        waitingOrders.readSnapshot(input, orders);
+    }
+
+    /** Trades, then rests or ends the order. Returns false if it must wait for a top-up instead. */
+    private boolean tryComplete(Order taker) {
+        ClaimResult topUp = trade(taker);
+        if (topUp == ClaimResult.PENDING) {
+            return false;
+        }
+        releasePinnedCredit(taker);
+        if (taker.getOpenQuantity() == 0) {
+            orders.remove(taker);
+        } else if (topUp != ClaimResult.GRANTED) {
+            end(taker, getReason(topUp));
+        } else if (taker.isImmediateOrCancel) {
+            end(taker, Reason.IOC_UNFILLED);
+        } else {
+            books.add(taker);
+        }
+        return true;
+    }
+
+    /** Trades while {@code taker} crosses the book, and returns the outcome of the top-up that stopped it, if any. */
+    private ClaimResult trade(Order taker) {
+        for (Order maker = books.findMaker(taker);
+                maker != null && taker.getOpenQuantity() > 0;
+                maker = books.findMaker(taker)) {
+            int quantity = Math.min(taker.getOpenQuantity(), maker.getOpenQuantity());
+            long lotMargin = referenceData.computeLotMargin(maker.contract, maker.price);
+            long takerTopUp = computeTopUp(taker, quantity, lotMargin);
+            if (takerTopUp > pinnedCredit) {
+                ClaimResult result = pinTopUp(taker, takerTopUp);
+                if (result != ClaimResult.GRANTED) {
+                    return result;
+                }
+            }
+            // A resting order trades at its own price, so it is short only after a rise of the margin rate. It cannot
+            // wait, because that would hold up the book.
+            long makerTopUp = computeTopUp(maker, quantity, lotMargin);
+            if (makerTopUp > 0 && !holder.tryTake(getFundsSlice(maker), makerTopUp)) {
+                cancel(maker, Reason.CREDIT_UNAVAILABLE);
+            } else {
+                pinnedCredit -= takerTopUp;
+                execute(taker, maker, quantity, lotMargin);
+            }
+        }
+        return ClaimResult.GRANTED;
+    }
+
+    private ClaimResult pinTopUp(Order order, long amount) {
+        Slice slice = getFundsSlice(order);
+        if (holder.tryTake(slice, amount - pinnedCredit)) {
+            pinnedCredit = amount;
+            return ClaimResult.GRANTED;
+        }
+        // The slice and the pinned credit together are too little, so this claim is never granted at once.
+        releasePinnedCredit(order);
+        order.claimedTopUp = amount;
+        return holder.claim(slice, amount, order.account, order.deadlineNs);
+    }
+
+    private void releasePinnedCredit(Order order) {
+        if (pinnedCredit > 0) {
+            holder.release(getFundsSlice(order), pinnedCredit, holder.getEpoch());
+            pinnedCredit = 0;
+        }
+    }
+
+    private void execute(Order taker, Order maker, int quantity, long lotMargin) {
+        long tradeId = tradeCount++ * engineCount + engine + 1;
+        maker.filledQuantity += quantity;
+        taker.filledQuantity += quantity;
+        reporter.reportFill(referenceData, maker, tradeId, maker.price, quantity, lotMargin);
+        reporter.reportFill(referenceData, taker, tradeId, maker.price, quantity, lotMargin);
+        marks.recordTrade(maker.contract, maker.price);
+        if (maker.getOpenQuantity() == 0) {
+            books.remove(maker);
+            orders.remove(maker);
+        }
+    }
+
+    private void resumeQueue(int account) {
+        while (waitingOrders.hasQueue(account)) {
+            Order order = waitingOrders.getFirst(account);
+            if (!tryComplete(order)) {
+                return;
+            }
+            waitingOrders.remove(order);
+        }
+    }
+
+    private void restartQueue(int account) {
+        holder.abandon(account);
+        resumeQueue(account);
+    }
+
+    private boolean holdsClaim(Order order) {
+        return order.level == null && waitingOrders.getFirst(order.account) == order;
+    }
+
+    private void withdraw(Order order, Reason reason) {
+        if (order.level != null) {
+            books.remove(order);
+        } else {
+            waitingOrders.remove(order);
+        }
+        end(order, reason);
+    }
+
+    /** Ends an order that neither rests nor waits. */
+    void end(Order order, Reason reason) {
+        reporter.reportRemoval(order, reason);
+        orders.remove(order);
+    }
+
+    private Slice getFundsSlice(Order order) {
+        return holder.getSlice(ResourceIds.getFunds(referenceData.getAccountMember(order.account)));
+    }
+
+    private static long computeTopUp(Order order, int quantity, long lotMargin) {
+        boolean isCovered = !order.isOpening || lotMargin <= order.lotMargin;
+        return isCovered ? 0 : MarginMath.multiplySaturated(quantity, lotMargin - order.lotMargin);
+    }
+
+    private static Reason getReason(ClaimResult failure) {
+        return failure == ClaimResult.DENIED ? Reason.INSUFFICIENT_FUNDS : Reason.CREDIT_UNAVAILABLE;
+    }
+}

@@ -1,0 +1,52 @@
+package io.tidemark.engine;
+
+import io.tidemark.protocol.base.Invariant;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The live orders, by gateway and order key. It reuses the objects of ended orders. */
+final class OrderTable {
+    private final List<Long2ObjectHashMap<Order>> ordersByGateway;
+    private final Deque<Order> unusedOrders = new ArrayDeque<>();
+
+    OrderTable(int gatewayCount) {
+        ordersByGateway = Stream.generate(Long2ObjectHashMap<Order>::new)
+                .limit(gatewayCount)
+                .toList();
+    }
+
+    /** Returns an order whose other fields the caller sets. */
+    Order add(int gateway, long key) {
+        Order order = unusedOrders.isEmpty() ? new Order() : unusedOrders.pop();
+        order.gateway = gateway;
+        order.key = key;
+        Invariant.check(ordersByGateway.get(gateway).put(key, order) == null, "orderKey is not in use", gateway, key);
+        return order;
+    }
+
+    @Nullable
+    Order find(int gateway, long key) {
+        return ordersByGateway.get(gateway).get(key);
+    }
+
+    void remove(Order order) {
+        ordersByGateway.get(order.gateway).remove(order.key);
+        unusedOrders.push(order);
+    }
+
+    /** Returns the gateway's orders by ascending key, which does not depend on the table's history. */
+    List<Order> listOrders(int gateway) {
+        return ordersByGateway.get(gateway).values().stream()
+                .sorted(Comparator.comparingLong(order -> order.key))
+                .toList();
+    }
+
+    int getOrderCount() {
+        return ordersByGateway.stream().mapToInt(Long2ObjectHashMap::size).sum();
+    }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.engine;
+
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.wire.BarrierEncoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EpochFencedEncoder;
+import io.tidemark.protocol.wire.FillReportEncoder;
+import io.tidemark.protocol.wire.OrderAmendedEncoder;
+import io.tidemark.protocol.wire.OrderFilledEncoder;
+import io.tidemark.protocol.wire.OrderRemovedEncoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+
+/** Tells gateways and ledger shards what happened to orders. */
+final class Reporter {
+    private final GroupLayout layout;
+    private final MessageWriter writer;
+    private final OrderFilledEncoder filled = new OrderFilledEncoder();
+    private final OrderRemovedEncoder removed = new OrderRemovedEncoder();
+    private final OrderAmendedEncoder amended = new OrderAmendedEncoder();
+    private final FillReportEncoder fillReport = new FillReportEncoder();
+    private final EpochFencedEncoder epochFenced = new EpochFencedEncoder();
+    private final BarrierEncoder barrier = new BarrierEncoder();
+
+    Reporter(GroupLayout layout, MessageWriter writer) {
+        this.layout = layout;
+        this.writer = writer;
+    }
+
+    /** Reports one side of a trade. {@code lotMargin} is the margin of one lot at {@code price}. */
+    void reportFill(ReferenceData referenceData, Order order, long tradeId, long price, int quantity, long lotMargin) {
+        long collected = order.isOpening ? Math.multiplyExact(lotMargin, quantity) : 0;
+        long frozenAmount = Math.min(collected, Math.multiplyExact(order.lotMargin, quantity));
+        writer.begin(filled)
+                .orderKey(order.key)
+                .tradeId(tradeId)
+                .price(price)
+                .frozenAmount(frozenAmount)
+                .topUpAmount(collected - frozenAmount)
+                .quantity(quantity);
+        writer.send(order.gateway, filled);
+
+        writer.begin(fillReport)
+                .tradeId(tradeId)
+                .price(price)
+                .frozenAmount(frozenAmount)
+                .topUpAmount(collected - frozenAmount)
+                .account(order.account)
+                .contract(order.contract)
+                .quantity(quantity)
+                .epoch(order.epoch)
+                .side(order.isBuy ? Side.BUY : Side.SELL)
+                .effect(order.isOpening ? Effect.OPEN : Effect.CLOSE);
+        int memberShard = layout.getOwnerShard(referenceData.getAccountMember(order.account));
+        writer.send(layout.getShardGroup(memberShard), fillReport);
+        int accountGroup = referenceData.getAccountGroup(order.account);
+        if (accountGroup != ReferenceData.NO_GROUP && layout.getOwnerShard(accountGroup) != memberShard) {
+            writer.send(layout.getShardGroup(layout.getOwnerShard(accountGroup)), fillReport);
+        }
+    }
+
+    void reportRemoval(Order order, Reason reason) {
+        writer.send(order.gateway, writer.begin(removed).orderKey(order.key).reason(reason));
+    }
+
+    void reportAmendment(Order order, Reason reason) {
+        writer.send(order.gateway, writer.begin(amended).orderKey(order.key).reason(reason));
+    }
+
+    void reportFence(int gateway, int epoch) {
+        writer.send(gateway, writer.begin(epochFenced).epoch(epoch));
+    }
+
+    void sendBarriers(int gateway, int epoch) {
+        writer.begin(barrier).gateway(gateway).epoch(epoch);
+        for (int shard = 0; shard < layout.shardCount(); shard++) {
+            writer.send(layout.getShardGroup(shard), barrier);
+        }
+    }
+}
