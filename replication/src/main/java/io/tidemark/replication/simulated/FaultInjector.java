@@ -152,5 +152,6 @@ public final class FaultInjector {
     private static void repairDisk(SimulatedNode<?> node) {
         node.getDisk().setLatency(MICROSECONDS.toNanos(100), MICROSECONDS.toNanos(500));
         node.getDisk().setCapacity(Long.MAX_VALUE);
+        node.getDisk().cancelSyncFailure();
     }
 }

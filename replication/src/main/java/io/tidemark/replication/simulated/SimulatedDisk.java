@@ -70,6 +70,10 @@ public final class SimulatedDisk implements Disk {
         isNextSyncFailing = true;
     }
 
+    public void cancelSyncFailure() {
+        isNextSyncFailing = false;
+    }
+
     public long getSyncCount() {
         return syncCount;
     }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends MicroRaft's messages, and holds back those that it issues in the belief that a flush has completed. */
 final class GatedTransport implements Transport {
@@ -31,7 +32,11 @@ final class GatedTransport implements Transport {
     }
 
     @Override
-    public void send(RaftEndpoint target, RaftMessage message) {
+    public void send(@Nullable RaftEndpoint target, RaftMessage message) {
+        // MicroRaft reports an installed snapshot to the leader even when it knows of none.
+        if (target == null) {
+            return;
+        }
         if (deferredSends.isEmpty() && store.pollFlush()) {
             sendNow(target, message);
         } else {
