@@ -1,0 +1,172 @@
+package io.tidemark.engine;
+
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.AmendOrderEncoder;
+import io.tidemark.protocol.wire.BarrierDecoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EpochFencedDecoder;
+import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.protocol.wire.OrderAmendedDecoder;
+import io.tidemark.protocol.wire.OrderFilledDecoder;
+import io.tidemark.protocol.wire.OrderRemovedDecoder;
+import io.tidemark.protocol.wire.PlaceOrderEncoder;
+import io.tidemark.protocol.wire.RemoveOrderEncoder;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.replication.Outbox;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/**
+ * One engine with one contract whose lot margin is 10 cents per price unit. Account 0 belongs to a funded member on shard
+ * 0. Account 1 belongs to a member without funds on shard 1, and to a group on shard 0. Output is recorded as text.
+ */
+final class EngineFixture implements Outbox {
+    static final long PRICE_UNIT = 1_000_000_000L;
+    static final GroupLayout LAYOUT = new GroupLayout(1, 1, 2);
+    static final int FUNDED_ACCOUNT = 0;
+    static final int UNFUNDED_ACCOUNT = 1;
+
+    private static final Exchange EXCHANGE = new Exchange(ReferenceData.builder()
+            .addProduct("P", "0.1", "0", 1_000_000, 1_000_000)
+            .addContract("C", "P", 0, "1", "1", "100", "-150", "150", "0", 1)
+            .addMember("FUNDED", "100000000")
+            .addMember("UNFUNDED", "0")
+            .addAccount("A", "FUNDED", 0, "")
+            .addAccount("B", "UNFUNDED", 0, "G")
+            .build());
+
+    final List<String> gatewayOutput = new ArrayList<>();
+    final List<String> shardOutput = new ArrayList<>();
+    final List<Long> gatewayMarks = new ArrayList<>();
+    Engine engine = createEngine();
+    boolean isGatewayResponsive = true;
+    int epoch;
+
+    private final UnsafeBuffer input = new UnsafeBuffer(new byte[256]);
+    private long nowNs;
+
+    void place(long key, int account, Side side, int quantity, long price, TimeInForce timeInForce) {
+        deliver(
+                0,
+                begin(new PlaceOrderEncoder())
+                        .orderKey(key)
+                        .price(price * PRICE_UNIT)
+                        .lotMargin(Math.abs(price) * 10)
+                        .account(account)
+                        .contract(0)
+                        .quantity(quantity)
+                        .epoch(epoch)
+                        .side(side)
+                        .effect(Effect.OPEN)
+                        .timeInForce(timeInForce));
+    }
+
+    void amend(long key, int quantity, long price) {
+        deliver(
+                0,
+                begin(new AmendOrderEncoder())
+                        .orderKey(key)
+                        .price(price * PRICE_UNIT)
+                        .lotMargin(Math.abs(price) * 10)
+                        .quantity(quantity));
+    }
+
+    void remove(long key) {
+        deliver(0, begin(new RemoveOrderEncoder()).orderKey(key));
+    }
+
+    <E extends MessageEncoderFlyweight> E begin(E encoder) {
+        return Messages.wrapEncoder(encoder, input, 0);
+    }
+
+    void deliver(int sourceGroup, MessageEncoderFlyweight encoder) {
+        engine.beginEntry(nowNs, 0);
+        engine.onMessage(sourceGroup, input, 0, Messages.HEADER_LENGTH + encoder.encodedLength());
+        engine.endEntry();
+    }
+
+    void advanceToNextDeadline() {
+        nowNs = engine.getNextDeadlineNs();
+        engine.beginEntry(nowNs, 0);
+        engine.endEntry();
+    }
+
+    void restartFromSnapshot() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        engine.writeSnapshot(new DataOutputStream(bytes));
+        engine = createEngine();
+        engine.readSnapshot(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    }
+
+    @Override
+    public boolean isResponsive(int group) {
+        return group != 0 || isGatewayResponsive;
+    }
+
+    @Override
+    public void send(int group, DirectBuffer buffer, int offset, int length) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case OrderFilledDecoder.TEMPLATE_ID -> {
+                OrderFilledDecoder fill = Messages.wrapDecoder(new OrderFilledDecoder(), buffer, offset);
+                gatewayOutput.add(describeFill(
+                        fill.orderKey(),
+                        fill.quantity(),
+                        fill.price() / PRICE_UNIT,
+                        fill.frozenAmount(),
+                        fill.topUpAmount()));
+            }
+            case OrderRemovedDecoder.TEMPLATE_ID -> {
+                OrderRemovedDecoder removal = Messages.wrapDecoder(new OrderRemovedDecoder(), buffer, offset);
+                gatewayOutput.add(("removed " + removal.orderKey() + " " + Codes.getCode(removal.reason())).strip());
+            }
+            case OrderAmendedDecoder.TEMPLATE_ID -> {
+                OrderAmendedDecoder amendment = Messages.wrapDecoder(new OrderAmendedDecoder(), buffer, offset);
+                gatewayOutput.add(
+                        ("amended " + amendment.orderKey() + " " + Codes.getCode(amendment.reason())).strip());
+            }
+            case EpochFencedDecoder.TEMPLATE_ID -> gatewayOutput.add("fenced");
+            case FillReportDecoder.TEMPLATE_ID -> shardOutput.add("fill to " + LAYOUT.getGroupName(group));
+            case BarrierDecoder.TEMPLATE_ID -> shardOutput.add("barrier to " + LAYOUT.getGroupName(group));
+            case MarkDecoder.TEMPLATE_ID -> {
+                if (group == 0) {
+                    gatewayMarks.add(Messages.wrapDecoder(new MarkDecoder(), buffer, offset)
+                                    .price()
+                            / PRICE_UNIT);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    static String describeFill(long key, int quantity, long price, long frozenAmount, long topUpAmount) {
+        return "filled " + key + " " + quantity + "@" + price + " " + frozenAmount + "+" + topUpAmount;
+    }
+
+    private Engine createEngine() {
+        AllocationPolicy policy = AllocationPolicy.createDefault();
+        return new Engine(
+                0,
+                LAYOUT,
+                EXCHANGE,
+                new OpeningAllocation(EXCHANGE, LAYOUT, policy),
+                policy,
+                this,
+                (requestId, reason) -> {});
+    }
+}

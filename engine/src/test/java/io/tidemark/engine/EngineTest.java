@@ -1,0 +1,141 @@
+package io.tidemark.engine;
+
+import static io.tidemark.engine.EngineFixture.FUNDED_ACCOUNT;
+import static io.tidemark.engine.EngineFixture.LAYOUT;
+import static io.tidemark.engine.EngineFixture.UNFUNDED_ACCOUNT;
+import static io.tidemark.protocol.wire.Side.BUY;
+import static io.tidemark.protocol.wire.Side.SELL;
+import static io.tidemark.protocol.wire.TimeInForce.DAY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.protocol.wire.AllocationEncoder;
+import io.tidemark.protocol.wire.DenialEncoder;
+import io.tidemark.protocol.wire.FenceEncoder;
+import io.tidemark.protocol.wire.Flag;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class EngineTest {
+    private static final long UNFUNDED_RESOURCE = ResourceIds.getFunds(1);
+    private static final int SHARD_GROUP = LAYOUT.getShardGroup(1);
+
+    private final EngineFixture fixture = new EngineFixture();
+
+    @Test
+    void orderTradesOnlyAfterItsTopUpArrivesAndItsAccountWaitsBehindIt() throws IOException {
+        parkSellOrder();
+        fixture.place(3, UNFUNDED_ACCOUNT, SELL, 1, 110, DAY);
+        fixture.place(4, FUNDED_ACCOUNT, SELL, 1, 110, DAY);
+        assertThat(fixture.gatewayOutput).containsExactly("filled 1 1@110 1100+0", "filled 4 1@110 1100+0");
+        fixture.gatewayOutput.clear();
+
+        fixture.restartFromSnapshot();
+        fixture.deliver(
+                SHARD_GROUP,
+                fixture.begin(new AllocationEncoder())
+                        .resource(UNFUNDED_RESOURCE)
+                        .amount(200)
+                        .allowance(0)
+                        .epoch(0)
+                        .answersRequest(Flag.TRUE)
+                        .requiresReturn(Flag.FALSE));
+        assertThat(fixture.gatewayOutput)
+                .containsExactly(
+                        "filled 1 2@110 2200+0",
+                        "filled 2 2@110 2000+200",
+                        "filled 1 1@110 1100+0",
+                        "filled 3 1@110 1100+0");
+    }
+
+    @Test
+    void deniedTopUpCancelsTheOrder() {
+        parkSellOrder();
+        fixture.deliver(
+                SHARD_GROUP,
+                fixture.begin(new DenialEncoder())
+                        .resource(UNFUNDED_RESOURCE)
+                        .threshold(1)
+                        .returnedTotal(0)
+                        .epoch(0));
+        assertThat(fixture.gatewayOutput).containsExactly("removed 2 insufficient_funds");
+    }
+
+    @Test
+    void lateTopUpCancelsTheOrder() {
+        parkSellOrder();
+        fixture.advanceToNextDeadline();
+        assertThat(fixture.gatewayOutput).containsExactly("removed 2 credit_unavailable");
+    }
+
+    @Test
+    void cancelOfAWaitingOrderUnblocksItsAccount() {
+        parkSellOrder();
+        fixture.place(3, UNFUNDED_ACCOUNT, SELL, 1, 110, DAY);
+        fixture.remove(2);
+        assertThat(fixture.gatewayOutput)
+                .containsExactly("removed 2", "filled 1 1@110 1100+0", "filled 3 1@110 1100+0");
+    }
+
+    @Test
+    void replaceThatRaisesTheFreezeEndsTheWait() {
+        parkSellOrder();
+        fixture.amend(2, 2, 110);
+        assertThat(fixture.gatewayOutput)
+                .containsExactly("amended 2", "filled 1 2@110 2200+0", "filled 2 2@110 2200+0");
+    }
+
+    @Test
+    void fenceCancelsTheEpochsOrdersAndSendsBarriersBehindItsFills() {
+        fixture.place(8, FUNDED_ACCOUNT, BUY, 1, 100, DAY);
+        fixture.place(9, UNFUNDED_ACCOUNT, SELL, 1, 100, DAY);
+        parkSellOrder();
+        fixture.place(3, UNFUNDED_ACCOUNT, SELL, 1, 110, DAY);
+        fixture.epoch = 1;
+        fixture.place(4, FUNDED_ACCOUNT, BUY, 1, 110, DAY);
+        fixture.gatewayOutput.clear();
+
+        for (int repeat = 0; repeat < 2; repeat++) {
+            fixture.deliver(
+                    SHARD_GROUP, fixture.begin(new FenceEncoder()).gateway(0).epoch(0));
+        }
+        fixture.epoch = 0;
+        fixture.place(5, FUNDED_ACCOUNT, SELL, 1, 110, DAY);
+
+        assertThat(fixture.gatewayOutput)
+                .containsExactly(
+                        "fenced",
+                        "removed 1 gateway_fenced",
+                        "removed 2 gateway_fenced",
+                        "removed 3 gateway_fenced",
+                        "removed 5 gateway_fenced");
+        assertThat(fixture.shardOutput)
+                .containsExactly(
+                        "fill to ledger-0",
+                        "fill to ledger-1",
+                        "fill to ledger-0",
+                        "barrier to ledger-0",
+                        "barrier to ledger-1");
+        assertThat(fixture.engine.getLiveOrderCount()).isEqualTo(1);
+    }
+
+    @Test
+    void unresponsiveGatewayReceivesOnlyTheLatestMarkWhenItReturns() {
+        fixture.isGatewayResponsive = false;
+        for (int price = 101; price <= 103; price++) {
+            fixture.place(2L * price, FUNDED_ACCOUNT, BUY, 1, price, DAY);
+            fixture.place(2L * price + 1, FUNDED_ACCOUNT, SELL, 1, price, DAY);
+        }
+        fixture.advanceToNextDeadline();
+        assertThat(fixture.gatewayMarks).isEmpty();
+
+        fixture.isGatewayResponsive = true;
+        fixture.remove(1);
+        assertThat(fixture.gatewayMarks).containsExactly(103L);
+    }
+
+    private void parkSellOrder() {
+        fixture.place(1, FUNDED_ACCOUNT, BUY, 10, 110, DAY);
+        fixture.place(2, UNFUNDED_ACCOUNT, SELL, 2, 100, DAY);
+    }
+}

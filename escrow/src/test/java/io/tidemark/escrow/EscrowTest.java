@@ -1,0 +1,149 @@
+package io.tidemark.escrow;
+
+import static io.tidemark.escrow.ClaimResult.DENIED;
+import static io.tidemark.escrow.ClaimResult.GRANTED;
+import static io.tidemark.escrow.ClaimResult.PENDING;
+import static io.tidemark.escrow.ClaimResult.UNAVAILABLE;
+import static io.tidemark.escrow.EscrowFixture.CAPACITY;
+import static io.tidemark.escrow.EscrowFixture.FUNDS;
+import static io.tidemark.escrow.EscrowFixture.GATEWAY_COUNT;
+import static io.tidemark.escrow.EscrowFixture.LIMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class EscrowTest {
+    private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final EscrowFixture escrow = new EscrowFixture(FUNDS);
+
+    @Test
+    void firstClaimOfTheDayNeedsNoMessage() {
+        for (int gateway = 0; gateway < GATEWAY_COUNT; gateway++) {
+            assertThat(escrow.completeClaim(gateway, 100)).isEqualTo(GRANTED);
+        }
+        assertThat(escrow.messageCount).isZero();
+    }
+
+    @Test
+    void lastCentIsUsableFromOneGatewayAndOneMoreIsDenied() {
+        assertThat(escrow.completeClaim(1, 7)).isEqualTo(GRANTED);
+        assertThat(escrow.completeClaim(0, CAPACITY - 6)).isEqualTo(DENIED);
+        assertThat(escrow.completeClaim(0, CAPACITY - 7)).isEqualTo(GRANTED);
+        assertThat(escrow.completeClaim(2, 1)).isEqualTo(DENIED);
+    }
+
+    @Test
+    void earlyRefillsKeepASteadyDrainOnTheFastPath() {
+        for (int claim = 0; claim < 900; claim++) {
+            assertThat(escrow.getResult(escrow.startClaim(0, 100)))
+                    .as("claim %d", claim)
+                    .isEqualTo(GRANTED);
+            escrow.deliverAll();
+        }
+        assertThat(escrow.holders[0].getRequestCount()).isLessThan(40);
+    }
+
+    @Test
+    void exhaustedMemberIsDeniedLocallyUntilCreditIsReleasedElsewhere() {
+        escrow.completeClaim(0, CAPACITY);
+        escrow.completeClaim(1, 10);
+        long messageCount = escrow.messageCount;
+        for (int amount = 1_000; amount > 0; amount--) {
+            escrow.advanceTime(SECOND_NS);
+            assertThat(escrow.completeClaim(1, amount)).isEqualTo(DENIED);
+        }
+        assertThat(escrow.messageCount).isEqualTo(messageCount);
+
+        escrow.release(0, 10);
+        escrow.deliverAll();
+        assertThat(escrow.completeClaim(1, 10)).isEqualTo(GRANTED);
+    }
+
+    @Test
+    void denialThatCrossesAReturnIsNotFinal() {
+        escrow.completeClaim(0, CAPACITY);
+        escrow.completeClaim(1, 1);
+        long claimId = escrow.startClaim(0, 500);
+        escrow.deliverToLender(0);
+        escrow.release(0, 500);
+        escrow.deliverAll();
+        assertThat(escrow.getResult(claimId)).isEqualTo(GRANTED);
+    }
+
+    @Test
+    void oversizedClaimDoesNotKeepTheMemberOnTheSlowPath() {
+        escrow.completeClaim(1, 10);
+        assertThat(escrow.completeClaim(0, CAPACITY)).isEqualTo(DENIED);
+        escrow.advanceTime(SECOND_NS);
+        escrow.completeClaim(1, 10);
+        for (int gateway = 0; gateway < GATEWAY_COUNT; gateway++) {
+            assertThat(escrow.getResult(escrow.startClaim(gateway, 10))).isEqualTo(GRANTED);
+        }
+    }
+
+    @Test
+    void unreachableSliceCountsAsSpentUntilItIsReclaimed() {
+        escrow.unreachableHolders.set(3);
+        long claimId = escrow.startClaim(0, CAPACITY);
+        escrow.deliverAll();
+        assertThat(escrow.getResult(claimId)).isEqualTo(PENDING);
+        assertThat(escrow.completeClaim(0, 10)).as("a smaller claim behind it").isEqualTo(GRANTED);
+        escrow.advanceTime(SECOND_NS);
+        assertThat(escrow.getResult(claimId)).isIn(UNAVAILABLE, DENIED);
+
+        long secondClaimId = escrow.startClaim(0, CAPACITY - 10);
+        escrow.deliverAll();
+        escrow.advanceTime(SECOND_NS);
+        assertThat(escrow.getResult(secondClaimId)).isEqualTo(UNAVAILABLE);
+
+        escrow.runLenderEntry(pool -> escrow.lender.reclaim(3, 0));
+        assertThat(escrow.completeClaim(0, CAPACITY - 10)).isEqualTo(GRANTED);
+        escrow.unreachableHolders.clear();
+        assertThat(escrow.completeClaim(1, 1)).as("after the late return").isEqualTo(DENIED);
+    }
+
+    @Test
+    void reclaimIncludesSlicesOfUnusedResources() {
+        escrow.runLenderEntry(pool -> escrow.lender.reclaim(2, 0));
+        Pool pool = escrow.lender.peekPool(LIMIT);
+        assertThat(pool.getOutstanding(2)).isZero();
+        assertThat(pool.getOutstanding(1)).isPositive();
+        assertThat(pool.getFree() + pool.getOutstanding()).isEqualTo(CAPACITY);
+    }
+
+    @Test
+    void holdWaitsForEveryHolderEvenIfThePoolCoversIt() {
+        escrow.unreachableHolders.set(2);
+        escrow.runLenderEntry(pool -> escrow.lender.startHold(pool, 1));
+        escrow.deliverAll();
+        assertThat(escrow.getPool().getHoldStatus()).isEqualTo(HoldStatus.WAITING);
+        escrow.unreachableHolders.clear();
+        escrow.deliverAll();
+        assertThat(escrow.getPool().getHoldStatus()).isEqualTo(HoldStatus.COVERED);
+    }
+
+    @Test
+    void holdOfFrozenCreditIsUncovered() {
+        escrow.completeClaim(0, 1);
+        escrow.runLenderEntry(pool -> escrow.lender.startHold(pool, CAPACITY));
+        escrow.deliverAll();
+        assertThat(escrow.getPool().getHoldStatus()).isEqualTo(HoldStatus.UNCOVERED);
+    }
+
+    @Test
+    void lossIsPendingWhileItsCreditIsFrozenAndAbsorbsEveryRelease() {
+        escrow.completeClaim(0, 60_000);
+        escrow.runLenderEntry(pool -> escrow.lender.setTargets(pool, 50_000, 5_000));
+        escrow.deliverAll();
+        assertThat(escrow.getPool().getCapacity()).isEqualTo(60_000);
+        assertThat(escrow.getPool().getPendingCapacity()).isEqualTo(10_000);
+        assertThat(escrow.getPool().getPendingSettled()).isEqualTo(5_000);
+
+        escrow.release(0, 12_000);
+        assertThat(escrow.completeClaim(0, 1)).isEqualTo(DENIED);
+        assertThat(escrow.getPool().getCapacity()).isEqualTo(50_000);
+        assertThat(escrow.getPool().getSettled()).isEqualTo(2_000);
+    }
+}
