@@ -1,0 +1,20 @@
+package io.tidemark.client;
+
+/**
+ * Receives the events of a member's accounts, whichever session caused them: each once, and in sequence for each
+ * account. It runs on the client's I/O thread, so it must not block. An exception closes the client.
+ */
+@FunctionalInterface
+public interface EventListener {
+    void onEvent(OrderEvent event);
+
+    /**
+     * Some undelivered events of {@code gateway} are no longer retained, and {@link #onSnapshot} follows for its
+     * accounts. Unless overridden, this closes the client, so that a gap cannot go unnoticed.
+     */
+    default void onGap(int gateway) {
+        throw new IllegalStateException("gateway " + gateway + " no longer retains the missed events; override onGap");
+    }
+
+    default void onSnapshot(AccountSnapshot snapshot) {}
+}

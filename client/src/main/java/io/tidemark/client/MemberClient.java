@@ -1,0 +1,119 @@
+package io.tidemark.client;
+
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.Directory;
+import io.tidemark.client.core.ResumePoint;
+import io.tidemark.client.core.SessionOptions;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A clearing member's connection to the exchange. It routes each request to its account's gateway, and hides
+ * failovers: a request is applied once, and no event is lost or repeated. Thread-safe.
+ *
+ * <p>A request's future completes with the event that answers it, after the listener has seen that event. A rejection
+ * is such an event. The future fails with {@link OutcomeUnknownException} on a timeout, after which the client still
+ * delivers the request, or with {@link RequestNotSentException}. An unknown name or an inexact decimal throws an
+ * {@code InvalidInputException} at once. Futures complete on the I/O thread, so dependent actions must not block.
+ */
+public final class MemberClient implements AutoCloseable {
+    private final DirectoryCache directory;
+    private final ClientAgent agent;
+    private final boolean isDropCopy;
+
+    private MemberClient(ClientConfig config, SessionOptions options, EventListener listener) throws IOException {
+        directory = new DirectoryCache(config);
+        agent = new ClientAgent(config, options, directory, listener);
+        isDropCopy = options.mode() == SessionOptions.Mode.DROP_COPY;
+    }
+
+    /** Connects for trading. {@code listener} receives the events from now on. */
+    public static MemberClient connect(ClientConfig config, EventListener listener) throws IOException {
+        return connect(config, SessionOptions.TRADING, listener);
+    }
+
+    public static MemberClient connect(ClientConfig config, SessionOptions options, EventListener listener)
+            throws IOException {
+        MemberClient client = new MemberClient(config, options, listener);
+        client.agent.start(client.selectGateways());
+        return client;
+    }
+
+    public CompletableFuture<OrderEvent> placeOrder(Order order) {
+        Directory.Account account = resolveTradingAccount(order.account());
+        int contract = directory.resolveContract(order.contract()).index();
+        long price = WireDecimals.encodePrice(order.price());
+        return agent.submitOrderRequest(
+                account.gateway(),
+                core -> core.sendOrder(
+                        account.gateway(),
+                        account.index(),
+                        order.orderId(),
+                        contract,
+                        order.side(),
+                        order.effect(),
+                        order.quantity(),
+                        price,
+                        order.timeInForce()));
+    }
+
+    public CompletableFuture<OrderEvent> cancelOrder(String accountName, long orderId) {
+        Directory.Account account = resolveTradingAccount(accountName);
+        return agent.submitOrderRequest(
+                account.gateway(), core -> core.sendCancel(account.gateway(), account.index(), orderId));
+    }
+
+    /** {@code quantity} is the new total, filled lots included. */
+    public CompletableFuture<OrderEvent> replaceOrder(
+            String accountName, long orderId, long quantity, BigDecimal price) {
+        Directory.Account account = resolveTradingAccount(accountName);
+        long wirePrice = WireDecimals.encodePrice(price);
+        return agent.submitOrderRequest(
+                account.gateway(),
+                core -> core.sendReplace(account.gateway(), account.index(), orderId, quantity, wirePrice));
+    }
+
+    /** Returns the contracts and the member's accounts, as last loaded. */
+    public Directory getDirectory() {
+        return directory.getDirectory();
+    }
+
+    /**
+     * Returns where a later client can continue the events. It is exact after {@link #close}; before that it may
+     * precede the latest events, which are then delivered again with the same sequence numbers.
+     */
+    public ResumePoint getResumePoint() {
+        return agent.getResumePoint();
+    }
+
+    /** Completes when the client has closed, exceptionally if an error or the listener's exception closed it. */
+    public CompletableFuture<?> getTermination() {
+        return agent.getTermination();
+    }
+
+    /** Disconnects. The outcome of every unanswered request is unknown. */
+    @Override
+    public void close() {
+        agent.close();
+    }
+
+    /** A drop copy subscribes to every gateway, because an account may be added to any of them. */
+    private Set<Integer> selectGateways() {
+        Stream<Integer> gateways = isDropCopy
+                ? IntStream.range(0, agent.getLayout().gatewayCount()).boxed()
+                : getDirectory().listAccounts().stream().map(Directory.Account::gateway);
+        return gateways.collect(Collectors.toSet());
+    }
+
+    private Directory.Account resolveTradingAccount(String name) {
+        if (isDropCopy) {
+            throw new IllegalStateException("a drop copy cannot send order requests");
+        }
+        return directory.resolveAccount(name);
+    }
+}

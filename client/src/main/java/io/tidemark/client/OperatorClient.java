@@ -1,0 +1,84 @@
+package io.tidemark.client;
+
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.Directory;
+import io.tidemark.client.core.SessionOptions;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.TransferType;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An operator's or a read-only user's connection. Thread-safe. A future of a {@link Reason} completes with {@code
+ * NONE} on success, and fails as those of {@link MemberClient} do.
+ */
+public final class OperatorClient implements AdminCaller, AutoCloseable {
+    /** How long the ledger may wait for the holders of a member's slices before it answers a withdrawal. */
+    private static final Duration RECALL_TIMEOUT = Duration.ofSeconds(30);
+
+    private final DirectoryCache directory;
+    private final ClientAgent agent;
+
+    private OperatorClient(ClientConfig config) throws IOException {
+        directory = new DirectoryCache(config);
+        agent = new ClientAgent(config, SessionOptions.TRADING, directory, event -> {});
+    }
+
+    public static OperatorClient connect(ClientConfig config) throws IOException {
+        OperatorClient client = new OperatorClient(config);
+        client.agent.start(Set.of());
+        return client;
+    }
+
+    /** Applies once for each {@code transferId} of the member, so it is safe to repeat after an unknown outcome. */
+    public CompletableFuture<Reason> depositFunds(String member, long transferId, BigDecimal amount) {
+        return transferFunds(TransferType.DEPOSIT, member, transferId, WireDecimals.encodeMoney(amount));
+    }
+
+    /** Like {@link #depositFunds}. It is answered once every slice of the member is reclaimed. */
+    public CompletableFuture<Reason> withdrawFunds(String member, long transferId, BigDecimal amount) {
+        return transferFunds(TransferType.WITHDRAW, member, transferId, WireDecimals.encodeMoney(amount));
+    }
+
+    public CompletableFuture<Reason> transferFunds(
+            TransferType type, String memberName, long transferId, long amountCents) {
+        int member = directory.resolveMember(memberName).index();
+        int group = getLayout().getShardGroup(getLayout().getOwnerShard(member));
+        Duration extraTimeout = type == TransferType.WITHDRAW ? RECALL_TIMEOUT : Duration.ZERO;
+        return agent.submitOperatorRequest(
+                group, extraTimeout, core -> core.sendTransfer(group, type, member, transferId, amountCents));
+    }
+
+    public CompletableFuture<Reason> setMark(String contractName, BigDecimal price) {
+        Directory.Contract contract = directory.resolveContract(contractName);
+        int group = getLayout().getEngineGroup(contract.engine());
+        long wirePrice = WireDecimals.encodePrice(price);
+        return agent.submitOperatorRequest(
+                group, Duration.ZERO, core -> core.sendMark(group, contract.index(), wirePrice));
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(int group, AdminRequest<R> request, Duration timeout) {
+        return agent.call(group, request, timeout);
+    }
+
+    @Override
+    public GroupLayout getLayout() {
+        return agent.getLayout();
+    }
+
+    /** Returns the addresses and names, as last loaded. */
+    public Directory getDirectory() {
+        return directory.getDirectory();
+    }
+
+    @Override
+    public void close() {
+        agent.close();
+    }
+}

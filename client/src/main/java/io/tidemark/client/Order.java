@@ -1,0 +1,58 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import java.math.BigDecimal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A new order.
+ *
+ * @param orderId positive, and increasing for each account
+ * @param price null for a market order
+ */
+public record Order(
+        String account,
+        long orderId,
+        String contract,
+        Side side,
+        long quantity,
+        @Nullable BigDecimal price,
+        Effect effect,
+        TimeInForce timeInForce) {
+    public Order {
+        if (side.equals(Side.NULL_VAL) || effect.equals(Effect.NULL_VAL) || timeInForce.equals(TimeInForce.NULL_VAL)) {
+            throw new InvalidInputException("side, effect and timeInForce must not be NULL_VAL");
+        }
+    }
+
+    /** Creates a day order that closes a position if that covers {@code quantity}, and opens one otherwise. */
+    public static Order createLimit(
+            String account, long orderId, String contract, Side side, long quantity, BigDecimal price) {
+        return new Order(
+                account,
+                orderId,
+                contract,
+                side,
+                quantity,
+                Objects.requireNonNull(price, "price"),
+                Effect.AUTO,
+                TimeInForce.DAY);
+    }
+
+    /** Like {@link #createLimit}, but at any price within the daily limits, and immediate or cancel. */
+    public static Order createMarket(String account, long orderId, String contract, Side side, long quantity) {
+        return new Order(account, orderId, contract, side, quantity, null, Effect.AUTO, TimeInForce.IOC);
+    }
+
+    public Order withEffect(Effect newEffect) {
+        return new Order(account, orderId, contract, side, quantity, price, newEffect, timeInForce);
+    }
+
+    public Order withTimeInForce(TimeInForce newTimeInForce) {
+        return new Order(account, orderId, contract, side, quantity, price, effect, newTimeInForce);
+    }
+}

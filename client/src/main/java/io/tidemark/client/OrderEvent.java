@@ -1,0 +1,54 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event of an account.
+ *
+ * @param sequence the account's gapless event number, from 1
+ * @param contract null if the order or its contract is unknown
+ * @param quantity the order's total when accepted or replaced, the lots of a fill, or the lots cancelled
+ * @param price the order's or the fill's; null if there is none
+ * @param amount the margin now frozen (accepted, replaced), collected (filled) or released (cancelled)
+ * @param tradeId of a fill, and the same on both sides
+ * @param reason why a request was rejected or an order cancelled, otherwise {@code NONE}
+ */
+public record OrderEvent(
+        EventType type,
+        String account,
+        long sequence,
+        long orderId,
+        @Nullable String contract,
+        Side side,
+        Effect effect,
+        long quantity,
+        @Nullable BigDecimal price,
+        BigDecimal amount,
+        long tradeId,
+        Reason reason) {
+    public boolean isRejection() {
+        return type == EventType.REJECTED || type == EventType.REPLACE_REJECTED || type == EventType.CANCEL_REJECTED;
+    }
+
+    static OrderEvent decode(int gateway, AccountEventDecoder event, DirectoryCache directory) {
+        return new OrderEvent(
+                event.eventType(),
+                directory.resolveAccount(gateway, event.account()).name(),
+                event.sequence(),
+                event.orderId(),
+                event.contract() < 0 ? null : directory.getContractName(event.contract()),
+                event.side(),
+                event.effect(),
+                event.quantity(),
+                WireDecimals.decodePrice(event.price()),
+                WireDecimals.decodeMoney(event.amount()),
+                event.tradeId(),
+                event.reason());
+    }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.client;
+
+import io.tidemark.client.core.ClientCore;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The futures of the requests that wait for an answer of type {@code T}. Only the I/O thread may call. */
+final class PendingRequests<T> {
+    /** Queues a request in the core and returns its id, or {@link ClientCore#QUEUE_FULL}. */
+    @FunctionalInterface
+    interface Sender {
+        long send(ClientCore core);
+    }
+
+    /** One request from its submission, on any thread, to its answer. */
+    final class Request {
+        final CompletableFuture<T> answer = new CompletableFuture<>();
+        private final long submitTimeNs = System.nanoTime();
+        private final int group;
+        private final Duration timeout;
+        private final Sender sender;
+
+        private Request(int group, Duration timeout, Sender sender) {
+            this.group = group;
+            this.timeout = timeout;
+            this.sender = sender;
+        }
+
+        void sendTo(ClientCore core) {
+            try {
+                long requestId = sender.send(core);
+                if (requestId == ClientCore.QUEUE_FULL) {
+                    answer.completeExceptionally(
+                            new RequestNotSentException("the queue is full for " + core.describeGroup(group), null));
+                } else {
+                    requestsById.put(requestId, this);
+                }
+            } catch (InvalidInputException error) {
+                answer.completeExceptionally(error);
+            }
+        }
+    }
+
+    /** Is told of each request whose timeout has expired. */
+    @FunctionalInterface
+    interface TimeoutListener {
+        void onTimeout(int group, long requestId);
+    }
+
+    private final Map<Long, Request> requestsById = new LinkedHashMap<>();
+
+    /** Any thread may call. */
+    Request createRequest(int group, Duration timeout, Sender sender) {
+        return new Request(group, timeout, sender);
+    }
+
+    /** Returns the future of the request, unless it has been answered or has timed out. */
+    Optional<CompletableFuture<T>> removeRequest(long requestId) {
+        return Optional.ofNullable(requestsById.remove(requestId)).map(request -> request.answer);
+    }
+
+    void expireRequests(long nowNs, ClientCore core, TimeoutListener listener) {
+        for (var entries = requestsById.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<Long, Request> entry = entries.next();
+            Request request = entry.getValue();
+            if (nowNs - request.submitTimeNs >= request.timeout.toNanos()) {
+                listener.onTimeout(request.group, entry.getKey());
+                entries.remove();
+                request.answer.completeExceptionally(new OutcomeUnknownException(
+                        "no answer within " + request.timeout.toMillis() + " ms from "
+                                + core.describeGroup(request.group),
+                        null));
+            }
+        }
+    }
+
+    void failAll(IOException error) {
+        requestsById.values().forEach(request -> request.answer.completeExceptionally(error));
+        requestsById.clear();
+    }
+}

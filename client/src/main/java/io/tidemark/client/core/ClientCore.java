@@ -1,0 +1,215 @@
+package io.tidemark.client.core;
+
+import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.CancelOrderEncoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.NewOrderEncoder;
+import io.tidemark.protocol.wire.ReplaceOrderEncoder;
+import io.tidemark.protocol.wire.SetMarkEncoder;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.protocol.wire.TransferType;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.Selector;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.agrona.collections.ArrayUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client without a thread of its own. It connects to a group at its first use, follows its leader, retransmits
+ * until each request is answered, and resumes the events where they stopped. It never gives up on a request, so
+ * timeouts are the caller's decision.
+ *
+ * <p>A {@code send} method only queues, and returns a request id or {@link #QUEUE_FULL}. The ids of the orders and
+ * marks to one group are consecutive. {@link #flush} coalesces what is queued for a group into one write. Only one
+ * thread may call, except for {@link #wakeUp}; it must call {@link #poll} at least once a second.
+ */
+public final class ClientCore implements Closeable {
+    /** Back pressure: the request was not queued. */
+    public static final long QUEUE_FULL = -1;
+
+    /** Transfers and admin calls have the ids below. */
+    static final long MIN_CLIENT_ID = 1L << 48;
+
+    private static final long TIMER_INTERVAL_MS = 10;
+
+    private final UnsafeBuffer frame = new UnsafeBuffer(new byte[SessionProtocol.MAX_REQUEST_FRAME_LENGTH]);
+    private final NewOrderEncoder newOrder = new NewOrderEncoder();
+    private final CancelOrderEncoder cancelOrder = new CancelOrderEncoder();
+    private final ReplaceOrderEncoder replaceOrder = new ReplaceOrderEncoder();
+    private final SetMarkEncoder setMark = new SetMarkEncoder();
+    private final IntFunction<ClientConfig> configByGroup;
+    private final SessionOptions options;
+    private final Directory directory;
+    private final CoreListener listener;
+    private final Selector selector;
+    private final @Nullable GroupSession[] sessionsByGroup;
+    private GroupSession[] sessions = {};
+    private long lastCallId;
+    private long nextTimerNs = System.nanoTime();
+
+    /** {@code configByGroup} lets one core act as members at the gateways and as an operator elsewhere. */
+    public ClientCore(
+            IntFunction<ClientConfig> configByGroup, SessionOptions options, Directory directory, CoreListener listener)
+            throws IOException {
+        ResumePoint resumePoint = options.resumePoint();
+        if (resumePoint != null && resumePoint.clusterId() != directory.getClusterId()) {
+            throw new InvalidInputException("resumePoint belongs to cluster %016x, not %016x"
+                    .formatted(resumePoint.clusterId(), directory.getClusterId()));
+        }
+        this.configByGroup = configByGroup;
+        this.options = options;
+        this.directory = directory;
+        this.listener = listener;
+        sessionsByGroup = new GroupSession[directory.getLayout().getGroupCount()];
+        selector = Selector.open();
+    }
+
+    /** Opens a session before the first request to {@code group}. At a gateway this subscribes to its events. */
+    public void openSession(int group) {
+        getSession(group).requireSession();
+    }
+
+    public boolean isSessionOpen(int group) {
+        return getSession(group).isOpen();
+    }
+
+    /** {@code price} is {@code Messages.NO_PRICE} for a market order. */
+    public long sendOrder(
+            int gateway,
+            int account,
+            long orderId,
+            int contract,
+            Side side,
+            Effect effect,
+            long quantity,
+            long price,
+            TimeInForce timeInForce) {
+        RequestQueue queue = getRequests(gateway);
+        long requestId = queue.reserveId();
+        if (requestId != QUEUE_FULL) {
+            queue.append(newOrder)
+                    .orderId(orderId)
+                    .quantity(quantity)
+                    .price(price)
+                    .account(account);
+            newOrder.contract(contract).side(side).effect(effect).timeInForce(timeInForce);
+        }
+        return requestId;
+    }
+
+    public long sendCancel(int gateway, int account, long orderId) {
+        RequestQueue queue = getRequests(gateway);
+        long requestId = queue.reserveId();
+        if (requestId != QUEUE_FULL) {
+            queue.append(cancelOrder).orderId(orderId).account(account);
+        }
+        return requestId;
+    }
+
+    public long sendReplace(int gateway, int account, long orderId, long quantity, long price) {
+        RequestQueue queue = getRequests(gateway);
+        long requestId = queue.reserveId();
+        if (requestId != QUEUE_FULL) {
+            queue.append(replaceOrder)
+                    .orderId(orderId)
+                    .quantity(quantity)
+                    .price(price)
+                    .account(account);
+        }
+        return requestId;
+    }
+
+    public long sendMark(int engineGroup, int contract, long price) {
+        RequestQueue queue = getRequests(engineGroup);
+        long requestId = queue.reserveId();
+        if (requestId != QUEUE_FULL) {
+            queue.append(setMark).price(price).contract(contract);
+        }
+        return requestId;
+    }
+
+    public long sendTransfer(int shardGroup, TransferType type, int member, long transferId, long amountCents) {
+        var key = new CallQueue.TransferKey(type, member, transferId, amountCents);
+        return getSession(shardGroup).requireSession().getCalls().addTransfer(++lastCallId, key)
+                ? lastCallId
+                : QUEUE_FULL;
+    }
+
+    public long sendAdminCall(int group, AdminRequest<?> request) {
+        byte[] message = AdminCodec.encodeCall(++lastCallId, request);
+        return getSession(group).getCalls().addCall(lastCallId, message) ? lastCallId : QUEUE_FULL;
+    }
+
+    /** Stops retransmitting an admin call, and ignores its reply. */
+    public void abandonAdminCall(int group, long requestId) {
+        getSession(group).getCalls().removeCall(requestId);
+    }
+
+    /** Writes the queued requests of every group whose leader is known, without blocking. */
+    public void flush() {
+        for (GroupSession session : sessions) {
+            session.flush(frame);
+        }
+    }
+
+    /**
+     * Passes what has arrived to the listener, after waiting up to {@code timeoutMs} for it, and runs the timers.
+     *
+     * @return the number of connections that were ready
+     * @throws SessionRefusedException if a node has refused this client for a permanent reason
+     */
+    public int poll(long timeoutMs) throws IOException {
+        long nowNs = System.nanoTime();
+        if (nowNs - nextTimerNs >= 0) {
+            nextTimerNs = nowNs + TimeUnit.MILLISECONDS.toNanos(TIMER_INTERVAL_MS);
+            for (GroupSession session : sessions) {
+                session.getTracker().runTimers(nowNs);
+                session.getCalls().releaseDeferredCalls();
+            }
+        }
+        return NodeConnection.pollAll(selector, timeoutMs);
+    }
+
+    /** Makes the current or the next {@link #poll} return at once. Any thread may call. */
+    public void wakeUp() {
+        selector.wakeup();
+    }
+
+    /** Describes the connections to {@code group}, for an error message. */
+    public String describeGroup(int group) {
+        return directory.getLayout().getGroupName(group) + " ("
+                + getSession(group).getTracker().describeState() + ")";
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (GroupSession session : sessions) {
+            session.getTracker().close();
+        }
+        selector.close();
+    }
+
+    private RequestQueue getRequests(int group) {
+        return getSession(group).requireSession().getRequests();
+    }
+
+    private GroupSession getSession(int group) {
+        GroupSession session = sessionsByGroup[group];
+        return session == null ? addSession(group) : session;
+    }
+
+    private GroupSession addSession(int group) {
+        var session = new GroupSession(group, configByGroup.apply(group), options, directory, selector, listener);
+        sessionsByGroup[group] = session;
+        sessions = ArrayUtil.add(sessions, session);
+        nextTimerNs = System.nanoTime();
+        return session;
+    }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.client.core;
+
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.AccountSnapshotDecoder;
+import io.tidemark.protocol.wire.AdminStatus;
+import io.tidemark.protocol.wire.Reason;
+
+/**
+ * Receives what arrives during {@link ClientCore#poll}. A decoder is valid only during the call. A method may queue
+ * further requests. If one throws, the core must be closed.
+ */
+public interface CoreListener {
+    /** The {@code requestId} of an event that answers none of this client's requests. */
+    long NO_REQUEST = 0;
+
+    /** Each account's events arrive once and in sequence, across failovers. */
+    void onEvent(int gateway, long requestId, AccountEventDecoder event);
+
+    /** Answers a mark, or an order request for an account that the client may not use. May repeat after a failover. */
+    void onRequestResult(int group, long requestId, Reason reason);
+
+    /** {@code reason} is {@code NONE} if the money moved. */
+    void onTransferResult(long requestId, Reason reason);
+
+    /** {@code status} is never {@code RETRY}, which the core handles. */
+    default void onAdminReply(long requestId, AdminStatus status, byte[] body) {}
+
+    /** The gateway no longer retains some undelivered events. {@code accountCount} snapshots follow. */
+    void onResumeGap(int gateway, int accountCount);
+
+    default void onAccountSnapshot(int gateway, AccountSnapshotDecoder snapshot) {}
+
+    /** Every event of {@code gateway} before {@code position} is delivered. Also called when a session opens. */
+    default void onEventPosition(int gateway, long position) {}
+}

@@ -1,0 +1,105 @@
+package io.tidemark.client.core;
+
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.wire.DirectoryDecoder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's addresses, and the names and indexes that the logged-on users may see. Immutable. */
+public final class Directory {
+    static final int REPLICA_COUNT = 3;
+
+    public record Contract(int index, String name, int engine, long tickSize) {}
+
+    public record Member(int index, String name) {}
+
+    public record Account(int index, String name, Member member, int gateway) {}
+
+    private final long clusterId;
+    private final GroupLayout layout;
+    private final List<Endpoint> nodes = new ArrayList<>();
+    private final List<Contract> contracts = new ArrayList<>();
+    private final Map<String, Contract> contractsByName = new HashMap<>();
+    private final Map<String, Member> membersByName = new LinkedHashMap<>();
+    private final Map<String, Account> accountsByName = new LinkedHashMap<>();
+    private final Int2ObjectHashMap<Account> accountsByIndex = new Int2ObjectHashMap<>();
+
+    Directory(long clusterId, DirectoryDecoder message) {
+        this.clusterId = clusterId;
+        layout = new GroupLayout(message.gatewayCount(), message.engineCount(), message.shardCount());
+        for (var row : message.nodes()) {
+            nodes.add(new Endpoint(row.host(), row.port()));
+        }
+        for (var row : message.contracts()) {
+            Contract contract = new Contract(contracts.size(), row.name(), row.engine(), row.tickSize());
+            contracts.add(contract);
+            contractsByName.put(contract.name(), contract);
+        }
+        Map<Integer, Member> membersByIndex = new HashMap<>();
+        for (var row : message.members()) {
+            Member member = new Member(row.member(), row.name());
+            membersByIndex.put(member.index(), member);
+            membersByName.put(member.name(), member);
+        }
+        for (var row : message.accounts()) {
+            Member member = Objects.requireNonNull(membersByIndex.get(row.member()));
+            Account account = new Account(row.account(), row.name(), member, row.gateway());
+            accountsByIndex.put(account.index(), account);
+            accountsByName.put(account.name(), account);
+        }
+    }
+
+    public long getClusterId() {
+        return clusterId;
+    }
+
+    public GroupLayout getLayout() {
+        return layout;
+    }
+
+    /** Returns three addresses for each group, in group order. */
+    public List<Endpoint> getNodes() {
+        return Collections.unmodifiableList(nodes);
+    }
+
+    public List<Endpoint> getReplicas(int group) {
+        return getNodes().subList(group * REPLICA_COUNT, (group + 1) * REPLICA_COUNT);
+    }
+
+    /** Returns the contracts in index order. */
+    public List<Contract> getContracts() {
+        return Collections.unmodifiableList(contracts);
+    }
+
+    public List<Member> listMembers() {
+        return List.copyOf(membersByName.values());
+    }
+
+    public List<Account> listAccounts() {
+        return List.copyOf(accountsByName.values());
+    }
+
+    public @Nullable Contract findContract(String name) {
+        return contractsByName.get(name);
+    }
+
+    public @Nullable Member findMember(String name) {
+        return membersByName.get(name);
+    }
+
+    public @Nullable Account findAccount(String name) {
+        return accountsByName.get(name);
+    }
+
+    public @Nullable Account findAccount(int index) {
+        return accountsByIndex.get(index);
+    }
+}

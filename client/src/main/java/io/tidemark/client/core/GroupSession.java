@@ -1,0 +1,205 @@
+package io.tidemark.client.core;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.AccountSnapshotDecoder;
+import io.tidemark.protocol.wire.AdminReplyDecoder;
+import io.tidemark.protocol.wire.AdminStatus;
+import io.tidemark.protocol.wire.EventBatchDecoder;
+import io.tidemark.protocol.wire.OpenSessionEncoder;
+import io.tidemark.protocol.wire.RequestResultDecoder;
+import io.tidemark.protocol.wire.ResumeGapDecoder;
+import io.tidemark.protocol.wire.SessionOpenedDecoder;
+import io.tidemark.protocol.wire.TransferResultDecoder;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.channels.Selector;
+import java.security.SecureRandom;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A client's conversation with one replica group, which continues across leaders and connections. */
+final class GroupSession implements LeaderTracker.Listener {
+    private enum State {
+        /** Only admin calls have been made. They need no session, and one would subscribe to a gateway's events. */
+        NOT_REQUIRED,
+        CLOSED,
+        OPENING,
+        OPEN
+    }
+
+    private final EventBatchDecoder eventBatch = new EventBatchDecoder();
+    private final AccountEventDecoder event = new AccountEventDecoder();
+    private final RequestResultDecoder requestResult = new RequestResultDecoder();
+    private final int group;
+    private final boolean isGateway;
+    private final SessionOptions.Mode mode;
+    private final CoreListener listener;
+    private final LeaderTracker tracker;
+    private final RequestQueue requests;
+    private final CallQueue calls;
+    private State state = State.NOT_REQUIRED;
+    private long eventPosition;
+    /** Becomes {@code eventPosition} after the last snapshot of a gap, so that a failover repeats them all. */
+    private long positionAfterGap;
+
+    private int missingSnapshotCount;
+
+    GroupSession(
+            int group,
+            ClientConfig config,
+            SessionOptions options,
+            Directory directory,
+            Selector selector,
+            CoreListener listener) {
+        this.group = group;
+        this.listener = listener;
+        isGateway = directory.getLayout().getRole(group) == Role.GATEWAY;
+        mode = options.mode();
+        eventPosition = options.getStartPosition(group);
+        tracker = new LeaderTracker(group, config, directory, selector, this);
+        long clientId = new SecureRandom().nextLong(ClientCore.MIN_CLIENT_ID, SessionProtocol.MAX_CLIENT_ID);
+        requests = new RequestQueue(clientId, config.queueCapacity());
+        calls = new CallQueue(config.queueCapacity());
+    }
+
+    GroupSession requireSession() {
+        if (state == State.NOT_REQUIRED) {
+            state = State.CLOSED;
+        }
+        return this;
+    }
+
+    boolean isOpen() {
+        return state == State.OPEN;
+    }
+
+    RequestQueue getRequests() {
+        return requests;
+    }
+
+    CallQueue getCalls() {
+        return calls;
+    }
+
+    LeaderTracker getTracker() {
+        return tracker;
+    }
+
+    /** Writes what is queued to the leader, if one is known. {@code frame} is scratch space. */
+    void flush(UnsafeBuffer frame) {
+        NodeConnection leader = tracker.selectLeader();
+        if (leader == null || state == State.OPENING) {
+            return;
+        }
+        if (state == State.CLOSED) {
+            state = leader.sendNow(encodeOpenSession()) ? State.OPENING : State.CLOSED;
+            return;
+        }
+        calls.sendCalls(leader);
+        int length;
+        while (leader.canSend() && (length = requests.encodeBatch(frame)) > 0) {
+            leader.send(frame, length);
+        }
+        leader.flush();
+    }
+
+    @Override
+    public void onLeaderLost() {
+        if (state != State.NOT_REQUIRED) {
+            state = State.CLOSED;
+        }
+        calls.rewindAll();
+    }
+
+    @Override
+    public void onLeaderMessage(UnsafeBuffer buffer, int offset, int length) throws IOException {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case EventBatchDecoder.TEMPLATE_ID -> onEventBatch(buffer, offset, length);
+            case RequestResultDecoder.TEMPLATE_ID ->
+                onRequestResult(Messages.wrapDecoder(requestResult, buffer, offset));
+            case SessionOpenedDecoder.TEMPLATE_ID ->
+                onSessionOpened(Messages.wrapDecoder(new SessionOpenedDecoder(), buffer, offset));
+            case TransferResultDecoder.TEMPLATE_ID ->
+                onTransferResult(Messages.wrapDecoder(new TransferResultDecoder(), buffer, offset));
+            case AdminReplyDecoder.TEMPLATE_ID ->
+                onAdminReply(Messages.wrapDecoder(new AdminReplyDecoder(), buffer, offset));
+            case ResumeGapDecoder.TEMPLATE_ID ->
+                onResumeGap(Messages.wrapDecoder(new ResumeGapDecoder(), buffer, offset));
+            case AccountSnapshotDecoder.TEMPLATE_ID -> {
+                listener.onAccountSnapshot(group, Messages.wrapDecoder(new AccountSnapshotDecoder(), buffer, offset));
+                expectSnapshots(missingSnapshotCount - 1);
+            }
+            default -> throw new ProtocolException("unexpected message with template id " + templateId);
+        }
+    }
+
+    private byte[] encodeOpenSession() {
+        return Messages.encode(
+                new OpenSessionEncoder(),
+                open -> open.clientId(requests.getClientId())
+                        .resumePosition(eventPosition)
+                        .dropCopy(Messages.toFlag(mode == SessionOptions.Mode.DROP_COPY))
+                        .cancelOnDisconnect(Messages.toFlag(mode == SessionOptions.Mode.CANCEL_ON_DISCONNECT)));
+    }
+
+    private void onSessionOpened(SessionOpenedDecoder opened) {
+        state = State.OPEN;
+        requests.rewindTo(opened.nextRequestId());
+        if (isGateway) {
+            advancePosition(eventPosition == SessionProtocol.LATEST_POSITION ? opened.nextPosition() : eventPosition);
+        }
+    }
+
+    private void onEventBatch(UnsafeBuffer buffer, int offset, int length) {
+        long nextPosition = Messages.wrapDecoder(eventBatch, buffer, offset).nextPosition();
+        int eventOffset = offset + Messages.getFixedLength(buffer, offset);
+        for (; eventOffset < offset + length; eventOffset += Messages.getFixedLength(buffer, eventOffset)) {
+            long requestId = Messages.wrapDecoder(event, buffer, eventOffset).requestId();
+            listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
+        }
+        advancePosition(nextPosition);
+    }
+
+    private void onRequestResult(RequestResultDecoder result) {
+        if (requests.markAnswered(result.requestId())) {
+            listener.onRequestResult(group, result.requestId(), result.reason());
+        }
+    }
+
+    private void onTransferResult(TransferResultDecoder result) {
+        var key =
+                new CallQueue.TransferKey(result.transferType(), result.member(), result.transferId(), result.amount());
+        calls.removeTransfers(key).forEach(callId -> listener.onTransferResult(callId, result.reason()));
+    }
+
+    private void onAdminReply(AdminReplyDecoder reply) {
+        if (reply.status() == AdminStatus.RETRY) {
+            calls.deferCall(reply.correlationId());
+        } else if (calls.removeCall(reply.correlationId())) {
+            byte[] body = new byte[reply.bodyLength()];
+            reply.getBody(body, 0, body.length);
+            listener.onAdminReply(reply.correlationId(), reply.status(), body);
+        }
+    }
+
+    private void onResumeGap(ResumeGapDecoder gap) {
+        positionAfterGap = gap.nextPosition();
+        listener.onResumeGap(group, gap.accountCount());
+        expectSnapshots(gap.accountCount());
+    }
+
+    private void expectSnapshots(int snapshotCount) {
+        missingSnapshotCount = snapshotCount;
+        if (snapshotCount == 0) {
+            advancePosition(positionAfterGap);
+        }
+    }
+
+    private void advancePosition(long position) {
+        eventPosition = position;
+        listener.onEventPosition(group, position);
+    }
+}

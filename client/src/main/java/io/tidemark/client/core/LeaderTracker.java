@@ -1,0 +1,136 @@
+package io.tidemark.client.core;
+
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.NodeStatusDecoder;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.channels.Selector;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stays connected to all three replicas of a group. A replica announces its election on every connection, so a
+ * failover costs the client neither a timeout nor a TCP or TLS handshake.
+ */
+final class LeaderTracker {
+    /** Receives the messages of the current leader only. */
+    interface Listener {
+        /** The connection to the previous leader is closed, so nothing more arrives from it. */
+        void onLeaderLost();
+
+        void onLeaderMessage(UnsafeBuffer buffer, int offset, int length) throws IOException;
+    }
+
+    private static final long MIN_RECONNECT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_RECONNECT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final ClientConfig config;
+    private final Selector selector;
+    private final long expectedClusterId;
+    private final Listener listener;
+    private final Replica[] replicas;
+    private @Nullable Replica leader;
+    private long leaderTerm;
+
+    LeaderTracker(int group, ClientConfig config, Directory directory, Selector selector, Listener listener) {
+        this.config = config;
+        this.selector = selector;
+        this.listener = listener;
+        expectedClusterId = directory.getClusterId();
+        replicas = directory.getReplicas(group).stream().map(Replica::new).toArray(Replica[]::new);
+    }
+
+    /** Returns the connection to the replica that claims to lead in the highest term, or null if there is none. */
+    @Nullable
+    NodeConnection selectLeader() {
+        Replica candidate = null;
+        for (Replica replica : replicas) {
+            if (replica.isLeader
+                    && replica.connection.isOpen()
+                    && (candidate == null || replica.term > candidate.term)) {
+                candidate = replica;
+            }
+        }
+        if (leader != null && (leader != candidate || leader.term != leaderTerm)) {
+            leader.connection.close();
+            leader = null;
+            listener.onLeaderLost();
+            return selectLeader();
+        }
+        leader = candidate;
+        if (candidate == null) {
+            return null;
+        }
+        leaderTerm = candidate.term;
+        return candidate.connection;
+    }
+
+    /** Sends heartbeats and reconnects. Throws if a node has refused the client for a permanent reason. */
+    void runTimers(long nowNs) throws SessionRefusedException {
+        for (Replica replica : replicas) {
+            replica.runTimers(nowNs);
+        }
+    }
+
+    String describeState() {
+        return Stream.of(replicas)
+                .map(replica -> replica.connection.describeState())
+                .collect(Collectors.joining("; "));
+    }
+
+    void close() {
+        Stream.of(replicas).forEach(replica -> replica.connection.close());
+    }
+
+    private final class Replica implements NodeConnection.Listener {
+        final NodeConnection connection;
+        boolean isLeader;
+        long term;
+        long connectTimeNs;
+        long reconnectDelayNs;
+
+        Replica(Endpoint endpoint) {
+            connection = new NodeConnection(endpoint, this);
+        }
+
+        void runTimers(long nowNs) throws SessionRefusedException {
+            if (connection.isOpen()) {
+                connection.runTimers(nowNs);
+            } else if (connection.getFailure() instanceof SessionRefusedException refusal && refusal.isPermanent()) {
+                throw refusal;
+            } else if (reconnectDelayNs == 0 || nowNs - connectTimeNs >= reconnectDelayNs) {
+                isLeader = false;
+                connectTimeNs = nowNs;
+                reconnectDelayNs = Math.min(2 * reconnectDelayNs + MIN_RECONNECT_DELAY_NS, MAX_RECONNECT_DELAY_NS);
+                connection.open(config, selector, nowNs);
+            }
+        }
+
+        @Override
+        public void onLogon(long clusterId) throws IOException {
+            if (clusterId != expectedClusterId) {
+                throw new ProtocolException(
+                        "the node belongs to cluster %016x, not %016x".formatted(clusterId, expectedClusterId));
+            }
+            reconnectDelayNs = 0;
+        }
+
+        @Override
+        public void onStatus(NodeStatusDecoder status) {
+            isLeader = status.isLeader() == Flag.TRUE;
+            term = status.term();
+            selectLeader();
+        }
+
+        @Override
+        public void onMessage(UnsafeBuffer buffer, int offset, int length) throws IOException {
+            if (this == leader) {
+                listener.onLeaderMessage(buffer, offset, length);
+            }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.tidemark.client.core;
+
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.NodeStatusDecoder;
+
+/**
+ * What one replica reports about itself.
+ *
+ * @param channelBacklogBytes sent to other groups and not yet acknowledged; 0 for a member
+ * @param eventPosition of a gateway's next account event; 0 for a member
+ */
+public record NodeStatus(
+        long pid,
+        boolean isLeader,
+        boolean isReady,
+        long term,
+        long appliedIndex,
+        long channelBacklogBytes,
+        long eventPosition) {
+    static NodeStatus decode(NodeStatusDecoder status) {
+        return new NodeStatus(
+                status.pid(),
+                status.isLeader() == Flag.TRUE,
+                status.isReady() == Flag.TRUE,
+                status.term(),
+                status.appliedIndex(),
+                status.channelBacklogBytes(),
+                status.eventPosition());
+    }
+}

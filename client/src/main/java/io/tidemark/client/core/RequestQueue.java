@@ -1,0 +1,133 @@
+package io.tidemark.client.core;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.NewOrderEncoder;
+import io.tidemark.protocol.wire.RequestBatchEncoder;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/**
+ * The requests of one client to one group, numbered consecutively from {@code clientId} and kept for retransmission.
+ *
+ * <pre>
+ *   headId          appliedId          sendId          tailId
+ *     | applied, unanswered | sent          | unsent      |
+ * </pre>
+ *
+ * A full queue drops its applied requests, whose events arrive without a retransmission. So a cancel that waits for
+ * an unavailable engine does not block the orders behind it.
+ */
+final class RequestQueue {
+    /** A slot holds one request, and in its last byte whether that is answered. */
+    private static final int SLOT_LENGTH = Messages.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH + 1;
+
+    private static final int INITIAL_CAPACITY = 1_024;
+
+    private final RequestBatchEncoder batch = new RequestBatchEncoder();
+    private final UnsafeBuffer slots = new UnsafeBuffer(new byte[0]);
+    private final long clientId;
+    private final int maxCapacity;
+    private int capacity;
+    private long headId;
+    private long appliedId;
+    private long sendId;
+    private long tailId;
+
+    RequestQueue(long clientId, int maxCapacity) {
+        this.clientId = clientId;
+        this.maxCapacity = maxCapacity;
+        headId = clientId;
+        appliedId = clientId;
+        sendId = clientId;
+        tailId = clientId;
+    }
+
+    long getClientId() {
+        return clientId;
+    }
+
+    /** Returns the id of the next request, or {@link ClientCore#QUEUE_FULL}. {@link #append} must follow an id. */
+    long reserveId() {
+        if (tailId - headId == capacity) {
+            if (capacity < maxCapacity) {
+                growSlots();
+            } else if (headId < appliedId) {
+                headId++;
+            } else {
+                return ClientCore.QUEUE_FULL;
+            }
+        }
+        return tailId;
+    }
+
+    /** Adds the reserved request. The caller sets every field. */
+    <E extends MessageEncoderFlyweight> E append(E encoder) {
+        slots.putByte(getFlagOffset(tailId), (byte) 0);
+        return Messages.wrapEncoder(encoder, slots, getSlotOffset(tailId++));
+    }
+
+    /** Returns whether {@code requestId} is one of this client's, and if so releases the request. */
+    boolean markAnswered(long requestId) {
+        if (requestId < clientId || requestId >= tailId) {
+            return false;
+        }
+        appliedId = Math.max(appliedId, requestId + 1);
+        if (requestId >= headId) {
+            slots.putByte(getFlagOffset(requestId), (byte) 1);
+        }
+        while (headId < tailId && isAnswered(headId)) {
+            headId++;
+        }
+        return true;
+    }
+
+    /** Schedules every unanswered request for a new session, whose leader expects {@code nextRequestId}. */
+    void rewindTo(long nextRequestId) {
+        if (nextRequestId < appliedId || nextRequestId > tailId) {
+            throw new IllegalStateException("the group no longer knows client " + clientId + ": it expects request "
+                    + nextRequestId + ", but has applied those below " + appliedId + "; connect a new client");
+        }
+        appliedId = nextRequestId;
+        sendId = headId;
+    }
+
+    /** Encodes the next run of unsent, unanswered requests and returns its length, or 0 if there is none. */
+    int encodeBatch(UnsafeBuffer frame) {
+        sendId = Math.max(sendId, headId);
+        while (sendId < tailId && isAnswered(sendId)) {
+            sendId++;
+        }
+        if (sendId == tailId) {
+            return 0;
+        }
+        Messages.wrapEncoder(batch, frame, 0).clientId(clientId).firstRequestId(sendId);
+        int length = Messages.getFixedLength(frame, 0);
+        for (; sendId < tailId && !isAnswered(sendId) && length + SLOT_LENGTH <= frame.capacity(); sendId++) {
+            int requestLength = Messages.getFixedLength(slots, getSlotOffset(sendId));
+            System.arraycopy(slots.byteArray(), getSlotOffset(sendId), frame.byteArray(), length, requestLength);
+            length += requestLength;
+        }
+        return length;
+    }
+
+    /** Two copies of the ring put every request at its index under the doubled capacity. */
+    private void growSlots() {
+        capacity = Math.min(maxCapacity, Math.max(INITIAL_CAPACITY, 2 * capacity));
+        byte[] grown = Arrays.copyOf(slots.byteArray(), capacity * SLOT_LENGTH);
+        System.arraycopy(grown, 0, grown, slots.capacity(), slots.capacity());
+        slots.wrap(grown);
+    }
+
+    private boolean isAnswered(long requestId) {
+        return slots.getByte(getFlagOffset(requestId)) != 0;
+    }
+
+    private int getSlotOffset(long requestId) {
+        return (int) (requestId & (capacity - 1)) * SLOT_LENGTH;
+    }
+
+    private int getFlagOffset(long requestId) {
+        return getSlotOffset(requestId) + SLOT_LENGTH - 1;
+    }
+}
