@@ -21,6 +21,7 @@
     <module>workload</module>
     <module>audit</module>
     <module>simulation</module>
+    <module>model</module>
     <module>cli</module>
     <module>benchmarks</module>
     <module>system-tests</module>
@@ -103,6 +104,23 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.8.1</version>
+          <executions>
+            <execution>
+              <phase>prepare-package</phase>
+              <goals>
+                <goal>copy-dependencies</goal>
+              </goals>
+              <configuration>
+                <includeScope>runtime</includeScope>
+                <outputDirectory>${project.build.directory}/lib</outputDirectory>
+                <silent>true</silent>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
@@ -203,6 +221,39 @@
   </build>
 
   <profiles>
+    <!-- A module with a run script sets tool.mainClass, and is packaged as the launcher expects. -->
+    <profile>
+      <id>tool</id>
+      <activation>
+        <file>
+          <exists>${basedir}/run</exists>
+        </file>
+      </activation>
+      <build>
+        <finalName>tidemark</finalName>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+          </plugin>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <configuration>
+              <forceCreation>true</forceCreation>
+              <archive>
+                <manifest>
+                  <mainClass>${tool.mainClass}</mainClass>
+                  <addClasspath>true</addClasspath>
+                  <classpathPrefix>lib/</classpathPrefix>
+                </manifest>
+                <manifestEntries>
+                  <Add-Opens>java.base/jdk.internal.misc</Add-Opens>
+                </manifestEntries>
+              </archive>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- The launcher builds with -Dmaven.test.skip, and so downloads no test library. -->
     <profile>
       <id>test-libraries</id>

@@ -1,0 +1,20 @@
+package io.tidemark.model.escrow;
+
+/** Something that clients, the market or an operator do to the escrow. */
+enum Event {
+    CLAIM,
+    /** Of a live or a parked order. A parked order's timeout has the same effect. */
+    CANCEL,
+    FILL,
+    CLOSE,
+    /** A deposit or a higher limit. */
+    INCREASE,
+    /** A loss or a lower limit. */
+    DECREASE,
+    HIGHER_MARGIN,
+    WITHDRAWAL,
+    /** Of epoch 0 of gateway 0. */
+    FENCE,
+    /** The ledger's clock passes all of its timeouts. */
+    TIMEOUT
+}

@@ -1,0 +1,61 @@
+package io.tidemark.model.protocol;
+
+import static io.tidemark.model.Property.CONSERVATION;
+import static io.tidemark.model.Property.LEASE_ENDS_BEFORE_RECLAIM;
+import static io.tidemark.model.Property.NO_DOUBLE_SPENDING;
+import static io.tidemark.model.Property.WITHIN_CAPACITY;
+import static io.tidemark.model.protocol.ProtocolConfiguration.FENCE;
+import static io.tidemark.model.protocol.ProtocolConfiguration.LEASES;
+import static io.tidemark.model.protocol.ProtocolConfiguration.REPLACES;
+import static io.tidemark.model.protocol.ProtocolConfiguration.REPLACE_AND_FENCE;
+
+import io.tidemark.model.Property;
+
+/** A rule of the protocol, with a configuration and the property that fails there if the rule is removed. */
+enum ProtocolRule {
+    /** A shard does not reclaim on a timeout alone. */
+    AWAIT_BARRIERS(LEASES, NO_DOUBLE_SPENDING),
+    /** The barrier of one engine is not enough. */
+    AWAIT_EVERY_BARRIER(FENCE, NO_DOUBLE_SPENDING),
+    /** A shard keeps a separate outstanding amount for each epoch. */
+    KEY_OUTSTANDING_BY_EPOCH(FENCE, NO_DOUBLE_SPENDING),
+    /** A shard ignores a return from an epoch that it has reclaimed. */
+    DROP_RECLAIMED_RETURN(FENCE, NO_DOUBLE_SPENDING),
+    /** A shard grants nothing to a fenced epoch. */
+    STOP_GRANTS_AT_FENCE(FENCE, CONSERVATION),
+    /** A shard sends {@code EpochFenced} before it grants to an epoch that the gateway may not have reached. */
+    ANNOUNCE_EPOCH_BEFORE_GRANT(FENCE, CONSERVATION),
+    /** A loss, a withdrawal or a lower limit is recorded only out of free credit. */
+    REDUCE_FROM_POOL_ONLY(FENCE, WITHIN_CAPACITY),
+    /** An engine cancels the resting orders of a fenced epoch. */
+    CANCEL_FENCED_ORDERS(FENCE, NO_DOUBLE_SPENDING),
+    /** An engine refuses a late order of a fenced epoch. */
+    REFUSE_OLD_ORDER(FENCE, NO_DOUBLE_SPENDING),
+    /** A gateway starts an epoch with empty slices. */
+    DROP_IDLE_IN_NEW_EPOCH(FENCE, NO_DOUBLE_SPENDING),
+    /** A gateway does not reuse what an order of an older epoch releases. */
+    DROP_OLD_RELEASE(FENCE, NO_DOUBLE_SPENDING),
+    /** A gateway ignores a grant to an older epoch. */
+    DROP_OLD_GRANT(FENCE, NO_DOUBLE_SPENDING),
+    /** A gateway refuses to replace an order of an older epoch. */
+    REFUSE_OLD_REPLACE(REPLACE_AND_FENCE, CONSERVATION),
+    /** A replace releases nothing until the engine confirms it. */
+    FREEZE_ALL_VERSIONS(REPLACES, NO_DOUBLE_SPENDING),
+    /** The lots of an unconfirmed replace are frozen at the largest lot margin of the versions up to it. */
+    FREEZE_AT_EARLIER_MARGINS(REPLACES, NO_DOUBLE_SPENDING),
+    /** A shard reclaims only after its lease to the epoch has expired or been given up. */
+    AWAIT_LEASE_EXPIRY(LEASES, LEASE_ENDS_BEFORE_RECLAIM),
+
+    /** A gateway counts a lease from its request, not from the arrival of the grant. */
+    COUNT_LEASE_FROM_REQUEST(LEASES, LEASE_ENDS_BEFORE_RECLAIM),
+    /** A gateway starts an epoch with no lease. */
+    DROP_LEASE_IN_NEW_EPOCH(LEASES, LEASE_ENDS_BEFORE_RECLAIM);
+
+    final ProtocolConfiguration configuration;
+    final Property guardedProperty;
+
+    ProtocolRule(ProtocolConfiguration configuration, Property guardedProperty) {
+        this.configuration = configuration;
+        this.guardedProperty = guardedProperty;
+    }
+}

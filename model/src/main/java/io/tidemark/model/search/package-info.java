@@ -1,0 +1,2 @@
+/** An explicit-state model checker: guarded actions over variables and FIFO channels, searched breadth first. */
+package io.tidemark.model.search;
