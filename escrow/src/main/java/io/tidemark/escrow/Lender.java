@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The advanced tier of the escrow: the pools of one ledger shard, and the epochs of their holders. It is part of the
@@ -104,6 +105,11 @@ public final class Lender {
     public Pool peekPool(long resource) {
         Pool pool = poolsByResource.get(resource);
         return pool != null ? pool : derivePool(resource);
+    }
+
+    /** Returns the pool of {@code resource}, or null if it has not been used. */
+    public @Nullable Pool findPool(long resource) {
+        return poolsByResource.get(resource);
     }
 
     /** Returns the pools that have been used, in order of first use. */

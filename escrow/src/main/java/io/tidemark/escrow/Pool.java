@@ -110,6 +110,11 @@ public final class Pool {
         return loans.stream().allMatch(loan -> loan.holder != holder || loan.getRecoverable() == 0);
     }
 
+    public boolean isSwept(int holder, int epoch) {
+        Loan loan = findLoan(holder, epoch);
+        return loan == null || loan.getRecoverable() == 0;
+    }
+
     public boolean isSwept() {
         return loans.stream().allMatch(loan -> loan.getRecoverable() == 0);
     }

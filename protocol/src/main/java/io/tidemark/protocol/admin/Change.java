@@ -15,4 +15,8 @@ public record Change(long timeUs, String actor, String key, String description, 
         /** Nothing was changed. */
         REJECTED
     }
+
+    public Change withStatus(Status newStatus, String newDetail) {
+        return new Change(timeUs, actor, key, description, newStatus, newDetail);
+    }
 }

@@ -1,0 +1,150 @@
+package io.tidemark.ledger;
+
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.admin.AdminJson;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.TransferType;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The readable record of a shard's latest commands and transfers. The two are bounded separately, so that frequent
+ * transfers do not evict the commands' idempotency keys.
+ */
+final class ChangeLog {
+    static final int MAX_RECORD_COUNT = 20_000;
+
+    private record CommandRecord(long timeUs, int checksum) {}
+
+    private final Shard shard;
+    private final NavigableMap<Long, Change> changesByTime = new TreeMap<>();
+    private final Map<String, CommandRecord> commandsByKey = new LinkedHashMap<>();
+    private final Deque<Long> transferTimes = new ArrayDeque<>();
+
+    ChangeLog(Shard shard) {
+        this.shard = shard;
+    }
+
+    void addTransfer(String actor, TransferRequest request, Reason reason) {
+        String amount = Money.format(request.amount());
+        String member = shard.getReferenceData().getMember(request.member()).name();
+        String description = request.type() == TransferType.DEPOSIT
+                ? "Deposit " + amount + " for member " + member
+                : "Withdraw " + amount + " for member " + member;
+        Change.Status status = reason == Reason.NONE ? Change.Status.COMPLETED : Change.Status.REJECTED;
+        transferTimes.addLast(
+                addChange(actor, Long.toString(request.transferId()), description, status, Codes.getCode(reason)));
+        if (transferTimes.size() > MAX_RECORD_COUNT) {
+            changesByTime.remove(transferTimes.removeFirst());
+        }
+    }
+
+    void addCommand(
+            String actor, LedgerRequest.Submit request, String description, Change.Status status, String detail) {
+        long timeUs = addChange(actor, request.key(), description, status, detail);
+        commandsByKey.put(request.key(), new CommandRecord(timeUs, computeChecksum(request.command())));
+        if (commandsByKey.size() > MAX_RECORD_COUNT) {
+            Iterator<CommandRecord> oldestFirst = commandsByKey.values().iterator();
+            changesByTime.remove(oldestFirst.next().timeUs());
+            oldestFirst.remove();
+        }
+    }
+
+    void completeCommand(String key, String detail) {
+        Change change = findCommand(key);
+        if (change != null) {
+            changesByTime.put(change.timeUs(), change.withStatus(Change.Status.COMPLETED, detail));
+        }
+    }
+
+    @Nullable
+    Change findCommand(String key) {
+        CommandRecord command = commandsByKey.get(key);
+        return command == null ? null : changesByTime.get(command.timeUs());
+    }
+
+    /** Returns whether the key of {@code request} is recorded for a different command. */
+    boolean isKeyReused(LedgerRequest.Submit request) {
+        CommandRecord command = commandsByKey.get(request.key());
+        return command != null && command.checksum() != computeChecksum(request.command());
+    }
+
+    /** Returns the records before {@code beforeTimeUs}, newest first. */
+    List<Change> listChanges(long beforeTimeUs, int maxCount) {
+        return Stream.iterate(
+                        changesByTime.lowerEntry(beforeTimeUs),
+                        Objects::nonNull,
+                        entry -> changesByTime.lowerEntry(entry.getKey()))
+                .limit(maxCount)
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeEach(output, changesByTime.values(), change -> {
+            output.writeLong(change.timeUs());
+            output.writeUTF(change.actor());
+            output.writeUTF(change.key());
+            output.writeUTF(change.description());
+            output.writeUTF(change.status().name());
+            output.writeUTF(change.detail());
+        });
+        Snapshots.writeEach(output, commandsByKey.entrySet(), entry -> {
+            output.writeUTF(entry.getKey());
+            output.writeLong(entry.getValue().timeUs());
+            output.writeInt(entry.getValue().checksum());
+        });
+        Snapshots.writeEach(output, transferTimes, output::writeLong);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        Snapshots.readEach(input, () -> {
+            long timeUs = input.readLong();
+            changesByTime.put(
+                    timeUs,
+                    new Change(
+                            timeUs,
+                            input.readUTF(),
+                            input.readUTF(),
+                            input.readUTF(),
+                            Change.Status.valueOf(input.readUTF()),
+                            input.readUTF()));
+        });
+        Snapshots.readEach(
+                input, () -> commandsByKey.put(input.readUTF(), new CommandRecord(input.readLong(), input.readInt())));
+        Snapshots.readEach(input, () -> transferTimes.addLast(input.readLong()));
+    }
+
+    /** Returns the record's time. Times increase and differ between shards, so that a time is a paging cursor. */
+    private long addChange(String actor, String key, String description, Change.Status status, String detail) {
+        long earliestUs = changesByTime.isEmpty()
+                ? shard.getWallTimeUs()
+                : Math.max(shard.getWallTimeUs(), changesByTime.lastKey() + 1);
+        long timeUs = earliestUs + Math.floorMod(shard.index - earliestUs, shard.layout.shardCount());
+        changesByTime.put(timeUs, new Change(timeUs, actor, key, description, status, detail));
+        return timeUs;
+    }
+
+    private static int computeChecksum(Command command) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(AdminJson.write(command));
+        return (int) checksum.getValue();
+    }
+}

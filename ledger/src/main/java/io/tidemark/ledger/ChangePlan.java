@@ -1,0 +1,45 @@
+package io.tidemark.ledger;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * How a valid command takes effect.
+ *
+ * @param messages sent to each group of {@code stages}, and applied by shard 0 at once unless the kind is {@code MARK}
+ * @param stages sets of groups. Each is sent the messages once the previous one has acknowledged them
+ */
+record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) {
+    enum Kind {
+        /** Goes to shards, then engines, then gateways, so that no group receives an index that it does not know. */
+        REFERENCE,
+        /** Likewise, and gateways start the next day only when every shard has settled. */
+        SETTLEMENT,
+        /** Goes straight to the gateways, and overtakes other changes. */
+        KILL_SWITCH,
+        /** Goes straight to the contract's engine. */
+        MARK;
+
+        /** Returns whether all groups must apply changes of this kind in the same order. */
+        boolean isOrdered() {
+            return this == REFERENCE || this == SETTLEMENT;
+        }
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeUTF(kind.name());
+        Snapshots.writeEach(output, messages, message -> Snapshots.writeBytes(output, message));
+        Snapshots.writeEach(output, stages, stage -> Snapshots.writeBits(output, stage));
+    }
+
+    static ChangePlan readSnapshot(DataInput input) throws IOException {
+        ChangePlan plan = new ChangePlan(Kind.valueOf(input.readUTF()), new ArrayList<>(), new ArrayList<>());
+        Snapshots.readEach(input, () -> plan.messages.add(Snapshots.readBytes(input)));
+        Snapshots.readEach(input, () -> plan.stages.add(BitSet.valueOf(Snapshots.readBytes(input))));
+        return plan;
+    }
+}

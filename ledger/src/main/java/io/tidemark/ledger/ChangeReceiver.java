@@ -1,0 +1,132 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.ChangeAckEncoder;
+import io.tidemark.protocol.wire.ChangeEndDecoder;
+import io.tidemark.protocol.wire.CloseDayDecoder;
+import io.tidemark.protocol.wire.KillSwitchDecoder;
+import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.MutableInteger;
+
+/** Every shard's part in operators' commands: it applies a change, and reports when the resulting work is done. */
+final class ChangeReceiver {
+    /** A change is complete when {@code resources} are recalled and the shard is in {@code tradingDay}. */
+    private record PendingChange(
+            long changeNumber, int tradingDay, List<Long> resources, MutableInteger recalledCount) {}
+
+    private final Shard shard;
+    private final Members members;
+    private final Corrector corrector;
+    private final PositionLimits limits;
+    private final Settlement settlement;
+    private final List<PendingChange> pendingChanges = new ArrayList<>();
+
+    /** The limits that the messages since the last {@code ChangeEnd} have changed. */
+    private List<Long> changedResources = new ArrayList<>();
+
+    ChangeReceiver(Shard shard, Members members, Corrector corrector, PositionLimits limits, Settlement settlement) {
+        this.shard = shard;
+        this.members = members;
+        this.corrector = corrector;
+        this.limits = limits;
+        this.settlement = settlement;
+    }
+
+    void onMessage(DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case ReferenceChangeDecoder.TEMPLATE_ID -> {
+                shard.settings.applyReferenceChange(buffer, offset).forEach(this::onReferenceUpdate);
+                members.adoptReferenceData();
+            }
+            case MemberTokenDecoder.TEMPLATE_ID -> shard.settings.applyMemberToken(buffer, offset);
+            case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
+            case CloseDayDecoder.TEMPLATE_ID -> settlement.onCloseDay();
+            case ChangeEndDecoder.TEMPLATE_ID ->
+                onChangeEnd(Messages.wrapDecoder(new ChangeEndDecoder(), buffer, offset)
+                        .changeNumber());
+            default -> throw Invariant.createViolation("a shard cannot handle template " + templateId);
+        }
+    }
+
+    void onChangeEnd(long changeNumber) {
+        var change =
+                new PendingChange(changeNumber, settlement.getRequestedDay(), changedResources, new MutableInteger());
+        changedResources = new ArrayList<>();
+        if (!tryCompleteChange(change)) {
+            sendAck(changeNumber, 0, /* isComplete= */ false);
+            pendingChanges.add(change);
+        }
+    }
+
+    void completeChanges() {
+        pendingChanges.removeIf(this::tryCompleteChange);
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeEach(output, changedResources, output::writeLong);
+        Snapshots.writeEach(output, pendingChanges, change -> {
+            output.writeLong(change.changeNumber());
+            output.writeInt(change.tradingDay());
+            output.writeInt(change.recalledCount().get());
+            Snapshots.writeEach(output, change.resources(), output::writeLong);
+        });
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        Snapshots.readEach(input, () -> changedResources.add(input.readLong()));
+        Snapshots.readEach(input, () -> {
+            var change = new PendingChange(
+                    input.readLong(), input.readInt(), new ArrayList<>(), new MutableInteger(input.readInt()));
+            Snapshots.readEach(input, () -> change.resources().add(input.readLong()));
+            pendingChanges.add(change);
+        });
+    }
+
+    private void onReferenceUpdate(ReferenceUpdate update) {
+        if (update instanceof ReferenceUpdate.SetMarginRate) {
+            corrector.onMarginRateChange();
+        } else if (update instanceof ReferenceUpdate.SetDefaultLimit defaultLimit) {
+            changedResources.addAll(limits.applyDefault(defaultLimit));
+        } else if (update instanceof ReferenceUpdate.SetLimitOverride override) {
+            changedResources.addAll(limits.applyOverride(override));
+        }
+    }
+
+    private boolean tryCompleteChange(PendingChange change) {
+        for (MutableInteger index = change.recalledCount();
+                index.get() < change.resources().size();
+                index.increment()) {
+            if (!shard.lender.getPool(change.resources().get(index.get())).isRecallComplete()) {
+                return false;
+            }
+        }
+        if (settlement.getTradingDay() < change.tradingDay()) {
+            return false;
+        }
+        long exceededCount = change.resources().stream()
+                .filter(resource -> shard.lender.getPool(resource).getPendingCapacity() > 0)
+                .count();
+        sendAck(change.changeNumber(), (int) exceededCount, /* isComplete= */ true);
+        return true;
+    }
+
+    private void sendAck(long changeNumber, int exceededLimitCount, boolean isComplete) {
+        ChangeAckEncoder ack = shard.writer
+                .begin(new ChangeAckEncoder())
+                .changeNumber(changeNumber)
+                .exceededLimitCount(exceededLimitCount)
+                .complete(Messages.toFlag(isComplete));
+        shard.writer.send(shard.layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD), ack);
+    }
+}

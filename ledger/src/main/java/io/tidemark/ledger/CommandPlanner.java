@@ -1,0 +1,190 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.Bounds;
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.LimitScope;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.CloseDayEncoder;
+import io.tidemark.protocol.wire.KillSwitchEncoder;
+import io.tidemark.protocol.wire.MemberTokenEncoder;
+import io.tidemark.protocol.wire.PartyType;
+import io.tidemark.protocol.wire.SetMarkEncoder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Validates an operator's command and turns it into a {@link ChangePlan}. It changes no state. */
+final class CommandPlanner {
+    /** Keeps a {@code ReferenceChange} of the longest names within a channel message. */
+    private static final int ROWS_PER_MESSAGE = 400;
+
+    private final Shard shard;
+    private final Marks marks;
+    private final Settlement settlement;
+
+    CommandPlanner(Shard shard, Marks marks, Settlement settlement) {
+        this.shard = shard;
+        this.marks = marks;
+        this.settlement = settlement;
+    }
+
+    /** Returns the plan, or throws an {@link InvalidInputException} that names the bad field. */
+    ChangePlan createPlan(Command command) {
+        if (command instanceof Command.SetMark mark) {
+            return planMark(mark);
+        } else if (command instanceof Command.SetMarginRate rate) {
+            return planUpdates(List.of(new ReferenceUpdate.SetMarginRate(rate.product(), rate.marginRate())));
+        } else if (command instanceof Command.SetPositionLimit limit) {
+            LimitScope scope = PositionLimits.toLimitScope(limit.scope());
+            return planUpdates(List.of(
+                    limit.id() == null
+                            ? new ReferenceUpdate.SetDefaultLimit(scope, limit.product(), limit.limit())
+                            : new ReferenceUpdate.SetLimitOverride(scope, limit.id(), limit.product(), limit.limit())));
+        } else if (command instanceof Command.SetMaxOrderQuantity size) {
+            return planUpdates(List.of(new ReferenceUpdate.SetMaxOrderQuantity(size.product(), size.quantity())));
+        } else if (command instanceof Command.AddMember addition) {
+            byte[] token = encodeToken(shard.getReferenceData().getMemberCount(), addition.tokenHash());
+            return planUpdates(List.of(new ReferenceUpdate.AddMember(addition.member(), 0)), token);
+        } else if (command instanceof Command.SetMemberToken token) {
+            return planUpdates(
+                    List.of(), encodeToken(shard.getReferenceData().requireMember(token.member()), token.tokenHash()));
+        } else if (command instanceof Command.AddAccounts addition) {
+            return planAccounts(addition.accounts());
+        } else if (command instanceof Command.SetKillSwitch killSwitch) {
+            return planKillSwitch(killSwitch);
+        }
+        return planSettlement((Command.Settle) command);
+    }
+
+    private ChangePlan planMark(Command.SetMark command) {
+        int index = shard.getReferenceData().requireContract(command.contract());
+        Contract contract = shard.getReferenceData().getContract(index);
+        if (!contract.isValidMark(command.price())) {
+            throw new InvalidInputException("price " + Prices.format(command.price())
+                    + " must be a multiple of tick_size " + Prices.format(contract.tickSize()) + " and at most "
+                    + Bounds.MAX_MARK_FACTOR + " times the daily limit");
+        }
+        byte[] message = Messages.encode(
+                new SetMarkEncoder(), mark -> mark.price(command.price()).contract(index));
+        BitSet engine = new BitSet();
+        engine.set(shard.layout.getEngineGroup(contract.engine()));
+        return new ChangePlan(ChangePlan.Kind.MARK, List.of(message), List.of(engine));
+    }
+
+    private ChangePlan planAccounts(List<Command.NewAccount> accounts) {
+        if (accounts.isEmpty()) {
+            throw new InvalidInputException("accounts must not be empty");
+        }
+        return planUpdates(accounts.stream()
+                .map(account -> new ReferenceUpdate.AddAccount(
+                        account.account(),
+                        account.member(),
+                        account.gateway(),
+                        Objects.requireNonNullElse(account.group(), "")))
+                .toList());
+    }
+
+    private ChangePlan planKillSwitch(Command.SetKillSwitch command) {
+        ReferenceData referenceData = shard.getReferenceData();
+        int party = switch (command.scope()) {
+            case MEMBER -> referenceData.requireMember(command.id());
+            case GROUP -> referenceData.requireGroup(command.id());
+            case ACCOUNT -> referenceData.requireAccount(command.id());
+        };
+        byte[] message = Messages.encode(
+                new KillSwitchEncoder(),
+                killSwitch -> killSwitch
+                        .party(party)
+                        .partyType(PartyType.valueOf(command.scope().name()))
+                        .engaged(Messages.toFlag(command.engaged())));
+        return new ChangePlan(ChangePlan.Kind.KILL_SWITCH, List.of(message), List.of(selectGroups(Role.GATEWAY)));
+    }
+
+    private ChangePlan planSettlement(Command.Settle command) {
+        // Engines stop matching until every engine and shard has done its part.
+        for (int group = shard.layout.gatewayCount(); group < shard.layout.getGroupCount(); group++) {
+            if (!shard.outbox.isResponsive(group)) {
+                throw new InvalidInputException(
+                        shard.layout.getGroupName(group) + " is unreachable; restore it and settle with a new key");
+            }
+        }
+        List<ReferenceUpdate.DailyPrices> prices = completePrices(command.prices());
+        shard.getReferenceData().apply(new ReferenceUpdate.SetDailyPrices(prices));
+        List<byte[]> messages = new ArrayList<>();
+        for (List<ReferenceUpdate.DailyPrices> rows : splitRows(prices)) {
+            messages.add(ExchangeSettings.encodeReferenceChange(List.of(new ReferenceUpdate.SetDailyPrices(rows))));
+        }
+        messages.add(
+                Messages.encode(new CloseDayEncoder(), closeDay -> closeDay.tradingDay(settlement.getTradingDay())));
+        return new ChangePlan(ChangePlan.Kind.SETTLEMENT, messages, listOrderedStages());
+    }
+
+    /** Adds the contracts that {@code givenPrices} omits, at their marks. */
+    private List<ReferenceUpdate.DailyPrices> completePrices(List<Command.ContractPrices> givenPrices) {
+        ReferenceData referenceData = shard.getReferenceData();
+        List<ReferenceUpdate.DailyPrices> prices = new ArrayList<>();
+        BitSet givenContracts = new BitSet();
+        for (Command.ContractPrices row : givenPrices) {
+            givenContracts.set(referenceData.requireContract(row.contract()));
+            prices.add(new ReferenceUpdate.DailyPrices(
+                    row.contract(), row.settlementPrice(), row.lowerLimit(), row.upperLimit()));
+        }
+        for (int index = givenContracts.nextClearBit(0);
+                index < referenceData.getContractCount();
+                index = givenContracts.nextClearBit(index + 1)) {
+            Contract contract = referenceData.getContract(index);
+            long move = marks.getPrice(index) - contract.settlementPrice();
+            prices.add(new ReferenceUpdate.DailyPrices(
+                    contract.name(),
+                    marks.getPrice(index),
+                    contract.lowerLimit() + move,
+                    contract.upperLimit() + move));
+        }
+        return prices;
+    }
+
+    private ChangePlan planUpdates(List<? extends ReferenceUpdate> updates, byte[]... trailingMessages) {
+        shard.getReferenceData().applyAll(updates);
+        List<byte[]> messages = Stream.concat(
+                        splitRows(updates).stream().map(ExchangeSettings::encodeReferenceChange),
+                        Stream.of(trailingMessages))
+                .toList();
+        return new ChangePlan(ChangePlan.Kind.REFERENCE, messages, listOrderedStages());
+    }
+
+    private List<BitSet> listOrderedStages() {
+        return List.of(selectGroups(Role.LEDGER), selectGroups(Role.ENGINE), selectGroups(Role.GATEWAY));
+    }
+
+    private BitSet selectGroups(Role role) {
+        BitSet groups = new BitSet();
+        IntStream.range(0, shard.layout.getGroupCount())
+                .filter(group -> shard.layout.getRole(group) == role)
+                .forEach(groups::set);
+        return groups;
+    }
+
+    private static byte[] encodeToken(int member, String tokenHash) {
+        if (!tokenHash.matches("[0-9a-f]{64}")) {
+            throw new InvalidInputException("token_hash must have 64 lower-case hexadecimal digits");
+        }
+        return Messages.encode(
+                new MemberTokenEncoder(), token -> token.member(member).tokenHash(tokenHash));
+    }
+
+    private static <T> List<List<T>> splitRows(List<T> rows) {
+        return IntStream.iterate(0, start -> start < rows.size(), start -> start + ROWS_PER_MESSAGE)
+                .mapToObj(start -> rows.subList(start, Math.min(rows.size(), start + ROWS_PER_MESSAGE)))
+                .toList();
+    }
+}

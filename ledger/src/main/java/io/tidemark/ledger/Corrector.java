@@ -1,0 +1,260 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.MarginMath;
+import io.tidemark.protocol.wire.CorrectionNoticeEncoder;
+import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.replication.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Schedules the revaluation of members. A pass queues every member, and each log entry then works off one slice of the
+ * queue after it has applied its fills and requests. Work is counted in positions rather than in time, so that all
+ * replicas stop at the same account. The measurements are in {@code journal/corrections.md}.
+ */
+final class Corrector {
+    /** The slice of a periodic pass, which nobody waits for. */
+    static final int PERIODIC_SLICE_COST = 16_000;
+
+    /** The slice of a pass that something waits for. Each slice costs a commit, so it is larger. */
+    static final int URGENT_SLICE_COST = 80_000;
+
+    /** The interval between periodic passes grows with their cost, which holds them to about 1% of a core. */
+    private static final long INTERVAL_PER_COST_NS = 2_000;
+
+    private static final long MAX_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A periodic pass that takes longer than this becomes urgent. */
+    private static final long MAX_PERIODIC_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A trade is a large move if it changes a lot's value by this fraction of its margin since the last pass. */
+    private static final int LARGE_MOVE_DIVISOR = 4;
+
+    /** Large moves shorten the interval by this factor, so that erratic trades cannot occupy the shard. */
+    private static final int LARGE_MOVE_INTERVAL_DIVISOR = 8;
+
+    private static final long NO_NOTICE = -1;
+
+    private final Shard shard;
+    private final Marks marks;
+    private final Members members;
+    private final Deque<MemberState> queue = new ArrayDeque<>();
+    private final BitSet queuedMembers = new BitSet();
+
+    /** Between entries, a revaluation that has accounts left. */
+    private @Nullable Revaluation revaluation;
+
+    private boolean isUrgent;
+    private boolean hasOperatorChange;
+    private boolean hasLargeMove;
+
+    // Of the latest pass.
+    private Valuation passValuation;
+    private long passStartNs;
+    private long passCost;
+    private boolean isPassRunning;
+
+    // Of the oldest operator's mark for which no CorrectionNotice has been sent.
+    private long noticeVersion = NO_NOTICE;
+    private long noticeWallTimeUs;
+
+    Corrector(Shard shard, Marks marks, Members members) {
+        this.shard = shard;
+        this.marks = marks;
+        this.members = members;
+        passValuation = marks.getValuation();
+    }
+
+    void onTradePrice(int contract, long price) {
+        if (marks.setPrice(contract, price)) {
+            long move = shard.getReferenceData().computeLotValue(contract, price) - passValuation.getLotValue(contract);
+            hasLargeMove |= MarginMath.roundDownToCents(Math.abs(move))
+                    >= passValuation.getLotMargin(contract) / LARGE_MOVE_DIVISOR;
+        }
+    }
+
+    void onOperatorMark(int contract, long price, long wallTimeUs) {
+        if (marks.setPrice(contract, price)) {
+            hasOperatorChange = true;
+            if (noticeVersion == NO_NOTICE) {
+                noticeWallTimeUs = wallTimeUs;
+            }
+            // A notice covers a burst of marks. A continuous stream would postpone it forever.
+            if (wallTimeUs - noticeWallTimeUs < TimeUnit.NANOSECONDS.toMicros(MAX_PERIODIC_DURATION_NS)) {
+                noticeVersion = marks.getVersion();
+            }
+        }
+    }
+
+    void onMarginRateChange() {
+        marks.onMarginRateChange();
+        hasOperatorChange = true;
+    }
+
+    /** Starts an urgent pass in this entry. */
+    void requestPass() {
+        hasOperatorChange = true;
+    }
+
+    void applyFill(MemberState member, FillReportDecoder fill) {
+        if (revaluation != null && revaluation.member == member) {
+            revaluation.applyFill(fill);
+        } else {
+            members.applyFill(member, fill);
+        }
+    }
+
+    /** Returns whether the member's figures reflect {@code version} of the marks. If not, it is revalued next. */
+    boolean requireVersion(MemberState member, long version) {
+        if (member.valuation.version >= version) {
+            return true;
+        }
+        isUrgent = true;
+        if (revaluation == null || revaluation.member != member || revaluation.target.version < version) {
+            queue.remove(member);
+            queue.addFirst(member);
+            queuedMembers.set(member.index);
+        }
+        return false;
+    }
+
+    /** Returns the version of the marks that all members' figures reflect. */
+    long computeCorrectedVersion() {
+        long version = marks.getVersion();
+        for (MemberState member : members.listMembers()) {
+            version = Math.min(version, member.valuation.version);
+        }
+        return version;
+    }
+
+    /** Does one slice of work, and passes each member whose figures it replaces to {@code listener}. */
+    void runSlice(Consumer<MemberState> listener) {
+        if (shard.getNowNs() >= getNextPassNs()) {
+            startPass();
+        }
+        isUrgent |= isPassRunning && shard.getNowNs() - passStartNs > MAX_PERIODIC_DURATION_NS;
+        long budget = isUrgent ? URGENT_SLICE_COST : PERIODIC_SLICE_COST;
+        while (budget > 0 && hasWork()) {
+            if (revaluation == null) {
+                revaluation = new Revaluation(members, queue.removeFirst(), marks.getValuation());
+                queuedMembers.clear(revaluation.member.index);
+            }
+            long cost = revaluation.sumAccounts(budget, shard.getCounter(LedgerCounter.RECOMPUTED_ACCOUNTS_TOTAL));
+            budget -= cost;
+            passCost += cost;
+            if (revaluation.isSummed()) {
+                revaluation.publishFigures();
+                listener.accept(revaluation.member);
+                revaluation = null;
+            }
+        }
+        if (!hasWork()) {
+            endPass();
+        }
+    }
+
+    /** Tells the gateways when an operator's marks are corrected. Called after the entry's recalls have been sent. */
+    void sendNotice() {
+        if (noticeVersion == NO_NOTICE || computeCorrectedVersion() < noticeVersion) {
+            return;
+        }
+        noticeVersion = NO_NOTICE;
+        CorrectionNoticeEncoder notice =
+                shard.writer.begin(new CorrectionNoticeEncoder()).markWallTimeUs(noticeWallTimeUs);
+        for (int gateway = 0; gateway < shard.layout.gatewayCount(); gateway++) {
+            if (shard.outbox.isResponsive(gateway)) {
+                shard.writer.send(gateway, notice);
+            }
+        }
+    }
+
+    long getNextDeadlineNs() {
+        return hasWork() ? shard.getNowNs() : getNextPassNs();
+    }
+
+    void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
+        Snapshots.writeEach(output, queue, member -> output.writeInt(member.index));
+        output.writeBoolean(revaluation != null);
+        if (revaluation != null) {
+            revaluation.writeSnapshot(output, writtenVersions);
+        }
+        output.writeBoolean(isUrgent);
+        output.writeBoolean(hasOperatorChange);
+        output.writeBoolean(hasLargeMove);
+        passValuation.writeSnapshot(output, writtenVersions);
+        output.writeLong(passStartNs);
+        output.writeLong(passCost);
+        output.writeBoolean(isPassRunning);
+        output.writeLong(noticeVersion);
+        output.writeLong(noticeWallTimeUs);
+    }
+
+    void readSnapshot(DataInput input, Map<Long, Valuation> readVersions) throws IOException {
+        Snapshots.readEach(input, () -> enqueueMember(members.getMember(input.readInt())));
+        if (input.readBoolean()) {
+            revaluation = Revaluation.readSnapshot(input, members, shard.getReferenceData(), readVersions);
+        }
+        isUrgent = input.readBoolean();
+        hasOperatorChange = input.readBoolean();
+        hasLargeMove = input.readBoolean();
+        passValuation = Valuation.readSnapshot(input, shard.getReferenceData(), readVersions);
+        passStartNs = input.readLong();
+        passCost = input.readLong();
+        isPassRunning = input.readBoolean();
+        noticeVersion = input.readLong();
+        noticeWallTimeUs = input.readLong();
+    }
+
+    private boolean hasWork() {
+        return revaluation != null || !queue.isEmpty();
+    }
+
+    private long getNextPassNs() {
+        if (hasOperatorChange) {
+            return shard.getNowNs();
+        }
+        if (passValuation.version == marks.getVersion() || (isPassRunning && !hasLargeMove)) {
+            return StateMachine.NO_DEADLINE;
+        }
+        long intervalNs = Math.min(MAX_INTERVAL_NS, passCost * INTERVAL_PER_COST_NS);
+        return passStartNs + (hasLargeMove ? intervalNs / LARGE_MOVE_INTERVAL_DIVISOR : intervalNs);
+    }
+
+    /** Members that a running pass has not reached keep their position, so a stream of marks starves none. */
+    private void startPass() {
+        members.listMembers().forEach(this::enqueueMember);
+        isUrgent |= hasOperatorChange || hasLargeMove;
+        hasOperatorChange = false;
+        hasLargeMove = false;
+        passValuation = marks.getValuation();
+        passStartNs = shard.getNowNs();
+        passCost = shard.getReferenceData().getContractCount();
+        isPassRunning = true;
+        shard.getCounter(LedgerCounter.CORRECTION_PASSES_TOTAL).increment();
+    }
+
+    private void endPass() {
+        isUrgent = false;
+        if (isPassRunning) {
+            isPassRunning = false;
+            shard.getCounter(LedgerCounter.CORRECTION_PASS_MICROSECONDS)
+                    .set(TimeUnit.NANOSECONDS.toMicros(shard.getNowNs() - passStartNs));
+        }
+    }
+
+    private void enqueueMember(MemberState member) {
+        if (!queuedMembers.get(member.index)) {
+            queuedMembers.set(member.index);
+            queue.addLast(member);
+        }
+    }
+}

@@ -1,0 +1,253 @@
+package io.tidemark.ledger;
+
+import io.tidemark.escrow.Pool;
+import io.tidemark.protocol.wire.BarrierDecoder;
+import io.tidemark.protocol.wire.EpochFencedEncoder;
+import io.tidemark.protocol.wire.FenceEncoder;
+import io.tidemark.protocol.wire.LeaseGrantEncoder;
+import io.tidemark.protocol.wire.LeaseRequestDecoder;
+import io.tidemark.replication.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Renews the gateways' leases, fences a gateway that stays silent, and reclaims a fenced epoch's credit once every
+ * engine's barrier has arrived. Money depends on the barriers alone; the timers decide only when things happen.
+ */
+final class Leases {
+    static final long LEASE_DURATION_NS = TimeUnit.SECONDS.toNanos(6);
+    static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Replaces the silence timeout while the cluster may still be starting. */
+    static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(120);
+
+    /**
+     * The most that one interval between entries counts as silence, so that the shard's own pause is not blamed on a
+     * gateway. It exceeds the gateways' renewal interval, so a healthy cluster needs no entries for it.
+     */
+    static final long MAX_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
+    private static final int NO_EPOCH = -1;
+    private static final long NO_REQUEST = -1;
+
+    private static final class GatewayState {
+        final int index;
+
+        /** The latest epoch of which each engine has sent a barrier. */
+        final long[] barrierEpochs;
+
+        int requestedEpoch;
+        int fencedEpoch = NO_EPOCH;
+        int reclaimedEpoch = NO_EPOCH;
+
+        /** The gateway's time of a request in {@link #requestedEpoch} that is not answered yet. */
+        long requestTimeNs = NO_REQUEST;
+
+        /** The end of the lease of {@link #requestedEpoch}. Log time omits intervals, so it never ends early. */
+        long leaseEndNs;
+
+        /** The value of {@link #runningTimeNs} at which the gateway is fenced. */
+        long fenceTimeNs = START_TIMEOUT_NS;
+
+        GatewayState(int index, int engineCount) {
+            this.index = index;
+            barrierEpochs = new long[engineCount];
+            Arrays.fill(barrierEpochs, NO_EPOCH);
+        }
+
+        int getLiveEpoch() {
+            return Math.max(requestedEpoch, fencedEpoch + 1);
+        }
+
+        /** Returns the latest epoch in which no engine can report another fill. */
+        int computeClosedEpoch() {
+            return (int) Arrays.stream(barrierEpochs).min().orElseThrow();
+        }
+
+        long getReclaimTimeNs() {
+            if (fencedEpoch == reclaimedEpoch || computeClosedEpoch() == reclaimedEpoch) {
+                return StateMachine.NO_DEADLINE;
+            }
+            return requestedEpoch > computeClosedEpoch() ? 0 : leaseEndNs;
+        }
+    }
+
+    private final Shard shard;
+    private final GatewayState[] gateways;
+    private final LeaseGrantEncoder grantEncoder = new LeaseGrantEncoder();
+
+    /** Log time, less the intervals in which this shard was not running. */
+    private long runningTimeNs;
+
+    private long lastEntryTimeNs;
+    private long lastEntryWallTimeUs;
+
+    Leases(Shard shard) {
+        this.shard = shard;
+        gateways = new GatewayState[shard.layout.gatewayCount()];
+        Arrays.setAll(gateways, index -> new GatewayState(index, shard.layout.engineCount()));
+    }
+
+    void beginEntry() {
+        runningTimeNs += Math.min(MAX_STEP_NS, shard.getNowNs() - lastEntryTimeNs);
+        lastEntryTimeNs = shard.getNowNs();
+    }
+
+    /**
+     * Restarts the timeouts, because the old leader may have been the one that was cut off. A long gap in wall time
+     * suggests that the whole cluster is restarting; if a clock jumped instead, a fence merely comes later.
+     */
+    void onLeaderChange() {
+        boolean isRestart =
+                TimeUnit.MICROSECONDS.toNanos(shard.getWallTimeUs() - lastEntryWallTimeUs) > SILENCE_TIMEOUT_NS;
+        for (GatewayState gateway : gateways) {
+            gateway.fenceTimeNs =
+                    Math.max(gateway.fenceTimeNs, runningTimeNs + (isRestart ? START_TIMEOUT_NS : SILENCE_TIMEOUT_NS));
+        }
+    }
+
+    void onLeaseRequest(int gatewayIndex, LeaseRequestDecoder request) {
+        GatewayState gateway = gateways[gatewayIndex];
+        if (request.epoch() > gateway.requestedEpoch) {
+            gateway.requestedEpoch = request.epoch();
+            gateway.leaseEndNs = 0;
+            gateway.fenceTimeNs = runningTimeNs + SILENCE_TIMEOUT_NS;
+        }
+        gateway.requestTimeNs = request.requestTimeNs();
+    }
+
+    void onBarrier(int engine, BarrierDecoder barrier) {
+        GatewayState gateway = gateways[barrier.gateway()];
+        gateway.barrierEpochs[engine] = Math.max(gateway.barrierEpochs[engine], barrier.epoch());
+        endEpoch(gateway, barrier.epoch());
+    }
+
+    void endEntry() {
+        lastEntryWallTimeUs = shard.getWallTimeUs();
+        for (GatewayState gateway : gateways) {
+            // A gateway that can send but not receive cannot use or return its credit, so it counts as silent.
+            if (gateway.requestTimeNs != NO_REQUEST && shard.outbox.isResponsive(gateway.index)) {
+                answerRequest(gateway);
+            }
+            if (!hasCredit(gateway)) {
+                gateway.fenceTimeNs = runningTimeNs + SILENCE_TIMEOUT_NS;
+            } else if (runningTimeNs >= gateway.fenceTimeNs) {
+                sendFence(gateway);
+            }
+            if (shard.getNowNs() >= gateway.getReclaimTimeNs()) {
+                gateway.reclaimedEpoch = gateway.computeClosedEpoch();
+                shard.lender.reclaim(gateway.index, gateway.reclaimedEpoch);
+                shard.getCounter(LedgerCounter.RECLAIMS_TOTAL).increment();
+            }
+        }
+    }
+
+    long getNextDeadlineNs() {
+        long deadlineNs = StateMachine.NO_DEADLINE;
+        for (GatewayState gateway : gateways) {
+            deadlineNs = Math.min(deadlineNs, gateway.getReclaimTimeNs());
+            if (hasCredit(gateway)) {
+                deadlineNs = Math.min(
+                        deadlineNs, lastEntryTimeNs + Math.min(MAX_STEP_NS, gateway.fenceTimeNs - runningTimeNs));
+            }
+        }
+        return deadlineNs;
+    }
+
+    /** Returns the only epoch of the gateway that may still accept orders. */
+    int getLiveEpoch(int gateway) {
+        return gateways[gateway].getLiveEpoch();
+    }
+
+    /** Returns whether the gateway's credit has been reclaimed and it has not appeared in a later epoch. */
+    boolean isLost(int gateway) {
+        return gateways[gateway].requestedEpoch <= gateways[gateway].reclaimedEpoch;
+    }
+
+    /** Returns the part of the holder's loans that can be neither recalled nor reclaimed at present. */
+    long computeAmountInDoubt(Pool pool, int holder) {
+        if (!shard.outbox.isResponsive(holder)) {
+            return pool.getOutstanding(holder);
+        }
+        if (holder >= gateways.length) {
+            return 0;
+        }
+        GatewayState gateway = gateways[holder];
+        if (shard.getNowNs() >= gateway.leaseEndNs) {
+            return pool.getOutstanding(holder);
+        }
+        return gateway.fencedEpoch == gateway.reclaimedEpoch
+                ? 0
+                : pool.getOutstanding(holder) - pool.getOutstanding(holder, gateway.getLiveEpoch());
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(runningTimeNs);
+        output.writeLong(lastEntryTimeNs);
+        output.writeLong(lastEntryWallTimeUs);
+        for (GatewayState gateway : gateways) {
+            Snapshots.writeLongs(output, gateway.barrierEpochs);
+            output.writeInt(gateway.requestedEpoch);
+            output.writeInt(gateway.fencedEpoch);
+            output.writeInt(gateway.reclaimedEpoch);
+            output.writeLong(gateway.requestTimeNs);
+            output.writeLong(gateway.leaseEndNs);
+            output.writeLong(gateway.fenceTimeNs);
+        }
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        runningTimeNs = input.readLong();
+        lastEntryTimeNs = input.readLong();
+        lastEntryWallTimeUs = input.readLong();
+        for (GatewayState gateway : gateways) {
+            Snapshots.readLongs(input, gateway.barrierEpochs);
+            gateway.requestedEpoch = input.readInt();
+            gateway.fencedEpoch = input.readInt();
+            gateway.reclaimedEpoch = input.readInt();
+            gateway.requestTimeNs = input.readLong();
+            gateway.leaseEndNs = input.readLong();
+            gateway.fenceTimeNs = input.readLong();
+        }
+    }
+
+    private boolean hasCredit(GatewayState gateway) {
+        return shard.lender.hasLent(gateway.index, gateway.getLiveEpoch());
+    }
+
+    private void answerRequest(GatewayState gateway) {
+        if (gateway.requestedEpoch <= gateway.fencedEpoch) {
+            shard.writer.send(
+                    gateway.index, shard.writer.begin(new EpochFencedEncoder()).epoch(gateway.fencedEpoch));
+        } else {
+            gateway.leaseEndNs = shard.getNowNs() + LEASE_DURATION_NS;
+            gateway.fenceTimeNs = runningTimeNs + SILENCE_TIMEOUT_NS;
+            shard.writer.send(
+                    gateway.index,
+                    shard.writer
+                            .begin(grantEncoder)
+                            .requestTimeNs(gateway.requestTimeNs)
+                            .epoch(gateway.requestedEpoch));
+        }
+        gateway.requestTimeNs = NO_REQUEST;
+    }
+
+    private void sendFence(GatewayState gateway) {
+        int epoch = gateway.getLiveEpoch();
+        FenceEncoder fence =
+                shard.writer.begin(new FenceEncoder()).gateway(gateway.index).epoch(epoch);
+        for (int engine = 0; engine < shard.layout.engineCount(); engine++) {
+            shard.writer.send(shard.layout.getEngineGroup(engine), fence);
+        }
+        endEpoch(gateway, epoch);
+        shard.getCounter(LedgerCounter.FENCES_TOTAL).increment();
+    }
+
+    private void endEpoch(GatewayState gateway, int epoch) {
+        gateway.fencedEpoch = Math.max(gateway.fencedEpoch, epoch);
+        shard.lender.fence(gateway.index, epoch);
+    }
+}

@@ -1,0 +1,306 @@
+package io.tidemark.ledger;
+
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.Pool;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.admin.ExchangeInfo;
+import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.LedgerFunds;
+import io.tidemark.protocol.admin.LedgerLimit;
+import io.tidemark.protocol.admin.LedgerProgress;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.admin.Statement;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.BarrierDecoder;
+import io.tidemark.protocol.wire.ChangeAckDecoder;
+import io.tidemark.protocol.wire.CreditRequestDecoder;
+import io.tidemark.protocol.wire.CreditReturnDecoder;
+import io.tidemark.protocol.wire.DayClosedDecoder;
+import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.LeaseRequestDecoder;
+import io.tidemark.protocol.wire.LoggedCommandDecoder;
+import io.tidemark.protocol.wire.LoggedTransferDecoder;
+import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.replication.Outbox;
+import io.tidemark.replication.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ledger shard: the advanced tier for the members and account groups that it owns. This class routes entries and
+ * queries to the components; docs/ledger.md describes their rules. Only the replica's event-loop thread may call.
+ */
+public final class Ledger implements StateMachine, GroupView.LedgerView {
+    private static final int SNAPSHOT_VERSION = 1;
+
+    private final FillReportDecoder fillDecoder = new FillReportDecoder();
+    private final MarkDecoder markDecoder = new MarkDecoder();
+    private final LeaseRequestDecoder leaseRequestDecoder = new LeaseRequestDecoder();
+
+    private final Shard shard;
+    private final Marks marks;
+    private final Members members;
+    private final Corrector corrector;
+    private final Leases leases;
+    private final FundsMonitor monitor;
+    private final PositionLimits limits;
+    private final EngineFeeds feeds;
+    private final ChangeLog changeLog;
+    private final Transfers transfers;
+    private final Settlement settlement;
+    private final ChangeReceiver receiver;
+    private final ChangeAuthority authority;
+    private final LedgerReports reports;
+
+    public Ledger(
+            int index,
+            GroupLayout layout,
+            Exchange exchange,
+            OpeningAllocation opening,
+            AllocationPolicy policy,
+            Outbox outbox,
+            LedgerListener listener) {
+        shard = new Shard(index, layout, exchange.referenceData(), opening, policy, outbox);
+        marks = new Marks(shard);
+        members = new Members(shard, marks, exchange);
+        corrector = new Corrector(shard, marks, members);
+        leases = new Leases(shard);
+        monitor = new FundsMonitor(shard, marks, members, corrector, leases);
+        limits = new PositionLimits(shard);
+        feeds = new EngineFeeds(shard, members, corrector, monitor, limits);
+        changeLog = new ChangeLog(shard);
+        transfers = new Transfers(shard, marks, members, corrector, monitor, changeLog, listener);
+        settlement = new Settlement(shard, marks, members, corrector, monitor);
+        receiver = new ChangeReceiver(shard, members, corrector, limits, settlement);
+        authority =
+                new ChangeAuthority(shard, new CommandPlanner(shard, marks, settlement), receiver, changeLog, leases);
+        reports = new LedgerReports(shard, marks, members, leases);
+    }
+
+    @Override
+    public void beginEntry(long logTimeNs, long wallTimeUs) {
+        shard.beginEntry(logTimeNs, wallTimeUs);
+        leases.beginEntry();
+    }
+
+    @Override
+    public void onLeaderChange() {
+        leases.onLeaderChange();
+    }
+
+    /** Applies a {@code LoggedTransfer} or a {@code LoggedCommand}, as {@code AdminCodec} encodes them. */
+    @Override
+    public void onCommand(DirectBuffer buffer, int offset, int length) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case LoggedTransferDecoder.TEMPLATE_ID ->
+                transfers.onTransfer(Messages.wrapDecoder(new LoggedTransferDecoder(), buffer, offset));
+            case LoggedCommandDecoder.TEMPLATE_ID ->
+                authority.onCommand(Messages.wrapDecoder(new LoggedCommandDecoder(), buffer, offset));
+            default -> throw Invariant.createViolation("a shard has no command with template " + templateId);
+        }
+    }
+
+    @Override
+    public void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case FillReportDecoder.TEMPLATE_ID ->
+                feeds.onFill(sourceGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
+            case MarkDecoder.TEMPLATE_ID ->
+                feeds.onMark(sourceGroup, Messages.wrapDecoder(markDecoder, buffer, offset));
+            case CreditRequestDecoder.TEMPLATE_ID -> {
+                shard.getCounter(LedgerCounter.CREDIT_REQUESTS_TOTAL).increment();
+                shard.lender.onMessage(sourceGroup, buffer, offset);
+            }
+            case CreditReturnDecoder.TEMPLATE_ID -> {
+                shard.getCounter(LedgerCounter.CREDIT_RETURNS_TOTAL).increment();
+                shard.lender.onMessage(sourceGroup, buffer, offset);
+            }
+            case LeaseRequestDecoder.TEMPLATE_ID ->
+                leases.onLeaseRequest(sourceGroup, Messages.wrapDecoder(leaseRequestDecoder, buffer, offset));
+            case BarrierDecoder.TEMPLATE_ID ->
+                leases.onBarrier(
+                        shard.layout.getIndexInRole(sourceGroup),
+                        Messages.wrapDecoder(new BarrierDecoder(), buffer, offset));
+            case DayClosedDecoder.TEMPLATE_ID ->
+                settlement.onDayClosed(Messages.wrapDecoder(new DayClosedDecoder(), buffer, offset));
+            case ChangeAckDecoder.TEMPLATE_ID ->
+                authority.onAck(sourceGroup, Messages.wrapDecoder(new ChangeAckDecoder(), buffer, offset));
+            default -> receiver.onMessage(buffer, offset);
+        }
+    }
+
+    /** Losses and margin are recorded before withdrawals are decided, and both before anything is granted. */
+    @Override
+    public void endEntry() {
+        leases.endEntry();
+        corrector.runSlice(monitor::onFiguresChanged);
+        settlement.settleIfReady();
+        transfers.advanceWithdrawals();
+        monitor.reviewMembers();
+        shard.lender.endEntry();
+        corrector.sendNotice();
+        receiver.completeChanges();
+        authority.advanceRollouts();
+    }
+
+    @Override
+    public long getNextDeadlineNs() {
+        long timerNs = Math.min(
+                leases.getNextDeadlineNs(), Math.min(transfers.getNextDeadlineNs(), monitor.getNextDeadlineNs()));
+        return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
+    }
+
+    @Override
+    public void writeSnapshot(DataOutput output) throws IOException {
+        Set<Long> writtenVersions = new HashSet<>();
+        output.writeByte(SNAPSHOT_VERSION);
+        shard.writeSnapshot(output);
+        marks.writeSnapshot(output);
+        members.writeSnapshot(output, writtenVersions);
+        corrector.writeSnapshot(output, writtenVersions);
+        leases.writeSnapshot(output);
+        monitor.writeSnapshot(output);
+        feeds.writeSnapshot(output);
+        changeLog.writeSnapshot(output);
+        transfers.writeSnapshot(output);
+        settlement.writeSnapshot(output);
+        receiver.writeSnapshot(output);
+        authority.writeSnapshot(output);
+    }
+
+    @Override
+    public void readSnapshot(DataInput input) throws IOException {
+        int version = input.readUnsignedByte();
+        if (version != SNAPSHOT_VERSION) {
+            throw new IOException("the ledger snapshot has version " + version + ", but this build reads version "
+                    + SNAPSHOT_VERSION);
+        }
+        Map<Long, Valuation> readVersions = new HashMap<>();
+        shard.readSnapshot(input);
+        marks.readSnapshot(input);
+        members.readSnapshot(input, readVersions);
+        corrector.readSnapshot(input, readVersions);
+        leases.readSnapshot(input);
+        monitor.readSnapshot(input);
+        feeds.readSnapshot(input);
+        changeLog.readSnapshot(input);
+        transfers.readSnapshot(input);
+        settlement.readSnapshot(input);
+        receiver.readSnapshot(input);
+        authority.readSnapshot(input);
+    }
+
+    public ReferenceData getReferenceData() {
+        return shard.getReferenceData();
+    }
+
+    /** Returns the pool of a resource that this shard owns, for checks of conservation. Changes no state. */
+    public Pool peekPool(long resource) {
+        return shard.lender.peekPool(resource);
+    }
+
+    /** Returns the pools that have been used. */
+    public List<Pool> getPools() {
+        return shard.lender.getPools();
+    }
+
+    /** Returns the lots on one side of an account whose member this shard owns. */
+    public long getLots(int account, int contract, boolean longSide) {
+        return members.getAccountPositions().getLots(account, contract, longSide);
+    }
+
+    @Override
+    public Counters getCounters() {
+        Map<String, Long> metrics = reports.collectMetrics();
+        metrics.put("members_in_margin_call", (long) monitor.getMarginCallCount());
+        metrics.put("changes_in_progress", (long) authority.getRolloutCount());
+        return new Counters(metrics, Map.of());
+    }
+
+    @Override
+    public @Nullable String findTokenHash(String member) {
+        return shard.settings.findTokenHash(member);
+    }
+
+    @Override
+    public Change getOutcome(LedgerRequest.Submit request) {
+        if (changeLog.isKeyReused(request)) {
+            throw new InvalidInputException(
+                    "key " + Decimals.quote(request.key()) + " was already used for a different command");
+        }
+        return getChange(request.key());
+    }
+
+    @Override
+    public Change getChange(String key) {
+        Change change = changeLog.findCommand(key);
+        if (change == null) {
+            throw new InvalidInputException(
+                    shard.index == LedgerRequest.AUTHORITY_SHARD
+                            ? "unknown key " + Decimals.quote(key)
+                            : "commands go to shard " + LedgerRequest.AUTHORITY_SHARD + ", not to shard "
+                                    + shard.index);
+        }
+        return authority.addProgress(change);
+    }
+
+    @Override
+    public List<Change> listChanges(LedgerRequest.ListChanges query) {
+        return changeLog.listChanges(query.beforeTimeUs(), query.maxCount()).stream()
+                .map(authority::addProgress)
+                .toList();
+    }
+
+    @Override
+    public Page<LedgerFunds> listFunds(LedgerRequest.ListFunds query) {
+        return reports.listFunds(query);
+    }
+
+    @Override
+    public Page<ExchangeInfo.AccountInfo> listAccounts(LedgerRequest.ListAccounts query) {
+        return reports.listAccounts(query);
+    }
+
+    @Override
+    public List<LedgerLimit> listLimits(LedgerRequest.ListLimits query) {
+        return limits.listLimits(query);
+    }
+
+    @Override
+    public Statement getStatement(LedgerRequest.GetStatement query) {
+        return settlement.getStatement(query.member(), query.tradingDay());
+    }
+
+    @Override
+    public ExchangeInfo getExchange() {
+        return reports.describeExchange(settlement.getTradingDay());
+    }
+
+    @Override
+    public List<ExchangeInfo.KillSwitchInfo> listKillSwitches() {
+        return reports.listKillSwitches();
+    }
+
+    @Override
+    public LedgerProgress getProgress() {
+        return new LedgerProgress(feeds.listPositions(), marks.getVersion(), corrector.computeCorrectedVersion());
+    }
+}

@@ -1,0 +1,197 @@
+package io.tidemark.ledger;
+
+import io.tidemark.escrow.Pool;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.margin.Account;
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.LimitScope;
+import io.tidemark.margin.Product;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.admin.ExchangeInfo;
+import io.tidemark.protocol.admin.LedgerFunds;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.wire.PartyType;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the results of the queries about funds and reference data. It changes no state. */
+final class LedgerReports {
+    /** Smaller than other pages, because each row lists a loan per gateway and engine. */
+    static final int FUNDS_PAGE_SIZE = 100;
+
+    private final Shard shard;
+    private final Marks marks;
+    private final Members members;
+    private final Leases leases;
+
+    LedgerReports(Shard shard, Marks marks, Members members, Leases leases) {
+        this.shard = shard;
+        this.marks = marks;
+        this.members = members;
+        this.leases = leases;
+    }
+
+    Page<LedgerFunds> listFunds(LedgerRequest.ListFunds query) {
+        IntStream indexes = shard.listOwners(LimitScope.MEMBER)
+                .filter(selectMember(query.member()))
+                .filter(index -> index >= query.start().index());
+        return createPage(indexes, FUNDS_PAGE_SIZE, index -> describeFunds(members.getMember(index)));
+    }
+
+    Page<ExchangeInfo.AccountInfo> listAccounts(LedgerRequest.ListAccounts query) {
+        ReferenceData referenceData = shard.getReferenceData();
+        IntPredicate isSelected = selectMember(query.member());
+        IntStream indexes = IntStream.range(Math.max(0, query.start().index()), referenceData.getAccountCount())
+                .filter(index -> isSelected.test(referenceData.getAccountMember(index)));
+        return createPage(indexes, Page.MAX_ROW_COUNT, index -> {
+            Account account = referenceData.getAccount(index);
+            String group = account.group() == ReferenceData.NO_GROUP ? "" : referenceData.getGroupName(account.group());
+            return new ExchangeInfo.AccountInfo(
+                    account.name(),
+                    index,
+                    referenceData.getMember(account.member()).name(),
+                    account.member(),
+                    account.gateway(),
+                    group);
+        });
+    }
+
+    ExchangeInfo describeExchange(int tradingDay) {
+        ReferenceData referenceData = shard.getReferenceData();
+        return new ExchangeInfo(
+                tradingDay,
+                referenceData.getProducts().stream()
+                        .map(LedgerReports::describeProduct)
+                        .toList(),
+                IntStream.range(0, referenceData.getContractCount())
+                        .mapToObj(this::describeContract)
+                        .toList());
+    }
+
+    List<ExchangeInfo.KillSwitchInfo> listKillSwitches() {
+        return Stream.of(Scope.values())
+                .flatMap(scope -> shard.settings
+                        .listBlocked(PartyType.valueOf(scope.name()))
+                        .mapToObj(party -> new ExchangeInfo.KillSwitchInfo(scope, getPartyName(scope, party))))
+                .toList();
+    }
+
+    /** Returns the stored metrics, and the gauges that sum over members and gateways. */
+    Map<String, Long> collectMetrics() {
+        Map<String, Long> metrics = new HashMap<>();
+        for (LedgerCounter counter : LedgerCounter.values()) {
+            metrics.put(Codes.getCode(counter), shard.getCounter(counter).get());
+        }
+        List<Pool> pools = members.listMembers().stream().map(this::peekPool).toList();
+        metrics.put("pending_loss_cents", sumAmounts(pools, Pool::getPendingCapacity));
+        metrics.put("pending_margin_cents", sumAmounts(pools, Pool::getPendingSettled));
+        metrics.put(
+                "in_doubt_cents",
+                sumAmounts(
+                        pools,
+                        pool -> listHolders()
+                                .mapToLong(holder -> leases.computeAmountInDoubt(pool, holder))
+                                .sum()));
+        metrics.put(
+                "lost_gateways",
+                IntStream.range(0, shard.layout.gatewayCount())
+                        .filter(leases::isLost)
+                        .count());
+        return metrics;
+    }
+
+    private LedgerFunds describeFunds(MemberState member) {
+        Pool pool = peekPool(member);
+        List<LedgerFunds.Loan> loans = listHolders()
+                .mapToObj(holder -> new LedgerFunds.Loan(
+                        holder, pool.getOutstanding(holder), leases.computeAmountInDoubt(pool, holder)))
+                .filter(loan -> loan.outstanding() != 0)
+                .toList();
+        return new LedgerFunds(
+                shard.getReferenceData().getMember(member.index).name(),
+                member.index,
+                member.getCash(),
+                member.getMarkedEquity(),
+                pool.getCapacity(),
+                pool.getSettled(),
+                member.getRequirement(),
+                member.getMarginCall(),
+                pool.getPendingCapacity(),
+                pool.getPendingSettled(),
+                pool.getFree(),
+                loans);
+    }
+
+    private ExchangeInfo.ContractInfo describeContract(int index) {
+        Contract contract = shard.getReferenceData().getContract(index);
+        return new ExchangeInfo.ContractInfo(
+                contract.name(),
+                shard.getReferenceData().getProduct(contract.product()).name(),
+                contract.engine(),
+                contract.multiplier(),
+                contract.tickSize(),
+                contract.settlementPrice(),
+                contract.lowerLimit(),
+                contract.upperLimit(),
+                contract.minMarginCents(),
+                contract.weight(),
+                marks.getPrice(index));
+    }
+
+    private String getPartyName(Scope scope, int party) {
+        return switch (scope) {
+            case MEMBER -> shard.getReferenceData().getMember(party).name();
+            case GROUP -> shard.getReferenceData().getGroupName(party);
+            case ACCOUNT -> shard.getReferenceData().getAccountName(party);
+        };
+    }
+
+    private Pool peekPool(MemberState member) {
+        return shard.lender.peekPool(ResourceIds.getFunds(member.index));
+    }
+
+    private IntStream listHolders() {
+        return IntStream.range(0, shard.layout.gatewayCount() + shard.layout.engineCount());
+    }
+
+    /** Returns a test of member indexes that selects the member {@code name}, or all members if it is null. */
+    private IntPredicate selectMember(@Nullable String name) {
+        if (name == null) {
+            return index -> true;
+        }
+        int selected = shard.getReferenceData().requireMember(name);
+        return index -> index == selected;
+    }
+
+    private static ExchangeInfo.ProductInfo describeProduct(Product product) {
+        return new ExchangeInfo.ProductInfo(
+                product.name(),
+                product.marginRate(),
+                product.calendarChargeCents(),
+                product.memberLimit(),
+                product.groupLimit(),
+                product.maxOrderQuantity());
+    }
+
+    private static long sumAmounts(List<Pool> pools, ToLongFunction<Pool> amountOf) {
+        return pools.stream().mapToLong(amountOf).reduce(0, (sum, amount) -> WideSum.clampResult(sum + amount));
+    }
+
+    private static <T> Page<T> createPage(IntStream indexes, int pageSize, IntFunction<T> rowOf) {
+        int[] selected = indexes.limit(pageSize + 1L).toArray();
+        return new Page<>(
+                Arrays.stream(selected).limit(pageSize).mapToObj(rowOf).toList(),
+                selected.length > pageSize ? new Page.Cursor(selected[pageSize], 0) : null);
+    }
+}

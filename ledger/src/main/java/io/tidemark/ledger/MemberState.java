@@ -1,0 +1,78 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.ReferenceData;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.collections.IntArrayList;
+
+/** A member's cash, and its profit and requirement at one {@link Valuation}. Money is in cents. */
+final class MemberState {
+    final int index;
+
+    /** In ascending order. */
+    final IntArrayList accounts = new IntArrayList();
+
+    /** Since the last settlement, in units of 10<sup>-4</sup>. */
+    final WideSum profit = new WideSum();
+
+    final WideSum requirement = new WideSum();
+    Valuation valuation;
+
+    // Of the current trading day.
+    long openingCash;
+    long deposits;
+    long withdrawals;
+    long fillCount;
+
+    MemberState(int index, long openingCash, Valuation valuation) {
+        this.index = index;
+        this.openingCash = openingCash;
+        this.valuation = valuation;
+    }
+
+    long getCash() {
+        return openingCash + deposits - withdrawals;
+    }
+
+    long getRequirement() {
+        return requirement.divideRoundingDown(1);
+    }
+
+    long getMarkedEquity() {
+        return getCash() + profit.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
+    }
+
+    /** Returns the recorded equity once no loss is pending: a net gain counts only after settlement. */
+    long getTargetEquity() {
+        return Math.max(0, Math.min(getCash(), getMarkedEquity()));
+    }
+
+    long getMarginCall() {
+        return Math.max(0, getRequirement() - getMarkedEquity());
+    }
+
+    void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
+        valuation.writeSnapshot(output, writtenVersions);
+        profit.writeSnapshot(output);
+        requirement.writeSnapshot(output);
+        output.writeLong(openingCash);
+        output.writeLong(deposits);
+        output.writeLong(withdrawals);
+        output.writeLong(fillCount);
+    }
+
+    void readSnapshot(DataInput input, ReferenceData referenceData, Map<Long, Valuation> readVersions)
+            throws IOException {
+        valuation = Valuation.readSnapshot(input, referenceData, readVersions);
+        profit.readSnapshot(input);
+        requirement.readSnapshot(input);
+        openingCash = input.readLong();
+        deposits = input.readLong();
+        withdrawals = input.readLong();
+        fillCount = input.readLong();
+    }
+}

@@ -1,0 +1,162 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.Side;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The members that a shard owns, and their positions. */
+final class Members {
+    private final Shard shard;
+    private final Marks marks;
+    private final List<MemberState> members = new ArrayList<>();
+    private final Int2ObjectHashMap<MemberState> membersByIndex = new Int2ObjectHashMap<>();
+    private PositionStore accountPositions;
+
+    /** The sums over each member's accounts, stored under the member's index. */
+    private PositionStore memberPositions = new PositionStore();
+
+    private int knownMemberCount;
+    private int knownAccountCount;
+
+    Members(Shard shard, Marks marks, Exchange exchange) {
+        this.shard = shard;
+        this.marks = marks;
+        accountPositions = exchange.createPositionStore(
+                account -> shard.isOwnerOf(exchange.referenceData().getAccountMember(account)));
+        adoptReferenceData();
+        for (MemberState member : members) {
+            member.accounts.forEachInt(account -> addCarriedPositions(member, account));
+        }
+    }
+
+    /** Adds the members and accounts that are new in the reference data. */
+    void adoptReferenceData() {
+        ReferenceData referenceData = shard.getReferenceData();
+        for (; knownMemberCount < referenceData.getMemberCount(); knownMemberCount++) {
+            if (shard.isOwnerOf(knownMemberCount)) {
+                long equity = referenceData.getMember(knownMemberCount).equityCents();
+                MemberState member = new MemberState(knownMemberCount, equity, marks.getValuation());
+                members.add(member);
+                membersByIndex.put(member.index, member);
+            }
+        }
+        for (; knownAccountCount < referenceData.getAccountCount(); knownAccountCount++) {
+            MemberState member = findMember(referenceData.getAccountMember(knownAccountCount));
+            if (member != null) {
+                member.accounts.addInt(knownAccountCount);
+            }
+        }
+    }
+
+    /** Returns null for an unknown member and for one of another shard. */
+    @Nullable
+    MemberState findMember(int index) {
+        return membersByIndex.get(index);
+    }
+
+    MemberState getMember(int index) {
+        return Objects.requireNonNull(findMember(index));
+    }
+
+    /** Returns the members in index order. */
+    List<MemberState> listMembers() {
+        return Collections.unmodifiableList(members);
+    }
+
+    PositionStore getAccountPositions() {
+        return accountPositions;
+    }
+
+    PositionStore getMemberPositions() {
+        return memberPositions;
+    }
+
+    /** Updates the positions, and the member's profit and requirement at its current valuation. */
+    void applyFill(MemberState member, FillReportDecoder fill) {
+        int account = fill.account();
+        int contract = fill.contract();
+        boolean isLong = isLongSide(fill);
+        long lots = getPositionChange(fill);
+        member.requirement.addProduct(-1, member.valuation.computeRequirement(accountPositions, account));
+        accountPositions.addLots(account, contract, isLong, lots);
+        memberPositions.addLots(member.index, contract, isLong, lots);
+        member.requirement.addProduct(1, member.valuation.computeRequirement(accountPositions, account));
+        long gainPerLongLot = member.valuation.getLotValue(contract)
+                - shard.getReferenceData().computeLotValue(contract, fill.price());
+        member.profit.addProduct(isLong ? lots : -lots, gainPerLongLot);
+        member.fillCount++;
+    }
+
+    /** Adds to {@code sum} what the member's positions gain when the marks move from {@code from} to {@code to}. */
+    void addGain(MemberState member, Valuation from, Valuation to, WideSum sum) {
+        for (int entry = 0; entry < memberPositions.getEntryCount(member.index); entry++) {
+            int contract = memberPositions.getEntryContract(member.index, entry);
+            long netLots = memberPositions.getEntryLongLots(member.index, entry)
+                    - memberPositions.getEntryShortLots(member.index, entry);
+            sum.addProduct(netLots, to.getLotValue(contract) - from.getLotValue(contract));
+        }
+    }
+
+    /** Returns whether {@code target} changes the lot margin of a contract that the member holds. */
+    boolean isRequirementAffected(MemberState member, Valuation target) {
+        for (int entry = 0; entry < memberPositions.getEntryCount(member.index); entry++) {
+            int contract = memberPositions.getEntryContract(member.index, entry);
+            if (target.getLotMargin(contract) != member.valuation.getLotMargin(contract)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the fill changes the account's long lots rather than its short lots. */
+    static boolean isLongSide(FillReportDecoder fill) {
+        return (fill.side() == Side.BUY) == (fill.effect() == Effect.OPEN);
+    }
+
+    /** Returns the fill's lots, negated for a close. */
+    static long getPositionChange(FillReportDecoder fill) {
+        return fill.effect() == Effect.OPEN ? fill.quantity() : -fill.quantity();
+    }
+
+    void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
+        accountPositions.writeTo(output);
+        memberPositions.writeTo(output);
+        for (MemberState member : members) {
+            member.writeSnapshot(output, writtenVersions);
+        }
+    }
+
+    void readSnapshot(DataInput input, Map<Long, Valuation> readVersions) throws IOException {
+        adoptReferenceData();
+        accountPositions = PositionStore.readFrom(input);
+        memberPositions = PositionStore.readFrom(input);
+        for (MemberState member : members) {
+            member.readSnapshot(input, shard.getReferenceData(), readVersions);
+        }
+    }
+
+    private void addCarriedPositions(MemberState member, int account) {
+        member.requirement.addProduct(1, member.valuation.computeRequirement(accountPositions, account));
+        for (int entry = 0; entry < accountPositions.getEntryCount(account); entry++) {
+            int contract = accountPositions.getEntryContract(account, entry);
+            memberPositions.addLots(
+                    member.index, contract, /* longSide= */ true, accountPositions.getEntryLongLots(account, entry));
+            memberPositions.addLots(
+                    member.index, contract, /* longSide= */ false, accountPositions.getEntryShortLots(account, entry));
+        }
+    }
+}

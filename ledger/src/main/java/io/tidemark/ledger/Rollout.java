@@ -1,0 +1,117 @@
+package io.tidemark.ledger;
+
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.wire.ChangeAckDecoder;
+import io.tidemark.protocol.wire.ChangeEndEncoder;
+import io.tidemark.protocol.wire.Flag;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The progress of one {@link ChangePlan} through its stages. */
+final class Rollout {
+    final long changeNumber;
+    final String key;
+    final ChangePlan plan;
+
+    /** The groups of the current stage that have not applied the change. */
+    private final BitSet unappliedGroups = new BitSet();
+
+    /** The groups of all started stages that have not finished the work that the change causes. */
+    private final BitSet incompleteGroups = new BitSet();
+
+    private int startedStageCount;
+    private int exceededLimitCount;
+
+    Rollout(long changeNumber, String key, ChangePlan plan) {
+        this.changeNumber = changeNumber;
+        this.key = key;
+        this.plan = plan;
+    }
+
+    void onAck(int group, ChangeAckDecoder ack) {
+        unappliedGroups.clear(group);
+        if (ack.complete() == Flag.TRUE) {
+            incompleteGroups.clear(group);
+            exceededLimitCount += ack.exceededLimitCount();
+        }
+    }
+
+    /** Starts the next stage if the current one is done and fewer than {@code maxStageCount} have started. */
+    void advanceStage(Shard shard, int maxStageCount) {
+        boolean opensNextDay = plan.kind() == ChangePlan.Kind.SETTLEMENT
+                && startedStageCount == plan.stages().size() - 1;
+        BitSet awaitedGroups = opensNextDay ? incompleteGroups : unappliedGroups;
+        if (!awaitedGroups.isEmpty()
+                || startedStageCount >= Math.min(maxStageCount, plan.stages().size())) {
+            return;
+        }
+        BitSet stage = plan.stages().get(startedStageCount++);
+        unappliedGroups.or(stage);
+        incompleteGroups.or(stage);
+        stage.stream().forEach(group -> {
+            if (group != shard.layout.getShardGroup(shard.index)) {
+                plan.messages()
+                        .forEach(message -> shard.outbox.send(group, new UnsafeBuffer(message), 0, message.length));
+                shard.writer.send(
+                        group, shard.writer.begin(new ChangeEndEncoder()).changeNumber(changeNumber));
+            }
+        });
+    }
+
+    int getStartedStageCount() {
+        return startedStageCount;
+    }
+
+    /** A lost gateway is not awaited: it has no live orders and no credit, and the change waits in its channel. */
+    boolean isComplete(GroupLayout layout, Leases leases) {
+        return startedStageCount == plan.stages().size()
+                && incompleteGroups.stream()
+                        .allMatch(group -> layout.getRole(group) == Role.GATEWAY && leases.isLost(group));
+    }
+
+    String describeProgress(GroupLayout layout) {
+        return "waiting for " + describeIncompleteGroups(layout);
+    }
+
+    String describeOutcome(GroupLayout layout) {
+        List<String> remarks = new ArrayList<>();
+        if (exceededLimitCount > 0) {
+            remarks.add("positions and live orders exceed the new limit on " + exceededLimitCount
+                    + (exceededLimitCount == 1 ? " side" : " sides") + ", where opening orders are blocked");
+        }
+        if (!incompleteGroups.isEmpty()) {
+            remarks.add("queued for the fenced " + describeIncompleteGroups(layout));
+        }
+        return String.join("; ", remarks);
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(changeNumber);
+        output.writeUTF(key);
+        plan.writeSnapshot(output);
+        Snapshots.writeBits(output, unappliedGroups);
+        Snapshots.writeBits(output, incompleteGroups);
+        output.writeInt(startedStageCount);
+        output.writeInt(exceededLimitCount);
+    }
+
+    static Rollout readSnapshot(DataInput input) throws IOException {
+        Rollout rollout = new Rollout(input.readLong(), input.readUTF(), ChangePlan.readSnapshot(input));
+        Snapshots.readBits(input, rollout.unappliedGroups);
+        Snapshots.readBits(input, rollout.incompleteGroups);
+        rollout.startedStageCount = input.readInt();
+        rollout.exceededLimitCount = input.readInt();
+        return rollout;
+    }
+
+    private String describeIncompleteGroups(GroupLayout layout) {
+        return incompleteGroups.stream().mapToObj(layout::getGroupName).collect(Collectors.joining(", "));
+    }
+}

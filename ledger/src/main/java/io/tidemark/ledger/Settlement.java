@@ -1,0 +1,207 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.admin.Statement;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.DayClosedDecoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Moves the day's profit into cash and keeps the members' statements. Each engine sends {@code DayClosed} behind its last
+ * fill, and matches nothing more until every shard has settled, so all shards settle the same set of trades.
+ */
+final class Settlement {
+    static final int RETAINED_DAY_COUNT = 5;
+
+    private final Shard shard;
+    private final Marks marks;
+    private final Members members;
+    private final Corrector corrector;
+    private final FundsMonitor monitor;
+
+    /** By trading day and member name. */
+    private final Map<Integer, Map<String, Statement>> statements = new TreeMap<>();
+
+    private int tradingDay = 1;
+    private boolean isClosing;
+    private int closedEngineCount;
+
+    /** The version of the marks when the last engine closed, which has every contract at its settlement price. */
+    private long closingVersion;
+
+    Settlement(Shard shard, Marks marks, Members members, Corrector corrector, FundsMonitor monitor) {
+        this.shard = shard;
+        this.marks = marks;
+        this.members = members;
+        this.corrector = corrector;
+        this.monitor = monitor;
+    }
+
+    int getTradingDay() {
+        return tradingDay;
+    }
+
+    /** Returns the trading day after the settlement in progress, if there is one. */
+    int getRequestedDay() {
+        return isClosing ? tradingDay + 1 : tradingDay;
+    }
+
+    void onCloseDay() {
+        Invariant.check(!isClosing, "one settlement runs at a time", tradingDay);
+        isClosing = true;
+    }
+
+    void onDayClosed(DayClosedDecoder message) {
+        Invariant.check(
+                isClosing && message.tradingDay() == tradingDay, "shards close a day before engines", tradingDay);
+        if (++closedEngineCount == shard.layout.engineCount()) {
+            closingVersion = marks.getVersion();
+            corrector.requestPass();
+        }
+    }
+
+    void settleIfReady() {
+        if (closedEngineCount < shard.layout.engineCount() || corrector.computeCorrectedVersion() < closingVersion) {
+            return;
+        }
+        // An operator's mark may have followed the close, so profit is taken at the settlement prices themselves.
+        ReferenceData referenceData = shard.getReferenceData();
+        Valuation closing = new Valuation(closingVersion, referenceData, Marks.listSettlementPrices(referenceData));
+        for (MemberState member : members.listMembers()) {
+            settleMember(member, closing);
+        }
+        statements.remove(tradingDay - RETAINED_DAY_COUNT);
+        tradingDay++;
+        isClosing = false;
+        closedEngineCount = 0;
+    }
+
+    Statement getStatement(String member, int day) {
+        Statement statement = statements.getOrDefault(day, Map.of()).get(member);
+        if (statement == null) {
+            throw new InvalidInputException("member " + Decimals.quote(member) + " has no statement for trading_day "
+                    + day + "; the current day is " + tradingDay + ", and the last " + RETAINED_DAY_COUNT
+                    + " settled days are kept");
+        }
+        return statement;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(tradingDay);
+        output.writeBoolean(isClosing);
+        output.writeInt(closedEngineCount);
+        output.writeLong(closingVersion);
+        Snapshots.writeEach(
+                output,
+                statements.values().stream()
+                        .flatMap(day -> day.values().stream())
+                        .toList(),
+                statement -> writeStatement(output, statement));
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        tradingDay = input.readInt();
+        isClosing = input.readBoolean();
+        closedEngineCount = input.readInt();
+        closingVersion = input.readLong();
+        Snapshots.readEach(input, () -> addStatement(readStatement(input)));
+    }
+
+    private void settleMember(MemberState member, Valuation closing) {
+        members.addGain(member, member.valuation, closing, member.profit);
+        long profit = member.profit.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
+        long closingCash = WideSum.clampResult(member.getCash() + profit);
+        addStatement(new Statement(
+                tradingDay,
+                shard.getReferenceData().getMember(member.index).name(),
+                member.openingCash,
+                member.deposits,
+                member.withdrawals,
+                profit,
+                closingCash,
+                member.getRequirement(),
+                member.getMarginCall(),
+                member.fillCount,
+                listPositions(member)));
+        member.openingCash = closingCash;
+        member.deposits = 0;
+        member.withdrawals = 0;
+        member.fillCount = 0;
+        member.profit.clear();
+        members.addGain(member, closing, member.valuation, member.profit);
+        monitor.onFiguresChanged(member);
+    }
+
+    private List<Statement.Line> listPositions(MemberState member) {
+        PositionStore positions = members.getMemberPositions();
+        return IntStream.range(0, positions.getEntryCount(member.index))
+                .mapToObj(entry -> {
+                    Contract contract =
+                            shard.getReferenceData().getContract(positions.getEntryContract(member.index, entry));
+                    return new Statement.Line(
+                            contract.name(),
+                            positions.getEntryLongLots(member.index, entry),
+                            positions.getEntryShortLots(member.index, entry),
+                            contract.settlementPrice());
+                })
+                .toList();
+    }
+
+    private void addStatement(Statement statement) {
+        statements
+                .computeIfAbsent(statement.tradingDay(), day -> new TreeMap<>())
+                .put(statement.member(), statement);
+    }
+
+    private void writeStatement(DataOutput output, Statement statement) throws IOException {
+        Snapshots.writeEach(output, statement.positions(), line -> {
+            output.writeInt(shard.getReferenceData().requireContract(line.contract()));
+            Snapshots.writeLongs(output, line.longLots(), line.shortLots(), line.settlementPrice());
+        });
+        output.writeInt(statement.tradingDay());
+        output.writeUTF(statement.member());
+        Snapshots.writeLongs(
+                output,
+                statement.openingCash(),
+                statement.deposits(),
+                statement.withdrawals(),
+                statement.profit(),
+                statement.closingCash(),
+                statement.requirement(),
+                statement.marginCall(),
+                statement.fillCount());
+    }
+
+    private Statement readStatement(DataInput input) throws IOException {
+        List<Statement.Line> lines = new ArrayList<>();
+        Snapshots.readEach(input, () -> {
+            String contract =
+                    shard.getReferenceData().getContract(input.readInt()).name();
+            lines.add(new Statement.Line(contract, input.readLong(), input.readLong(), input.readLong()));
+        });
+        return new Statement(
+                input.readInt(),
+                input.readUTF(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                List.copyOf(lines));
+    }
+}

@@ -1,0 +1,133 @@
+package io.tidemark.ledger;
+
+import io.tidemark.escrow.Pool;
+import io.tidemark.protocol.wire.ReduceFrozenEncoder;
+import io.tidemark.replication.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * A member whose requirement plus outstanding credit exceeds its marked equity. The deficit makes the pool sweep every
+ * slice, after which a gateway's outstanding amount is what its orders freeze. If that is still too much, gateways are
+ * given caps on their frozen amount.
+ */
+final class Shortfall {
+    /**
+     * How long an excess must last before orders are cancelled. The marks of one market move come from many engines, and
+     * a hedged member shows a loss until the last has arrived.
+     */
+    static final long CONFIRMATION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long NO_VERSION = -1;
+
+    private final Shard shard;
+    private final Leases leases;
+    private final MemberState member;
+
+    /** The caps sent, by gateway. They count as met, because the cancels are already on their way. */
+    private final long[] caps;
+
+    private long confirmationTimeNs = StateMachine.NO_DEADLINE;
+
+    /** The version of the marks at {@link #confirmationTimeNs}, once that has passed. */
+    private long confirmationVersion = NO_VERSION;
+
+    Shortfall(Shard shard, Leases leases, MemberState member) {
+        this.shard = shard;
+        this.leases = leases;
+        this.member = member;
+        caps = new long[shard.layout.gatewayCount()];
+        Arrays.fill(caps, Long.MAX_VALUE);
+    }
+
+    void reviewExcess(Marks marks, Corrector corrector) {
+        Pool pool = shard.getFundsPool(member);
+        long[] frozen = new long[caps.length];
+        long frozenTotal = 0;
+        boolean isAnswerDue = false;
+        for (int gateway = 0; gateway < caps.length; gateway++) {
+            int epoch = leases.getLiveEpoch(gateway);
+            if (pool.isSwept(gateway, epoch)) {
+                frozen[gateway] = Math.min(caps[gateway], pool.getOutstanding(gateway, epoch));
+                frozenTotal += frozen[gateway];
+            } else {
+                // An unreachable gateway's credit may all be idle, so it proves no excess. Its fence cancels its
+                // orders.
+                isAnswerDue |= shard.outbox.isResponsive(gateway);
+            }
+        }
+        long excess = Math.min(frozenTotal, member.getRequirement() + frozenTotal - member.getMarkedEquity());
+        if (excess <= 0) {
+            resetConfirmation();
+        } else if (confirmExcess(marks, corrector) && !isAnswerDue) {
+            lowerCaps(frozen, excess);
+            resetConfirmation();
+        }
+    }
+
+    long getNextDeadlineNs() {
+        return confirmationVersion == NO_VERSION ? confirmationTimeNs : StateMachine.NO_DEADLINE;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeLongs(output, caps);
+        output.writeLong(confirmationTimeNs);
+        output.writeLong(confirmationVersion);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        Snapshots.readLongs(input, caps);
+        confirmationTimeNs = input.readLong();
+        confirmationVersion = input.readLong();
+    }
+
+    /** Returns whether the excess has lasted for the delay, and holds at the marks of the end of that delay. */
+    private boolean confirmExcess(Marks marks, Corrector corrector) {
+        confirmationTimeNs = Math.min(confirmationTimeNs, shard.getNowNs() + CONFIRMATION_DELAY_NS);
+        if (shard.getNowNs() < confirmationTimeNs) {
+            return false;
+        }
+        if (confirmationVersion == NO_VERSION) {
+            confirmationVersion = marks.getVersion();
+        }
+        return corrector.requireVersion(member, confirmationVersion);
+    }
+
+    private void resetConfirmation() {
+        confirmationTimeNs = StateMachine.NO_DEADLINE;
+        confirmationVersion = NO_VERSION;
+    }
+
+    /**
+     * Takes {@code excess} from as few gateways as possible. Each partial cut is rounded up to a whole order, so only one
+     * gateway gets one, and a gateway that is still cancelling is cut further before another is.
+     */
+    private void lowerCaps(long[] frozen, long excess) {
+        Comparator<Integer> priority = Comparator.<Integer, Boolean>comparing(shard.outbox::isResponsive)
+                .thenComparing(gateway -> frozen[gateway] == caps[gateway])
+                .thenComparingLong(gateway -> frozen[gateway]);
+        long remaining = excess;
+        for (int gateway : IntStream.range(0, caps.length)
+                .boxed()
+                .sorted(priority.reversed())
+                .toList()) {
+            long cut = Math.min(remaining, frozen[gateway]);
+            if (cut > 0) {
+                remaining -= cut;
+                caps[gateway] = frozen[gateway] - cut;
+                shard.writer.send(
+                        gateway,
+                        shard.writer
+                                .begin(new ReduceFrozenEncoder())
+                                .maxFrozen(caps[gateway])
+                                .member(member.index));
+                shard.getCounter(LedgerCounter.SHORTFALL_REDUCTIONS_TOTAL).increment();
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.Product;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceUpdate;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One version of all marks and margin rates. It never changes, so figures computed from it are consistent. */
+final class Valuation {
+    final long version;
+    private final long[] marks;
+    private final long[] marginRates;
+    private final PortfolioCalculator calculator;
+
+    Valuation(long version, ReferenceData referenceData, long[] marks) {
+        this.version = version;
+        this.marks = marks.clone();
+        marginRates = referenceData.getProducts().stream()
+                .mapToLong(Product::marginRate)
+                .toArray();
+        calculator = new PortfolioCalculator(referenceData);
+        for (int contract = 0; contract < marks.length; contract++) {
+            calculator.setMark(contract, marks[contract]);
+        }
+    }
+
+    long getLotMargin(int contract) {
+        return calculator.getLotMargin(contract);
+    }
+
+    long getLotValue(int contract) {
+        return calculator.getLotValue(contract);
+    }
+
+    /** Returns the account's requirement in cents, or {@code Long.MAX_VALUE} if its gross margin exceeds that. */
+    long computeRequirement(PositionStore positions, int account) {
+        try {
+            return calculator.computeRequirement(positions, account);
+        } catch (ArithmeticException overflow) {
+            // Lots opened near price 0 can need any margin later. The member is in a margin call either way.
+            return Long.MAX_VALUE;
+        }
+    }
+
+    /** Writes the version, and the contents unless {@code writtenVersions} shows that the snapshot has them. */
+    void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
+        output.writeLong(version);
+        if (writtenVersions.add(version)) {
+            Snapshots.writeLongs(output, marks);
+            Snapshots.writeLongs(output, marginRates);
+        }
+    }
+
+    static Valuation readSnapshot(DataInput input, ReferenceData current, Map<Long, Valuation> readVersions)
+            throws IOException {
+        long version = input.readLong();
+        Valuation valuation = readVersions.get(version);
+        if (valuation == null) {
+            long[] marks = new long[current.getContractCount()];
+            Snapshots.readLongs(input, marks);
+            List<ReferenceUpdate> olderRates = new ArrayList<>();
+            for (Product product : current.getProducts()) {
+                long marginRate = input.readLong();
+                if (marginRate != product.marginRate()) {
+                    olderRates.add(new ReferenceUpdate.SetMarginRate(product.name(), marginRate));
+                }
+            }
+            valuation = new Valuation(version, olderRates.isEmpty() ? current : current.applyAll(olderRates), marks);
+            readVersions.put(version, valuation);
+        }
+        return valuation;
+    }
+}

@@ -1,0 +1,65 @@
+package io.tidemark.ledger;
+
+import io.tidemark.protocol.Money;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+
+/**
+ * An exact signed 128-bit sum. A shard cannot refuse a fill or a mark, so its totals must not overflow, however large
+ * the positions are.
+ */
+final class WideSum {
+    /** Results saturate here, far beyond any balance, so that a few of them can be added in a {@code long}. */
+    static final long MAX_RESULT = 10 * Money.MAX_CENTS;
+
+    private long high;
+    private long low;
+
+    static long clampResult(long value) {
+        return Math.max(-MAX_RESULT, Math.min(MAX_RESULT, value));
+    }
+
+    void addProduct(long first, long second) {
+        long sum = low + first * second;
+        long carry = Long.compareUnsigned(sum, low) < 0 ? 1 : 0;
+        high = Math.addExact(high, Math.multiplyHigh(first, second) + carry);
+        low = sum;
+    }
+
+    /** Returns {@code floor(sum / divisor)}, saturated at {@link #MAX_RESULT}. {@code divisor} is positive. */
+    long divideRoundingDown(long divisor) {
+        if (high == low >> 63) {
+            return clampResult(Math.floorDiv(low, divisor));
+        }
+        BigInteger sum = new BigInteger(
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
+        BigInteger wideDivisor = BigInteger.valueOf(divisor);
+        BigInteger quotient = sum.subtract(sum.mod(wideDivisor)).divide(wideDivisor);
+        return quotient.bitLength() < Long.SIZE
+                ? clampResult(quotient.longValueExact())
+                : quotient.signum() * MAX_RESULT;
+    }
+
+    void copyFrom(WideSum other) {
+        high = other.high;
+        low = other.low;
+    }
+
+    void clear() {
+        high = 0;
+        low = 0;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(high);
+        output.writeLong(low);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        high = input.readLong();
+        low = input.readLong();
+    }
+}
