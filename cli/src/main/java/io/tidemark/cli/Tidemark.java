@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpWidth = 100,
         versionProvider = Tidemark.ManifestVersion.class,
         subcommands = {
+            GenerateCommand.class,
             HelpCommand.class,
         })
 public final class Tidemark {

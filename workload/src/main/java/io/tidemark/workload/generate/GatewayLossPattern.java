@@ -1,0 +1,32 @@
+package io.tidemark.workload.generate;
+
+import java.util.SplittableRandom;
+
+/**
+ * Every member trades through gateway 0 and keeps orders resting there for seconds, so that the gateway holds frozen and
+ * idle credit of all of them whenever it is stopped. The tape cannot stop it: the test or the operator does.
+ */
+final class GatewayLossPattern extends TrafficPattern {
+    private static final double FIRST_ACCOUNT_ORDER_SHARE = 0.02;
+    private static final long MAX_LIFETIME_US = 5_000_000;
+
+    GatewayLossPattern(WorkloadOptions options, Population population) {
+        super(options, population);
+    }
+
+    @Override
+    int selectAccount(long timeUs, SplittableRandom random) {
+        int account = super.selectAccount(timeUs, random);
+        return !population.isMarketMakerAccount(account) && random.nextDouble() < FIRST_ACCOUNT_ORDER_SHARE
+                ? population.getFirstAccount(random.nextInt(1, options.memberCount()))
+                : account;
+    }
+
+    @Override
+    long drawCancelTimeUs(long timeUs, ModelOrder order, SplittableRandom random) {
+        int member = population.getReferenceData().getAccountMember(order.account);
+        return member != Population.MARKET_MAKER && order.account == population.getFirstAccount(member)
+                ? timeUs + random.nextLong(MAX_LIFETIME_US)
+                : super.drawCancelTimeUs(timeUs, order, random);
+    }
+}

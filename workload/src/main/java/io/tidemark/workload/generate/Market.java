@@ -1,0 +1,186 @@
+package io.tidemark.workload.generate;
+
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.workload.tape.Tape;
+import java.util.Arrays;
+
+/**
+ * Writes requests to the tape and applies them to a model exchange that has no latency and accepts everything. The model
+ * tells the generator which orders still rest, how many have filled, and what each member needs at its peak.
+ */
+final class Market {
+    private final ReferenceData referenceData;
+    private final Tape tape;
+    private final Usage usage;
+    private final PositionStore unreservedLots;
+    private final ModelBookSide[] bookSides;
+    private final long[] referencePrices;
+    private final long[] nextOrderIds;
+    private long nextTransferId;
+    private long fillCount;
+
+    Market(Exchange exchange, long firstOrderId) {
+        referenceData = exchange.referenceData();
+        tape = Tape.withNamesOf(referenceData);
+        usage = new Usage(exchange);
+        unreservedLots = exchange.createPositionStore(account -> true);
+        bookSides = new ModelBookSide[2 * referenceData.getContractCount()];
+        Arrays.setAll(bookSides, index -> new ModelBookSide(index % 2 == 0));
+        referencePrices = referenceData.getContracts().stream()
+                .mapToLong(Contract::settlementPrice)
+                .toArray();
+        nextOrderIds = new long[referenceData.getAccountCount()];
+        Arrays.fill(nextOrderIds, firstOrderId);
+        nextTransferId = firstOrderId;
+    }
+
+    ReferenceData getReferenceData() {
+        return referenceData;
+    }
+
+    Tape getTape() {
+        return tape;
+    }
+
+    Usage getUsage() {
+        return usage;
+    }
+
+    /** Returns the number of fills so far, two per trade. */
+    long getFillCount() {
+        return fillCount;
+    }
+
+    /** Returns the price around which the contract trades. */
+    long getReferencePrice(int contract) {
+        return referencePrices[contract];
+    }
+
+    ModelBookSide getBookSide(int contract, boolean buy) {
+        return bookSides[2 * contract + (buy ? 0 : 1)];
+    }
+
+    void submitOrder(long timeUs, ModelOrder order, Effect effect, TimeInForce timeInForce) {
+        order.orderId = nextOrderIds[order.account]++;
+        order.opening = effect == Effect.OPEN
+                || unreservedLots.getLots(order.account, order.contract, !order.buy) < order.openLots;
+        tape.addOrder(
+                timeUs,
+                order.account,
+                order.orderId,
+                order.contract,
+                order.buy ? Side.BUY : Side.SELL,
+                effect,
+                order.openLots,
+                order.price,
+                timeInForce);
+        enterOrder(order, timeInForce);
+    }
+
+    /** Replaces a resting order, which loses its priority. {@code openLots} excludes the filled lots. */
+    void replaceOrder(long timeUs, ModelOrder order, long openLots, long price) {
+        tape.addReplace(timeUs, order.account, order.orderId, order.filledLots + openLots, price);
+        getBookSide(order.contract, order.buy).remove(order);
+        releaseOrder(order);
+        order.openLots = openLots;
+        order.price = price;
+        enterOrder(order, TimeInForce.DAY);
+    }
+
+    /** Cancels an order even if it has filled in the model, since another order may take that fill in a cluster. */
+    void cancelOrder(long timeUs, ModelOrder order) {
+        tape.addCancel(timeUs, order.account, order.orderId);
+        if (order.openLots > 0) {
+            getBookSide(order.contract, order.buy).remove(order);
+            releaseOrder(order);
+        }
+    }
+
+    /** Adds an opening order for one lot at the reference price, which is not expected to trade and is not modelled. */
+    void addScriptedBuy(long timeUs, int account, int contract, TimeInForce timeInForce) {
+        tape.addOrder(
+                timeUs,
+                account,
+                nextOrderIds[account]++,
+                contract,
+                Side.BUY,
+                Effect.OPEN,
+                1,
+                referencePrices[contract],
+                timeInForce);
+    }
+
+    void addDeposit(long timeUs, int member, long amountCents) {
+        tape.addDeposit(timeUs, member, nextTransferId++, amountCents);
+    }
+
+    void addWithdrawal(long timeUs, int member, long amountCents) {
+        tape.addWithdrawal(timeUs, member, nextTransferId++, amountCents);
+    }
+
+    /** Changes every reference price by {@code percent}, to the nearest tick, and marks the contracts there. */
+    void movePrices(long timeUs, int percent) {
+        for (int contract = 0; contract < referencePrices.length; contract++) {
+            long tickSize = referenceData.getContract(contract).tickSize();
+            referencePrices[contract] = (referencePrices[contract] / tickSize * (100 + percent) + 50) / 100 * tickSize;
+            tape.addMark(timeUs, contract, referencePrices[contract]);
+        }
+        usage.setMarks(referencePrices);
+    }
+
+    private void enterOrder(ModelOrder order, TimeInForce timeInForce) {
+        if (order.opening) {
+            usage.freezeOrder(order);
+        } else {
+            unreservedLots.addLots(order.account, order.contract, order.isLongSide(), -order.openLots);
+        }
+        matchOrder(order);
+        if (order.openLots > 0 && timeInForce == TimeInForce.DAY) {
+            getBookSide(order.contract, order.buy).add(order);
+        } else {
+            releaseOrder(order);
+        }
+    }
+
+    private void matchOrder(ModelOrder order) {
+        ModelBookSide opposite = getBookSide(order.contract, !order.buy);
+        while (order.openLots > 0 && opposite.getOrderCount() > 0) {
+            ModelOrder resting = opposite.getBestOrder();
+            if (order.price != Tape.MARKET_PRICE
+                    && (order.buy ? order.price < resting.price : order.price > resting.price)) {
+                return;
+            }
+            long lots = Math.min(order.openLots, resting.openLots);
+            applyFill(order, lots, resting.price);
+            applyFill(resting, lots, resting.price);
+            if (resting.openLots == 0) {
+                opposite.remove(resting);
+            }
+        }
+    }
+
+    private void applyFill(ModelOrder order, long lots, long price) {
+        usage.applyFill(order, lots, price);
+        if (order.opening) {
+            unreservedLots.addLots(order.account, order.contract, order.isLongSide(), lots);
+        }
+        order.openLots -= lots;
+        order.filledLots += lots;
+        fillCount++;
+    }
+
+    private void releaseOrder(ModelOrder order) {
+        if (order.opening) {
+            usage.releaseOrder(order);
+        } else {
+            unreservedLots.addLots(order.account, order.contract, order.isLongSide(), order.openLots);
+        }
+        order.openLots = 0;
+    }
+}

@@ -1,0 +1,137 @@
+package io.tidemark.workload.generate;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.workload.tape.Tape;
+import java.util.SplittableRandom;
+
+/** Draws the new orders of a tape and schedules their replaces and cancels. */
+final class OrderFlow {
+    /** The order rate is constant within an interval of this length. */
+    private static final long INTERVAL_US = 10_000;
+
+    private static final double BURST_PROBABILITY = 0.03;
+    private static final double BURST_FACTOR = 2;
+    private static final int ORDERS_PER_FILL = 10;
+    private static final double AGGRESSIVE_SHARE_BELOW_FILL_TARGET = 0.07;
+    private static final double AGGRESSIVE_SHARE_ABOVE_FILL_TARGET = 0.02;
+    private static final double MARKET_ORDER_SHARE = 0.1;
+    private static final int MIN_DEPTH_FOR_MARKET_ORDER = 10;
+    private static final double REPLACE_SHARE = 0.1;
+    private static final double OPEN_EFFECT_SHARE = 0.7;
+    private static final int PRICE_LEVEL_COUNT = 8;
+    private static final int MAX_ORDINARY_QUANTITY = 10;
+
+    private final TrafficPattern pattern;
+    private final Market market;
+    private final Timeline timeline;
+    private final SplittableRandom random;
+    private final ZipfDistribution ordinaryQuantities = new ZipfDistribution(MAX_ORDINARY_QUANTITY, 1);
+
+    /** The carried lots that remain even if every order that may close has filled, whatever the cluster's timing. */
+    private final PositionStore closableLots;
+
+    private long orderCount;
+
+    OrderFlow(Exchange exchange, TrafficPattern pattern, Market market, Timeline timeline, SplittableRandom random) {
+        this.pattern = pattern;
+        this.market = market;
+        this.timeline = timeline;
+        this.random = random;
+        closableLots = exchange.createPositionStore(account -> true);
+    }
+
+    /** Generates exactly the order count of the options, with everything on the timeline in between. */
+    void generateOrders() {
+        long durationUs = pattern.options.getDurationUs();
+        double[] cumulativeWeights = drawCumulativeWeights((int) ((durationUs + INTERVAL_US - 1) / INTERVAL_US));
+        double ordersPerWeight = pattern.options.getOrderCount() / cumulativeWeights[cumulativeWeights.length - 1];
+        for (int interval = 0; interval < cumulativeWeights.length; interval++) {
+            long startUs = interval * INTERVAL_US;
+            long count = Math.round(cumulativeWeights[interval] * ordersPerWeight) - orderCount;
+            for (long timeUs : random.longs(count, startUs, Math.min(durationUs, startUs + INTERVAL_US))
+                    .sorted()
+                    .toArray()) {
+                timeline.runUntil(timeUs);
+                addOrder(timeUs);
+            }
+        }
+        timeline.runUntil(durationUs - 1);
+    }
+
+    private double[] drawCumulativeWeights(int intervalCount) {
+        double[] cumulativeWeights = new double[intervalCount];
+        double total = 0;
+        for (int interval = 0; interval < intervalCount; interval++) {
+            double factor = random.nextDouble() < BURST_PROBABILITY ? BURST_FACTOR : random.nextDouble(0.75, 1.25);
+            total += factor * pattern.getIntensity(interval * INTERVAL_US);
+            cumulativeWeights[interval] = total;
+        }
+        return cumulativeWeights;
+    }
+
+    private void addOrder(long timeUs) {
+        int account = pattern.selectAccount(timeUs, random);
+        ModelOrder order = new ModelOrder(account, pattern.selectContract(account, random), random.nextBoolean());
+        double aggressiveShare = market.getFillCount() * ORDERS_PER_FILL < orderCount
+                ? AGGRESSIVE_SHARE_BELOW_FILL_TARGET
+                : AGGRESSIVE_SHARE_ABOVE_FILL_TARGET;
+        if (random.nextDouble() < aggressiveShare) {
+            addAggressiveOrder(timeUs, order);
+        } else {
+            addRestingOrder(timeUs, order);
+        }
+        orderCount++;
+    }
+
+    private void addAggressiveOrder(long timeUs, ModelOrder order) {
+        boolean marketOrder = random.nextDouble() < MARKET_ORDER_SHARE
+                && market.getBookSide(order.contract, !order.buy).getOrderCount() >= MIN_DEPTH_FOR_MARKET_ORDER;
+        order.price = marketOrder ? Tape.MARKET_PRICE : getPrice(order, -PRICE_LEVEL_COUNT);
+        order.openLots = 1L + ordinaryQuantities.drawRank(random);
+        market.submitOrder(timeUs, order, drawEffect(order), TimeInForce.IOC);
+    }
+
+    private void addRestingOrder(long timeUs, ModelOrder order) {
+        boolean quote = pattern.population.isMarketMakerAccount(order.account);
+        order.price = drawRestingPrice(order);
+        order.openLots = quote ? pattern.drawQuoteQuantity(timeUs, random) : 1L + ordinaryQuantities.drawRank(random);
+        Effect effect = quote ? Effect.OPEN : drawEffect(order);
+        market.submitOrder(timeUs, order, effect, TimeInForce.DAY);
+        long cancelTimeUs = pattern.drawCancelTimeUs(timeUs, order, random);
+        if (random.nextDouble() < REPLACE_SHARE) {
+            timeline.schedule((timeUs + cancelTimeUs) / 2, nowUs -> replaceOrder(nowUs, order, effect));
+        }
+        timeline.schedule(cancelTimeUs, nowUs -> market.cancelOrder(nowUs, order));
+    }
+
+    /** Moves the price. Only an order that is certain to be opening changes its quantity too. */
+    private void replaceOrder(long timeUs, ModelOrder order, Effect effect) {
+        if (order.openLots > 0) {
+            long change = effect == Effect.OPEN ? random.nextInt(-2, 3) : 0;
+            market.replaceOrder(timeUs, order, Math.max(1, order.openLots + change), drawRestingPrice(order));
+        }
+    }
+
+    private Effect drawEffect(ModelOrder order) {
+        if (random.nextDouble() < OPEN_EFFECT_SHARE) {
+            return Effect.OPEN;
+        }
+        long lots = Math.min(order.openLots, closableLots.getLots(order.account, order.contract, !order.buy));
+        closableLots.addLots(order.account, order.contract, !order.buy, -lots);
+        return lots == order.openLots ? Effect.CLOSE : Effect.AUTO;
+    }
+
+    private long drawRestingPrice(ModelOrder order) {
+        return getPrice(order, 1 + random.nextInt(PRICE_LEVEL_COUNT));
+    }
+
+    /** Returns the price that is {@code tickCount} ticks less aggressive than the reference price. */
+    private long getPrice(ModelOrder order, int tickCount) {
+        long distance = tickCount
+                * market.getReferenceData().getContract(order.contract).tickSize();
+        return market.getReferencePrice(order.contract) + (order.buy ? -distance : distance);
+    }
+}

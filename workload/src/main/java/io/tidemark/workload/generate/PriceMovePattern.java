@@ -1,0 +1,80 @@
+package io.tidemark.workload.generate;
+
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.MarginMath;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/**
+ * Every price falls by 7% halfway through the tape, and trading continues at the new prices. One member in twenty is
+ * leveraged: it carries only long positions, has 5% of headroom, and leaves sell orders resting through the move. It
+ * gets a margin call, and those orders are cancelled for the shortfall.
+ */
+final class PriceMovePattern extends TrafficPattern {
+    private static final int MOVE_PERCENT = -7;
+    private static final int LEVERAGED_MEMBER_INTERVAL = 20;
+    private static final int LEVERAGED_EQUITY_PERCENT = 105;
+    private static final long RESTING_WINDOW_US = 500_000;
+
+    private final long moveTimeUs;
+    private final long[] peakUseBeforeMoveCents;
+
+    PriceMovePattern(WorkloadOptions options, Population population) {
+        super(options, population);
+        moveTimeUs = options.getDurationUs() / 2;
+        peakUseBeforeMoveCents = new long[options.memberCount()];
+    }
+
+    @Override
+    CarriedPositions createCarriedPositions() {
+        CarriedPositions positions = population.getPositions();
+        CarriedPositions.Builder builder = CarriedPositions.builder(population.getReferenceData());
+        for (int account = 0; account < options.accountCount(); account++) {
+            for (int row = positions.getStartRow(account); row < positions.getEndRow(account); row++) {
+                long lots = positions.getLongLots(row) + positions.getShortLots(row);
+                long longLots = isLeveragedAccount(account) ? lots : positions.getLongLots(row);
+                builder.add(account, positions.getContract(row), longLots, lots - longLots);
+            }
+        }
+        return builder.build();
+    }
+
+    @Override
+    void scheduleScript(Timeline timeline, Market market, SplittableRandom random) {
+        timeline.schedule(moveTimeUs, timeUs -> {
+            Arrays.setAll(peakUseBeforeMoveCents, market.getUsage()::getPeakFundsCents);
+            market.movePrices(timeUs, MOVE_PERCENT);
+        });
+    }
+
+    @Override
+    long drawCancelTimeUs(long timeUs, ModelOrder order, SplittableRandom random) {
+        long cancelTimeUs = super.drawCancelTimeUs(timeUs, order, random);
+        if (timeUs >= moveTimeUs) {
+            return cancelTimeUs;
+        }
+        if (order.buy) {
+            // A bid that outlived the move would trade at its old price, which would move the mark back.
+            return cancelTimeUs < moveTimeUs ? cancelTimeUs : random.nextLong(timeUs, moveTimeUs);
+        }
+        return isLeveragedAccount(order.account) && timeUs >= moveTimeUs - RESTING_WINDOW_US
+                ? options.getDurationUs()
+                : cancelTimeUs;
+    }
+
+    @Override
+    long chooseEquityCents(int member, long peakUseCents, SplittableRandom random) {
+        return isLeveragedMember(member)
+                ? MarginMath.multiplyDivide(peakUseBeforeMoveCents[member], LEVERAGED_EQUITY_PERCENT, 100)
+                : super.chooseEquityCents(member, peakUseCents, random);
+    }
+
+    private boolean isLeveragedAccount(int account) {
+        return isLeveragedMember(population.getReferenceData().getAccountMember(account));
+    }
+
+    private boolean isLeveragedMember(int member) {
+        return member != Population.MARKET_MAKER
+                && (options.memberCount() - 1 - member) % LEVERAGED_MEMBER_INTERVAL == 0;
+    }
+}

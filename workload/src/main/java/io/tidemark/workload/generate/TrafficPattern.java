@@ -1,0 +1,83 @@
+package io.tidemark.workload.generate;
+
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.Member;
+import io.tidemark.margin.ReferenceDataBuilder;
+import java.util.SplittableRandom;
+
+/** Ordinary traffic. Every other scenario overrides the aspects in which it differs. */
+class TrafficPattern {
+    static final double MARKET_MAKER_ORDER_SHARE = 0.4;
+
+    private static final long MEAN_ORDER_LIFETIME_US = 200_000;
+
+    final WorkloadOptions options;
+    final Population population;
+
+    TrafficPattern(WorkloadOptions options, Population population) {
+        this.options = options;
+        this.population = population;
+    }
+
+    /** Appends the products, members and accounts of scripted rows, with their final equity and limits. */
+    void extendReferenceData(ReferenceDataBuilder builder) {}
+
+    CarriedPositions createCarriedPositions() {
+        return population.getPositions();
+    }
+
+    /** Schedules rows on top of the random traffic. They draw from their own {@code random}, so they do not alter it. */
+    void scheduleScript(Timeline timeline, Market market, SplittableRandom random) {}
+
+    /** Returns the relative order rate at {@code timeUs}, before random bursts. */
+    double getIntensity(long timeUs) {
+        return 1;
+    }
+
+    int selectAccount(long timeUs, SplittableRandom random) {
+        return random.nextDouble() < MARKET_MAKER_ORDER_SHARE
+                ? population.selectMarketMakerAccount(selectMarketMakerGateway(timeUs, random), random)
+                : population.selectOrdinaryAccount(random);
+    }
+
+    int selectMarketMakerGateway(long timeUs, SplittableRandom random) {
+        return random.nextInt(options.gatewayCount());
+    }
+
+    int selectContract(int account, SplittableRandom random) {
+        return population.selectContract(account, random);
+    }
+
+    /** Returns the quantity of a resting order of the market maker. */
+    long drawQuoteQuantity(long timeUs, SplittableRandom random) {
+        return random.nextInt(10, 51);
+    }
+
+    /** Returns when a resting order is cancelled. An order whose time lies beyond the tape stays on the book. */
+    long drawCancelTimeUs(long timeUs, ModelOrder order, SplittableRandom random) {
+        double lifetimeUs = population.isMarketMakerAccount(order.account)
+                ? options.getQuoteLifetimeUs() * random.nextDouble(0.5, 1.5)
+                : MEAN_ORDER_LIFETIME_US * -StrictMath.log(1 - random.nextDouble());
+        return timeUs + (long) lifetimeUs;
+    }
+
+    /** Returns the opening equity of a member of the population, given the most that it uses during the tape. */
+    long chooseEquityCents(int member, long peakUseCents, SplittableRandom random) {
+        int utilizationPercent =
+                member == Population.MARKET_MAKER ? options.utilizationPercent() : random.nextInt(30, 61);
+        return MarginMath.multiplyDivide(peakUseCents, 100, utilizationPercent);
+    }
+
+    /** Adds a member with one account on every gateway. */
+    final void addScriptedMember(ReferenceDataBuilder builder, Member member, String group) {
+        builder.addMember(member);
+        for (int gateway = 0; gateway < options.gatewayCount(); gateway++) {
+            builder.addAccount(getScriptedAccountName(member.name(), gateway), member.name(), gateway, group);
+        }
+    }
+
+    static String getScriptedAccountName(String member, int gateway) {
+        return member + "-" + gateway;
+    }
+}

@@ -1,0 +1,143 @@
+package io.tidemark.workload.generate;
+
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.LimitScope;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.workload.tape.Tape;
+import java.util.stream.IntStream;
+
+/** Follows the funds and the position limits that the orders of a {@link Market} use, and records their peaks. */
+final class Usage {
+    private final ReferenceData referenceData;
+    private final PortfolioCalculator calculator;
+    private final PositionStore positions;
+    private final LotCounters memberLots;
+    private final LotCounters groupLots;
+
+    // By member.
+    private final long[] committedCents;
+    private final long[] profits;
+    private final long[] peakFundsCents;
+
+    /** Weighted lots held or on order, by owner, product and side. */
+    private static final class LotCounters {
+        final long[][] current;
+        final long[][] peaks;
+
+        LotCounters(int ownerCount, int productCount) {
+            current = new long[ownerCount][2 * productCount];
+            peaks = new long[ownerCount][productCount];
+        }
+
+        void add(int owner, int product, boolean longSide, long weightedLots) {
+            int index = 2 * product + (longSide ? 0 : 1);
+            current[owner][index] += weightedLots;
+            peaks[owner][product] = Math.max(peaks[owner][product], current[owner][index]);
+        }
+    }
+
+    Usage(Exchange exchange) {
+        referenceData = exchange.referenceData();
+        calculator = new PortfolioCalculator(referenceData);
+        positions = exchange.createPositionStore(account -> true);
+        memberLots = new LotCounters(referenceData.getMemberCount(), referenceData.getProductCount());
+        groupLots = new LotCounters(referenceData.getGroupCount(), referenceData.getProductCount());
+        committedCents = new long[referenceData.getMemberCount()];
+        profits = new long[committedCents.length];
+        peakFundsCents = new long[committedCents.length];
+        for (int account = 0; account < referenceData.getAccountCount(); account++) {
+            for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
+                int contract = positions.getEntryContract(account, entry);
+                addLots(account, contract, true, positions.getEntryLongLots(account, entry));
+                addLots(account, contract, false, positions.getEntryShortLots(account, entry));
+            }
+        }
+        addAllPortfolios(1);
+        IntStream.range(0, peakFundsCents.length).forEach(this::recordPeak);
+    }
+
+    /** Returns the peak of frozen margin plus portfolio requirement plus net loss. */
+    long getPeakFundsCents(int member) {
+        return peakFundsCents[member];
+    }
+
+    /** Returns the peak of the weighted lots, held and on order, of the larger side. */
+    long getPeakLots(LimitScope scope, int owner, int product) {
+        return (scope == LimitScope.MEMBER ? memberLots : groupLots).peaks[owner][product];
+    }
+
+    /** Freezes the open lots of an opening order at its current price. */
+    void freezeOrder(ModelOrder order) {
+        long freezePrice = order.price == Tape.MARKET_PRICE
+                ? referenceData.getContract(order.contract).getMarketFreezePrice()
+                : MarginMath.selectFreezePrice(order.price, calculator.getMark(order.contract));
+        order.lotFreezeCents = referenceData.computeLotMargin(order.contract, freezePrice);
+        addFrozenLots(order, order.openLots);
+        recordPeak(referenceData.getAccountMember(order.account));
+    }
+
+    void releaseOrder(ModelOrder order) {
+        addFrozenLots(order, -order.openLots);
+    }
+
+    void applyFill(ModelOrder order, long lots, long price) {
+        if (order.opening) {
+            addFrozenLots(order, -lots);
+        }
+        addLots(order.account, order.contract, order.isLongSide(), order.opening ? lots : -lots);
+        addPortfolio(order.account, -1);
+        positions.applyFill(
+                order.account,
+                order.contract,
+                order.buy,
+                order.opening,
+                lots,
+                referenceData.computeLotValue(order.contract, price));
+        addPortfolio(order.account, 1);
+        recordPeak(referenceData.getAccountMember(order.account));
+    }
+
+    void setMarks(long[] prices) {
+        addAllPortfolios(-1);
+        for (int contract = 0; contract < prices.length; contract++) {
+            calculator.setMark(contract, prices[contract]);
+        }
+        addAllPortfolios(1);
+        IntStream.range(0, peakFundsCents.length).forEach(this::recordPeak);
+    }
+
+    private void addFrozenLots(ModelOrder order, long lots) {
+        committedCents[referenceData.getAccountMember(order.account)] += lots * order.lotFreezeCents;
+        addLots(order.account, order.contract, order.buy, lots);
+    }
+
+    private void addLots(int account, int contract, boolean longSide, long lots) {
+        Contract definition = referenceData.getContract(contract);
+        long weightedLots = lots * definition.weight();
+        memberLots.add(referenceData.getAccountMember(account), definition.product(), longSide, weightedLots);
+        if (referenceData.getAccountGroup(account) != ReferenceData.NO_GROUP) {
+            groupLots.add(referenceData.getAccountGroup(account), definition.product(), longSide, weightedLots);
+        }
+    }
+
+    private void addAllPortfolios(int sign) {
+        for (int account = 0; account < referenceData.getAccountCount(); account++) {
+            addPortfolio(account, sign);
+        }
+    }
+
+    private void addPortfolio(int account, int sign) {
+        int member = referenceData.getAccountMember(account);
+        committedCents[member] += sign * calculator.computeRequirement(positions, account);
+        profits[member] += sign * calculator.computeProfit(positions, account);
+    }
+
+    private void recordPeak(int member) {
+        long lossCents = Math.max(0, -MarginMath.roundDownToCents(profits[member]));
+        peakFundsCents[member] = Math.max(peakFundsCents[member], committedCents[member] + lossCents);
+    }
+}

@@ -1,0 +1,47 @@
+package io.tidemark.workload.generate;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.util.SplittableRandom;
+
+/**
+ * Generates a workload. The traffic comes first, and equities and limits are then derived from its peaks, which is how
+ * the market maker reaches a given share of its credit at any rate and size.
+ */
+public final class WorkloadGenerator {
+    /** An order takes a little over two rows of a tape. */
+    private static final long HEAP_BYTES_PER_ORDER = 80;
+
+    private WorkloadGenerator() {}
+
+    /** Returns the workload, or throws an {@link InvalidInputException} if its tape would not fit in the heap. */
+    public static Workload generate(WorkloadOptions options) {
+        checkHeapSize(options.getOrderCount());
+        SplittableRandom random = new SplittableRandom(options.seed());
+        Population population = new Population(options, random.split());
+        TrafficPattern pattern = options.scenario().createPattern(options, population);
+        ReferenceDataBuilder builder = population.getReferenceData().toBuilder();
+        pattern.extendReferenceData(builder);
+        Exchange unfunded = new Exchange(builder.build(), pattern.createCarriedPositions());
+
+        Market market = new Market(unfunded, options.firstOrderId());
+        Timeline timeline = new Timeline();
+        pattern.scheduleScript(timeline, market, random.split());
+        new OrderFlow(unfunded, pattern, market, timeline, random.split()).generateOrders();
+
+        ReferenceData funded = Funding.fundPopulation(unfunded, pattern, market.getUsage(), random.split());
+        return new Workload(new Exchange(funded, unfunded.positions()), market.getTape());
+    }
+
+    private static void checkHeapSize(long orderCount) {
+        long requiredMib = (orderCount * HEAP_BYTES_PER_ORDER) >> 20;
+        long maxMib = Runtime.getRuntime().maxMemory() >> 20;
+        if (requiredMib > maxMib) {
+            throw new InvalidInputException(
+                    "a tape of %d orders needs about %d MiB of heap, but the maximum is %d MiB: lower the rate or the duration"
+                            .formatted(orderCount, requiredMib, maxMib));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Generates exchanges and tapes for the scenarios of docs/workloads.md. */
+package io.tidemark.workload.generate;
