@@ -12,18 +12,16 @@ import java.util.concurrent.TimeUnit;
  * @param bufferBytes the memory for recent entries, a power of two. It bounds how far a disk may lag
  * @param electionTimeoutNs how long a leader may be silent before it is replaced
  * @param pipelineDepth the largest number of uncommitted entries
- * @param minAppendIntervalNs the shortest time between two entries. It saves syncs in a group for which no client waits
  * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches
  * @param preferredLeader the replica that campaigns first when the whole group starts
  * @param lostReplica the replica that an operator has declared lost, or {@link #NO_REPLICA}. Recovery does not wait for
- *     it. The declaration asserts that its process is stopped and that the other two disks are intact
+ *     it. The declaration asserts that the other two disks are intact
  */
 public record LogConfig(
         long retentionBytes,
         int bufferBytes,
         long electionTimeoutNs,
         int pipelineDepth,
-        long minAppendIntervalNs,
         boolean isStandbyLazy,
         int preferredLeader,
         int lostReplica) {
@@ -32,14 +30,13 @@ public record LogConfig(
     public static final int MIN_BUFFER_BYTES = 2 * ReplicatedLog.MAX_ENTRY_LENGTH;
 
     private static final long MIN_ELECTION_TIMEOUT_NS = 10_000_000;
-    private static final long MAX_DURATION_NS = 60_000_000_000L;
+    private static final long MAX_ELECTION_TIMEOUT_NS = 60_000_000_000L;
 
     public LogConfig {
         checkRange("retentionBytes", retentionBytes, MIN_RETENTION_BYTES, Long.MAX_VALUE);
         checkRange("bufferBytes", bufferBytes, MIN_BUFFER_BYTES, 1 << 28);
-        checkRange("electionTimeoutNs", electionTimeoutNs, MIN_ELECTION_TIMEOUT_NS, MAX_DURATION_NS);
+        checkRange("electionTimeoutNs", electionTimeoutNs, MIN_ELECTION_TIMEOUT_NS, MAX_ELECTION_TIMEOUT_NS);
         checkRange("pipelineDepth", pipelineDepth, 1, 1024);
-        checkRange("minAppendIntervalNs", minAppendIntervalNs, 0, MAX_DURATION_NS);
         checkRange("preferredLeader", preferredLeader, 0, NodeIds.REPLICA_COUNT - 1);
         checkRange("lostReplica", lostReplica, NO_REPLICA, NodeIds.REPLICA_COUNT - 1);
         if (Integer.bitCount(bufferBytes) != 1) {
@@ -70,7 +67,6 @@ public record LogConfig(
         private int bufferBytes = 4 << 20;
         private long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(350);
         private int pipelineDepth = 8;
-        private long minAppendIntervalNs;
         private boolean isStandbyLazy = true;
         private int preferredLeader;
         private int lostReplica = NO_REPLICA;
@@ -97,11 +93,6 @@ public record LogConfig(
             return this;
         }
 
-        public Builder setMinAppendIntervalNs(long minAppendIntervalNs) {
-            this.minAppendIntervalNs = minAppendIntervalNs;
-            return this;
-        }
-
         public Builder setStandbyLazy(boolean isStandbyLazy) {
             this.isStandbyLazy = isStandbyLazy;
             return this;
@@ -123,7 +114,6 @@ public record LogConfig(
                     bufferBytes,
                     electionTimeoutNs,
                     pipelineDepth,
-                    minAppendIntervalNs,
                     isStandbyLazy,
                     preferredLeader,
                     lostReplica);

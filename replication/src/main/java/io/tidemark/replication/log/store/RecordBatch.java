@@ -55,8 +55,7 @@ public final class RecordBatch {
         if (!isIntactAt(nextRecordOffset)) {
             return false;
         }
-        recordOffset = nextRecordOffset;
-        nextRecordOffset += computeRecordLength(getPayloadLength());
+        advanceCursor();
         return true;
     }
 
@@ -95,7 +94,7 @@ public final class RecordBatch {
     }
 
     public int getPayloadLength() {
-        return buffer.getInt(recordOffset + PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN);
+        return getPayloadLengthAt(recordOffset);
     }
 
     int getRecordOffset() {
@@ -132,16 +131,11 @@ public final class RecordBatch {
         length = file.read(position, ByteBuffer.wrap(resetContent(maxLength), 0, maxLength));
     }
 
-    /** Skips damaged bytes, and moves to the next intact record that was appended within {@code term}, if any. */
-    boolean findNextRecord(long term) {
-        for (; nextRecordOffset + HEADER_LENGTH <= length; nextRecordOffset += ALIGNMENT) {
-            if (buffer.getLong(nextRecordOffset + TERM_OFFSET, LITTLE_ENDIAN) == term
-                    && buffer.getLong(nextRecordOffset + PREVIOUS_TERM_OFFSET, LITTLE_ENDIAN) == term
-                    && nextRecord()) {
-                return true;
-            }
+    /** Moves the cursor past a damaged record, on the assumption that its length field is intact. */
+    void skipDamagedRecord() {
+        if (isLengthValidAt(nextRecordOffset)) {
+            advanceCursor();
         }
-        return false;
     }
 
     /** Moves the cursor before the first record. */
@@ -161,15 +155,23 @@ public final class RecordBatch {
         return bytes;
     }
 
+    private void advanceCursor() {
+        recordOffset = nextRecordOffset;
+        nextRecordOffset += computeRecordLength(getPayloadLength());
+    }
+
     private boolean isIntactAt(int offset) {
-        int maxPayloadLength = length - offset - HEADER_LENGTH;
-        if (maxPayloadLength < 0) {
-            return false;
-        }
-        int payloadLength = buffer.getInt(offset + PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN);
-        return payloadLength >= 0
-                && payloadLength <= maxPayloadLength / ALIGNMENT * ALIGNMENT
-                && buffer.getInt(offset, LITTLE_ENDIAN) == computeChecksum(offset, payloadLength);
+        return isLengthValidAt(offset)
+                && buffer.getInt(offset, LITTLE_ENDIAN) == computeChecksum(offset, getPayloadLengthAt(offset));
+    }
+
+    private boolean isLengthValidAt(int offset) {
+        int maxPayloadLength = (length - offset - HEADER_LENGTH) & -ALIGNMENT;
+        return maxPayloadLength >= 0 && Integer.compareUnsigned(getPayloadLengthAt(offset), maxPayloadLength) <= 0;
+    }
+
+    private int getPayloadLengthAt(int offset) {
+        return buffer.getInt(offset + PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN);
     }
 
     private int computeChecksum(int offset, int payloadLength) {

@@ -101,10 +101,11 @@ final class SegmentScanner {
         return segment.getFirstIndex() == lastIndex + 1 && segment.getPreviousTerm() == lastTerm;
     }
 
-    /** Returns the highest commit index in the intact records behind the end of the open segment's entries, or 0. */
+    /** Returns the highest commit index in the records behind the damaged one that ended the open segment, or 0. */
     long findCommitIndexBehindDamage() {
         long commitIndex = 0;
-        while (records.nextRecord() || records.findNextRecord(lastTerm)) {
+        records.skipDamagedRecord();
+        for (long index = lastIndex + 2; records.nextRecord() && records.getIndex() == index; index++) {
             commitIndex = Math.max(commitIndex, records.getCommitIndex());
         }
         return commitIndex;

@@ -1,0 +1,90 @@
+package io.tidemark.replication.log.raft;
+
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.replication.log.store.RecordBatch;
+import io.tidemark.replication.log.store.Snapshot;
+
+/** Delivers committed entries to the host, and saves and loads its snapshots. */
+final class Applier {
+    /** Bounds the time of one poll, so that a replica with a backlog still acknowledges and votes promptly. */
+    private static final int MAX_BYTES_PER_POLL = 32 << 10;
+
+    private final RaftContext context;
+    private final ReplicatedLog.Host host;
+    private final RecordBatch records = new RecordBatch();
+    private long appliedIndex;
+    private long appliedTerm;
+    private boolean isSnapshotDue;
+    private boolean isSavingSnapshot;
+
+    Applier(RaftContext context, ReplicatedLog.Host host) {
+        this.context = context;
+        this.host = host;
+    }
+
+    long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    /** Sets whether to save a snapshot as soon as all committed entries are applied. */
+    void setSnapshotDue(boolean isSnapshotDue) {
+        this.isSnapshotDue = isSnapshotDue;
+    }
+
+    /** Returns whether this replica, if elected, would need a noticeable time to apply its first entry. */
+    boolean isDelayed() {
+        return isSavingSnapshot || context.log.countBytesAfter(appliedIndex) > context.config.bufferBytes();
+    }
+
+    /** Does a bounded amount of work, and returns whether more is due. */
+    boolean poll() {
+        if (isSavingSnapshot) {
+            return false;
+        }
+        Snapshot snapshot = context.snapshots.getLatest();
+        if (appliedIndex < snapshot.index() && (appliedIndex == 0 || appliedIndex + 1 < context.log.getFirstIndex())) {
+            context.snapshots.loadSnapshot(snapshot, host::loadSnapshot);
+            appliedIndex = snapshot.index();
+            appliedTerm = snapshot.term();
+        }
+        if (canApplyEntry()) {
+            applyEntries();
+        }
+        if (isSnapshotDue && appliedIndex == context.getCommitIndex() && appliedIndex > snapshot.index()) {
+            isSavingSnapshot = true;
+            context.snapshots.saveSnapshot(appliedIndex, appliedTerm, host::saveSnapshot, this::onSnapshotSaved);
+        }
+        return canApplyEntry();
+    }
+
+    private boolean canApplyEntry() {
+        return appliedIndex < context.getCommitIndex() && host.canApply();
+    }
+
+    private void applyEntries() {
+        long lastIndex =
+                context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), MAX_BYTES_PER_POLL, records);
+        while (appliedIndex < lastIndex && host.canApply()) {
+            appliedIndex++;
+            Invariant.check(
+                    records.nextRecord() && records.getIndex() == appliedIndex,
+                    "a committed record is intact",
+                    appliedIndex);
+            appliedTerm = records.getTerm();
+            if (records.getPayloadLength() > 0) {
+                host.onCommit(
+                        appliedIndex,
+                        appliedTerm,
+                        records.getBuffer(),
+                        records.getPayloadOffset(),
+                        records.getPayloadLength());
+            }
+        }
+    }
+
+    private void onSnapshotSaved() {
+        isSavingSnapshot = false;
+        isSnapshotDue = false;
+    }
+}

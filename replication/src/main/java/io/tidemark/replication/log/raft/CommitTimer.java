@@ -1,0 +1,55 @@
+package io.tidemark.replication.log.raft;
+
+import org.agrona.BitUtil;
+
+/** The append times of a leader's recent entries, and the commit latency smoothed as TCP smooths its round-trip time. */
+final class CommitTimer {
+    private static final int MEAN_SMOOTHING = 8;
+    private static final int DEVIATION_SMOOTHING = 4;
+    private static final int OVERDUE_DEVIATION_COUNT = 4;
+
+    private final long[] appendTimesNs;
+    private final long firstIndex;
+    private long lastIndex;
+    private long meanLatencyNs;
+    private long deviationNs;
+
+    /** Creates a timer for the entries from {@code firstIndex} on. */
+    CommitTimer(long firstIndex, int pipelineDepth) {
+        this.firstIndex = firstIndex;
+        lastIndex = firstIndex - 1;
+        appendTimesNs = new long[BitUtil.findNextPositivePowerOfTwo(2 * pipelineDepth)];
+    }
+
+    void recordAppend(long nowNs) {
+        lastIndex++;
+        appendTimesNs[toSlot(lastIndex)] = nowNs;
+    }
+
+    void recordCommit(long index, long nowNs) {
+        long errorNs = nowNs - appendTimesNs[toSlot(index)] - meanLatencyNs;
+        meanLatencyNs += errorNs / MEAN_SMOOTHING;
+        deviationNs += (Math.abs(errorNs) - deviationNs) / DEVIATION_SMOOTHING;
+    }
+
+    long getMeanLatencyNs() {
+        return meanLatencyNs;
+    }
+
+    /** Returns the time from which the entry {@code index} has taken unusually long. */
+    long getOverdueTimeNs(long index) {
+        if (index > lastIndex) {
+            return Long.MAX_VALUE;
+        }
+        if (index < firstIndex || lastIndex - index >= appendTimesNs.length) {
+            return Long.MIN_VALUE;
+        }
+        return appendTimesNs[toSlot(index)]
+                + meanLatencyNs
+                + Math.max(meanLatencyNs / 2, OVERDUE_DEVIATION_COUNT * deviationNs);
+    }
+
+    private int toSlot(long index) {
+        return (int) index & (appendTimesNs.length - 1);
+    }
+}

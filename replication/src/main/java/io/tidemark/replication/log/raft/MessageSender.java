@@ -1,0 +1,57 @@
+package io.tidemark.replication.log.raft;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.io.Network;
+import io.tidemark.replication.log.raft.wire.AppendRejectedEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Encodes messages for the peers. A message that the network refuses is dropped: every request is repeated. */
+final class MessageSender {
+    private final int group;
+    private final Network network;
+    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    private final AppendRejectedEncoder rejectedEncoder = new AppendRejectedEncoder();
+    private int headerLength;
+    private boolean hasUnflushedMessages;
+
+    MessageSender(int group, Network network) {
+        this.group = group;
+        this.network = network;
+    }
+
+    /** Starts a message. The caller sets every field, and then sends it to any number of peers. */
+    <E extends MessageEncoderFlyweight> E beginMessage(E encoder) {
+        headerLength = Messages.HEADER_LENGTH + encoder.sbeBlockLength();
+        return Messages.wrapEncoder(encoder, buffer, 0);
+    }
+
+    boolean sendMessage(int replica) {
+        return sendBuffer(replica, headerLength);
+    }
+
+    /** Sends the message, followed by the first {@code bodyLength} bytes of {@code body}. */
+    boolean sendMessage(int replica, DirectBuffer body, int bodyLength) {
+        buffer.putBytes(headerLength, body, 0, bodyLength);
+        return sendBuffer(replica, headerLength + bodyLength);
+    }
+
+    void sendRejection(int replica, long term, long nextIndex, int streamId) {
+        beginMessage(rejectedEncoder).term(term).nextIndex(nextIndex).streamId(streamId);
+        sendMessage(replica);
+    }
+
+    void flushMessages() {
+        if (hasUnflushedMessages) {
+            hasUnflushedMessages = false;
+            network.flush();
+        }
+    }
+
+    private boolean sendBuffer(int replica, int length) {
+        hasUnflushedMessages = true;
+        return network.send(NodeIds.getNode(group, replica), buffer, 0, length);
+    }
+}

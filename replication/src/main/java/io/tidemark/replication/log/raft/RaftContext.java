@@ -1,0 +1,65 @@
+package io.tidemark.replication.log.raft;
+
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.NodeEnvironment;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.store.SegmentStore;
+import io.tidemark.replication.log.store.SnapshotStore;
+import io.tidemark.replication.log.store.TermStore;
+import java.util.random.RandomGenerator;
+
+/** The identity, storage and commit index of one replica, which all roles share. */
+final class RaftContext {
+    static final int HEARTBEATS_PER_TIMEOUT = 7;
+
+    final int self;
+    final int[] peers;
+    final LogConfig config;
+    final long heartbeatIntervalNs;
+    final RandomGenerator random;
+    final MessageSender sender;
+    final TermStore terms;
+    final SnapshotStore snapshots;
+    final SegmentStore log;
+    private long commitIndex;
+
+    RaftContext(int node, LogConfig config, NodeEnvironment environment) {
+        this.config = config;
+        self = NodeIds.getReplica(node);
+        peers = new int[] {(self + 1) % NodeIds.REPLICA_COUNT, (self + 2) % NodeIds.REPLICA_COUNT};
+        heartbeatIntervalNs = config.electionTimeoutNs() / HEARTBEATS_PER_TIMEOUT;
+        random = environment.random();
+        sender = new MessageSender(NodeIds.getGroup(node), environment.network());
+        terms = new TermStore(environment.disk());
+        snapshots = new SnapshotStore(environment.disk());
+        log = new SegmentStore(environment.disk(), snapshots, config);
+        terms.raiseTerm(log.getLastTerm());
+        commitIndex = log.getRecoveredCommitIndex();
+    }
+
+    long getTerm() {
+        return terms.getTerm();
+    }
+
+    long getSnapshotIndex() {
+        return snapshots.getLatest().index();
+    }
+
+    long getCommitIndex() {
+        return commitIndex;
+    }
+
+    void raiseCommitIndex(long index) {
+        Invariant.check(index <= log.getLastIndex(), "committed entries are in the log", index, log.getLastIndex());
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    /**
+     * Returns whether this log has the entry that a current leader or a snapshot has at {@code index}. Up to the commit
+     * index no term is compared, because those entries are equal everywhere and may have been trimmed.
+     */
+    boolean containsEntry(long index, long term) {
+        return index <= commitIndex || (index <= log.getLastIndex() && log.getTerm(index) == term);
+    }
+}

@@ -1,0 +1,332 @@
+package io.tidemark.replication.log.raft;
+
+import static io.tidemark.protocol.Messages.wrapDecoder;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.NodeEnvironment;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.replication.log.raft.wire.AppendAcceptedDecoder;
+import io.tidemark.replication.log.raft.wire.AppendDecoder;
+import io.tidemark.replication.log.raft.wire.AppendRejectedDecoder;
+import io.tidemark.replication.log.raft.wire.ResignationDecoder;
+import io.tidemark.replication.log.raft.wire.ResignationEncoder;
+import io.tidemark.replication.log.raft.wire.SnapshotChunkDecoder;
+import io.tidemark.replication.log.raft.wire.SnapshotRequestDecoder;
+import io.tidemark.replication.log.raft.wire.TermRequestDecoder;
+import io.tidemark.replication.log.raft.wire.TermResponseDecoder;
+import io.tidemark.replication.log.raft.wire.VoteKind;
+import io.tidemark.replication.log.raft.wire.VoteRequestDecoder;
+import io.tidemark.replication.log.raft.wire.VoteResponseDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The purpose-built {@link ReplicatedLog}. This class dispatches messages and switches roles. The safety arguments are in
+ * {@link Recovery} and {@link Election}, and the commit path is in {@link Pipeline}.
+ */
+public final class RaftLog implements ReplicatedLog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftLog.class);
+
+    private final Host host;
+    private final NanoClock clock;
+    private final Disk disk;
+    private final RaftContext context;
+    private final Recovery recovery;
+    private final Election election;
+    private final Applier applier;
+    private final SnapshotTransfer snapshotTransfer;
+    private final AppendDecoder appendDecoder = new AppendDecoder();
+    private final AppendAcceptedDecoder acceptedDecoder = new AppendAcceptedDecoder();
+    private @Nullable Leader leader;
+    private @Nullable Follower follower;
+    private int reportedLeader = NO_LEADER;
+    private long reportedTerm;
+
+    /** Recovers the log from the environment's disk, which may be empty. Blocks, and does not call {@code host}. */
+    public RaftLog(int node, LogConfig config, NodeEnvironment environment, Host host) {
+        this.host = host;
+        clock = environment.clock();
+        disk = environment.disk();
+        context = new RaftContext(node, config, environment);
+        recovery = new Recovery(context, clock.nanoTime());
+        election = new Election(context, recovery);
+        applier = new Applier(context, host);
+        snapshotTransfer = new SnapshotTransfer(context, clock);
+        if (context.log.getLastIndex() < context.log.getObservedCommitIndex()) {
+            LOGGER.warn(
+                    "The log in {} is damaged after entry {}. The committed entries up to {} must come from a peer",
+                    disk,
+                    context.log.getLastIndex(),
+                    context.log.getObservedCommitIndex());
+        }
+    }
+
+    @Override
+    public boolean canAppend() {
+        return getNextAppendTimeNs() <= clock.nanoTime();
+    }
+
+    @Override
+    public long getNextAppendTimeNs() {
+        return leader == null ? Long.MAX_VALUE : leader.getNextAppendTimeNs(clock.nanoTime());
+    }
+
+    @Override
+    public void append(DirectBuffer buffer, int offset, int length) {
+        Invariant.check(length > 0 && length <= MAX_ENTRY_LENGTH, "the entry length is within its limits", length);
+        if (leader == null) {
+            throw Invariant.createViolation("only the leader appends");
+        }
+        leader.appendEntry(buffer, offset, length, clock.nanoTime());
+    }
+
+    @Override
+    public long poll() {
+        disk.pollCompletions();
+        long nowNs = clock.nanoTime();
+        long deadlineNs = recovery.isTermKnown() ? pollRole(nowNs) : recovery.poll(nowNs);
+        // The peers and the disk work while this replica applies.
+        context.sender.flushMessages();
+        reportLeader();
+        if (applier.poll()) {
+            deadlineNs = nowNs;
+        }
+        if (leader != null && tryResign(leader, nowNs)) {
+            reportLeader();
+            deadlineNs = nowNs;
+        }
+        return deadlineNs;
+    }
+
+    @Override
+    public int getLeaderReplica() {
+        if (leader != null) {
+            return context.self;
+        }
+        return follower == null ? NO_LEADER : follower.getLiveLeader();
+    }
+
+    @Override
+    public boolean isRecovering() {
+        return !recovery.isComplete();
+    }
+
+    @Override
+    public long getCommitIndex() {
+        return context.getCommitIndex();
+    }
+
+    @Override
+    public void startHandover() {
+        if (leader != null) {
+            leader.startHandover(clock.nanoTime());
+        }
+    }
+
+    @Override
+    public void onConnected(int node) {
+        int peer = NodeIds.getReplica(node);
+        recovery.requestTerm(peer);
+        if (leader != null) {
+            leader.onConnected(peer);
+        }
+    }
+
+    @Override
+    public void onDisconnected(int node) {
+        int peer = NodeIds.getReplica(node);
+        if (leader != null) {
+            leader.onDisconnected(peer);
+        } else if (follower != null && follower.getLiveLeader() == peer) {
+            // If only this connection has failed, the other follower refuses the pre-vote and the leader stays.
+            follower.suspectLeader();
+            scheduleCampaign(clock.nanoTime());
+        } else {
+            election.onDisconnected(peer, clock.nanoTime());
+        }
+    }
+
+    @Override
+    public void onMessage(int node, DirectBuffer buffer, int offset, int length) {
+        int peer = NodeIds.getReplica(node);
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == TermRequestDecoder.TEMPLATE_ID) {
+            recovery.onTermRequest(peer, wrapDecoder(new TermRequestDecoder(), buffer, offset));
+        } else if (templateId == TermResponseDecoder.TEMPLATE_ID) {
+            onTermResponse(peer, wrapDecoder(new TermResponseDecoder(), buffer, offset), clock.nanoTime());
+        } else if (recovery.isTermKnown()) {
+            dispatchMessage(peer, templateId, buffer, offset, length - Messages.getFixedLength(buffer, offset));
+        }
+    }
+
+    private void dispatchMessage(int peer, int templateId, DirectBuffer buffer, int offset, int bodyLength) {
+        long nowNs = clock.nanoTime();
+        switch (templateId) {
+            case AppendDecoder.TEMPLATE_ID ->
+                onAppend(peer, wrapDecoder(appendDecoder, buffer, offset), bodyLength, nowNs);
+            case AppendAcceptedDecoder.TEMPLATE_ID ->
+                onAccepted(peer, wrapDecoder(acceptedDecoder, buffer, offset), nowNs);
+            case AppendRejectedDecoder.TEMPLATE_ID ->
+                onRejected(peer, wrapDecoder(new AppendRejectedDecoder(), buffer, offset), nowNs);
+            case VoteRequestDecoder.TEMPLATE_ID ->
+                onVoteRequest(peer, wrapDecoder(new VoteRequestDecoder(), buffer, offset), nowNs);
+            case VoteResponseDecoder.TEMPLATE_ID ->
+                onVoteResponse(peer, wrapDecoder(new VoteResponseDecoder(), buffer, offset), nowNs);
+            case ResignationDecoder.TEMPLATE_ID ->
+                onResignation(wrapDecoder(new ResignationDecoder(), buffer, offset), nowNs);
+            case SnapshotRequestDecoder.TEMPLATE_ID ->
+                snapshotTransfer.onSnapshotRequest(peer, wrapDecoder(new SnapshotRequestDecoder(), buffer, offset));
+            case SnapshotChunkDecoder.TEMPLATE_ID ->
+                snapshotTransfer.onSnapshotChunk(
+                        peer, wrapDecoder(new SnapshotChunkDecoder(), buffer, offset), bodyLength);
+            default ->
+                throw Invariant.createViolation("replica " + peer + " sent the unknown message type " + templateId);
+        }
+    }
+
+    private long pollRole(long nowNs) {
+        if (follower != null) {
+            boolean hadLiveLeader = follower.getLiveLeader() != NO_LEADER;
+            long deadlineNs = follower.poll(nowNs);
+            if (follower.getLiveLeader() != NO_LEADER) {
+                return deadlineNs;
+            }
+            if (hadLiveLeader) {
+                LOGGER.info("The leader of term {} has been silent for the election timeout", context.getTerm());
+                scheduleCampaign(nowNs);
+            }
+        }
+        if (leader == null) {
+            long deadlineNs = election.poll(nowNs);
+            if (!election.isWon()) {
+                return deadlineNs;
+            }
+            LOGGER.info("Elected in term {} at index {}", context.getTerm(), context.log.getLastIndex());
+            leader = new Leader(context, recovery, applier, snapshotTransfer, nowNs);
+        }
+        return leader.poll(nowNs);
+    }
+
+    private void reportLeader() {
+        int currentLeader = getLeaderReplica();
+        if (currentLeader != reportedLeader || context.getTerm() != reportedTerm) {
+            reportedLeader = currentLeader;
+            reportedTerm = context.getTerm();
+            host.onLeaderChange(reportedLeader, reportedTerm);
+        }
+    }
+
+    private boolean tryResign(Leader currentLeader, long nowNs) {
+        int successor = currentLeader.findSuccessor(nowNs);
+        if (successor != LogConfig.NO_REPLICA) {
+            LOGGER.info("Handing over to replica {} after term {}", successor, context.getTerm());
+        } else if (currentLeader.hasLostQuorum()) {
+            LOGGER.info("Resigning from term {} because no follower answers", context.getTerm());
+        } else {
+            return false;
+        }
+        leaveRole(successor, nowNs);
+        return true;
+    }
+
+    /** Stops leading or following, and prepares the election of {@code successor} or else of any replica. */
+    private void leaveRole(int successor, long nowNs) {
+        if (leader != null) {
+            // Followers that still hear this replica, as in a one-way partition, would otherwise wait another timeout.
+            context.sender
+                    .beginMessage(new ResignationEncoder())
+                    .term(context.getTerm())
+                    .successor(successor);
+            for (int peer : context.peers) {
+                context.sender.sendMessage(peer);
+            }
+        }
+        leader = null;
+        follower = null;
+        scheduleCampaign(nowNs);
+        if (successor == context.self) {
+            election.startPhase(VoteKind.VOTE, nowNs);
+        } else if (successor != LogConfig.NO_REPLICA) {
+            election.awaitCandidate(successor, nowNs);
+        }
+    }
+
+    /** Campaigns at once, unless the other follower may be able to serve sooner. */
+    private void scheduleCampaign(long nowNs) {
+        applier.setSnapshotDue(false);
+        election.scheduleCampaign(applier.isDelayed() ? nowNs + context.heartbeatIntervalNs : nowNs);
+    }
+
+    /** Adopts {@code term} if it is higher, and returns whether it is the current term. */
+    private boolean observeTerm(long term, long nowNs) {
+        if (term > context.getTerm()) {
+            leaveRole(LogConfig.NO_REPLICA, nowNs);
+            context.terms.raiseTerm(term);
+        }
+        return term == context.getTerm();
+    }
+
+    private void onTermResponse(int peer, TermResponseDecoder response, long nowNs) {
+        observeTerm(response.term(), nowNs);
+        if (!recovery.isTermKnown()) {
+            boolean isPreferred = context.self == context.config.preferredLeader();
+            election.scheduleCampaign(isPreferred ? nowNs : nowNs + context.config.electionTimeoutNs());
+        }
+        recovery.onTermResponse(peer, response);
+    }
+
+    private void onAppend(int peer, AppendDecoder append, int recordsLength, long nowNs) {
+        if (!observeTerm(append.term(), nowNs)) {
+            context.sender.sendRejection(peer, context.getTerm(), 0, ReplicationStream.NO_STREAM_ID);
+            return;
+        }
+        Invariant.check(leader == null, "a term has one leader", append.term());
+        if (getLeaderReplica() == NO_LEADER) {
+            // Abandons a pre-vote, whose late answers would depose this live leader.
+            election.scheduleCampaign(nowNs);
+        }
+        if (follower == null) {
+            follower = new Follower(context, recovery, applier, snapshotTransfer, peer, append.lastIndex(), nowNs);
+        }
+        follower.onAppend(append, recordsLength, nowNs);
+    }
+
+    private void onAccepted(int peer, AppendAcceptedDecoder response, long nowNs) {
+        if (observeTerm(response.term(), nowNs) && leader != null) {
+            leader.onAccepted(peer, response, nowNs);
+        }
+    }
+
+    private void onRejected(int peer, AppendRejectedDecoder response, long nowNs) {
+        if (observeTerm(response.term(), nowNs) && leader != null) {
+            leader.onRejected(peer, response, nowNs);
+        }
+    }
+
+    private void onVoteRequest(int peer, VoteRequestDecoder request, long nowNs) {
+        if (request.kind() == VoteKind.VOTE) {
+            observeTerm(request.term(), nowNs);
+        }
+        election.onVoteRequest(peer, request, getLeaderReplica() != NO_LEADER, nowNs);
+    }
+
+    private void onVoteResponse(int peer, VoteResponseDecoder response, long nowNs) {
+        observeTerm(response.term(), nowNs);
+        if (election.recordVote(peer, response)) {
+            leaveRole(context.self, nowNs);
+        }
+    }
+
+    private void onResignation(ResignationDecoder resignation, long nowNs) {
+        if (observeTerm(resignation.term(), nowNs)) {
+            leaveRole(resignation.successor(), nowNs);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.tidemark.replication.log.raft;
+
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.log.raft.wire.TermRequestDecoder;
+import io.tidemark.replication.log.raft.wire.TermRequestEncoder;
+import io.tidemark.replication.log.raft.wire.TermResponseDecoder;
+import io.tidemark.replication.log.raft.wire.TermResponseEncoder;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a restart safe without trusting the disk. A replica cannot tell an intact disk from an old copy, so after every
+ * start it may have forgotten two kinds of promise, and it restores them in two steps.
+ *
+ * <ol>
+ *   <li><b>Terms.</b> It takes no part in the protocol until both peers have reported their terms, and adopts the highest.
+ *       Two replicas sync a term before anyone leads it, so at least one peer knows every term for which this replica has
+ *       voted successfully. One answer is not enough: it could come from a deposed leader.
+ *   <li><b>Entries.</b> It counts toward no majority until it has synced a leader's log up to where that log ended after
+ *       the restart. That prefix holds every entry that its earlier acknowledgements have committed or can still commit.
+ * </ol>
+ *
+ * <p>Between the steps its vote counts in a unanimous election only; see {@link Election}.
+ */
+final class Recovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+    private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
+
+    private final RaftContext context;
+    private final long nonce;
+    private final boolean[] hasAnswered = new boolean[NodeIds.REPLICA_COUNT];
+    private final TermRequestEncoder requestEncoder = new TermRequestEncoder();
+    private final TermResponseEncoder responseEncoder = new TermResponseEncoder();
+    private long nextRequestNs;
+    private long nextWarningNs;
+    private boolean isComplete;
+
+    Recovery(RaftContext context, long nowNs) {
+        this.context = context;
+        nonce = context.random.nextLong();
+        nextRequestNs = nowNs;
+        nextWarningNs = nowNs + WARNING_INTERVAL_NS;
+    }
+
+    /** Returns whether the first step is done. */
+    boolean isTermKnown() {
+        return !isAwaited(context.peers[0]) && !isAwaited(context.peers[1]);
+    }
+
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    /** Returns whether an operator has declared {@code replica} lost. An answer from it refutes the declaration. */
+    boolean isLost(int replica) {
+        return replica == context.config.lostReplica() && !hasAnswered[replica];
+    }
+
+    /** Ends the second step, once this replica has synced the required prefix of a leader's log. */
+    void markCaughtUp() {
+        if (!isComplete && context.terms.isSynced()) {
+            isComplete = true;
+            LOGGER.info("Recovered in term {} at index {}", context.getTerm(), context.log.getSyncedIndex());
+        }
+    }
+
+    /** Repeats the requests of the first step, and returns the time of the next repetition. */
+    long poll(long nowNs) {
+        if (nowNs >= nextRequestNs) {
+            nextRequestNs = nowNs + context.heartbeatIntervalNs;
+            for (int peer : context.peers) {
+                requestTerm(peer);
+            }
+        }
+        if (nowNs >= nextWarningNs) {
+            nextWarningNs = nowNs + WARNING_INTERVAL_NS;
+            LOGGER.warn(
+                    "Recovery is waiting for replicas {} of this group: start them, or declare one replica lost",
+                    Arrays.stream(context.peers).filter(this::isAwaited).boxed().toList());
+        }
+        return nextRequestNs;
+    }
+
+    void requestTerm(int peer) {
+        if (!hasAnswered[peer]) {
+            context.sender.beginMessage(requestEncoder).nonce(nonce);
+            context.sender.sendMessage(peer);
+        }
+    }
+
+    void onTermRequest(int peer, TermRequestDecoder request) {
+        context.sender.beginMessage(responseEncoder).nonce(request.nonce()).term(context.getTerm());
+        context.sender.sendMessage(peer);
+    }
+
+    /** Records an answer whose term the caller has already adopted. */
+    void onTermResponse(int peer, TermResponseDecoder response) {
+        hasAnswered[peer] |= response.nonce() == nonce;
+    }
+
+    private boolean isAwaited(int peer) {
+        return !hasAnswered[peer] && !isLost(peer);
+    }
+}

@@ -1,0 +1,119 @@
+package io.tidemark.replication.log.raft;
+
+import io.tidemark.replication.log.raft.wire.SnapshotChunkDecoder;
+import io.tidemark.replication.log.raft.wire.SnapshotChunkEncoder;
+import io.tidemark.replication.log.raft.wire.SnapshotRequestDecoder;
+import io.tidemark.replication.log.raft.wire.SnapshotRequestEncoder;
+import io.tidemark.replication.log.store.Snapshot;
+import java.nio.ByteBuffer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies snapshot files between replicas. The receiver requests one chunk at a time, so a transfer never queues much data
+ * ahead of log entries. A snapshot holds committed state only, so a transfer is valid in any term and between any roles:
+ * the leader fetches from the follower that saved it, and the other follower from the leader.
+ */
+final class SnapshotTransfer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotTransfer.class);
+    private static final int CHUNK_LENGTH = 64 << 10;
+
+    private final RaftContext context;
+    private final NanoClock clock;
+    private final SnapshotRequestEncoder requestEncoder = new SnapshotRequestEncoder();
+    private final SnapshotChunkEncoder chunkEncoder = new SnapshotChunkEncoder();
+    private final ByteBuffer sentChunk = ByteBuffer.allocate(CHUNK_LENGTH);
+    private final DirectBuffer sentChunkView = new UnsafeBuffer(sentChunk);
+    private final byte[] receivedChunk = new byte[CHUNK_LENGTH];
+    private boolean isVerifying;
+    private int source;
+    private long fetchedIndex;
+    private long fetchedLength;
+    private long retryTimeNs = Long.MIN_VALUE;
+    private boolean isWriting;
+
+    SnapshotTransfer(RaftContext context, NanoClock clock) {
+        this.context = context;
+        this.clock = clock;
+    }
+
+    /**
+     * Starts or resumes a transfer, unless the snapshot is obsolete or a transfer is making progress. Peers announce their
+     * snapshot in every heartbeat and response, so retries need no timer.
+     */
+    void fetchSnapshot(int peer, long snapshotIndex, long nowNs) {
+        if (snapshotIndex > context.getSnapshotIndex() && !isWriting && nowNs >= retryTimeNs) {
+            if (peer != source || snapshotIndex != fetchedIndex) {
+                source = peer;
+                fetchedIndex = snapshotIndex;
+                fetchedLength = 0;
+            }
+            requestChunk();
+        }
+    }
+
+    void onSnapshotRequest(int peer, SnapshotRequestDecoder request) {
+        Snapshot snapshot = context.snapshots.findSnapshot(request.snapshotIndex());
+        if (request.fileOffset() > 0) {
+            sendChunk(peer, request.snapshotIndex(), request.fileOffset());
+        } else if (snapshot != null && !isVerifying) {
+            // Without this check the receiver would fetch and discard a damaged file for ever.
+            isVerifying = true;
+            context.snapshots.verifySnapshot(snapshot, () -> {
+                isVerifying = false;
+                sendChunk(peer, snapshot.index(), 0);
+            });
+        }
+    }
+
+    void onSnapshotChunk(int peer, SnapshotChunkDecoder chunk, int length) {
+        if (isWriting
+                || peer != source
+                || chunk.snapshotIndex() != fetchedIndex
+                || chunk.fileOffset() != fetchedLength) {
+            return;
+        }
+        isWriting = true;
+        fetchedLength += length;
+        chunk.buffer().getBytes(chunk.limit(), receivedChunk, 0, length);
+        Runnable nextStep = length == CHUNK_LENGTH
+                ? this::requestChunk
+                : () -> context.snapshots.publishReceivedFile(this::completeTransfer);
+        context.snapshots.receiveChunk(chunk.fileOffset(), ByteBuffer.wrap(receivedChunk, 0, length), nextStep);
+    }
+
+    private void sendChunk(int peer, long snapshotIndex, long offset) {
+        Snapshot snapshot = context.snapshots.findSnapshot(snapshotIndex);
+        if (snapshot != null) {
+            int length = context.snapshots.readChunk(snapshot, offset, sentChunk.clear());
+            context.sender
+                    .beginMessage(chunkEncoder)
+                    .snapshotIndex(snapshotIndex)
+                    .fileOffset(offset);
+            context.sender.sendMessage(peer, sentChunkView, length);
+        }
+    }
+
+    private void requestChunk() {
+        isWriting = false;
+        retryTimeNs = clock.nanoTime() + context.config.electionTimeoutNs();
+        context.sender.beginMessage(requestEncoder).snapshotIndex(fetchedIndex).fileOffset(fetchedLength);
+        context.sender.sendMessage(source);
+    }
+
+    private void completeTransfer() {
+        isWriting = false;
+        fetchedIndex = 0;
+        retryTimeNs = Long.MIN_VALUE;
+        Snapshot snapshot = context.snapshots.getLatest();
+        if (!context.containsEntry(snapshot.index(), snapshot.term())) {
+            // Entries up to the snapshot are covered by it, and later ones conflict with a committed entry.
+            LOGGER.info("Installing the snapshot at index {} from replica {}", snapshot.index(), source);
+            context.log.resetTo(snapshot);
+        }
+        context.raiseCommitIndex(snapshot.index());
+    }
+}

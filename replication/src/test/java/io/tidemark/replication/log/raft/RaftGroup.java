@@ -1,0 +1,143 @@
+package io.tidemark.replication.log.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.replication.LogImplementation;
+import io.tidemark.replication.LogReplayer;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaConfig;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.store.CommittedLogReader;
+import io.tidemark.replication.simulated.SimulatedCluster;
+import io.tidemark.replication.simulated.SimulatedNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Three simulated replicas on {@link RaftLog}. A lost or changed committed entry fails the step that applies it. */
+final class RaftGroup {
+    final SimulatedCluster<HashChainMachine> cluster;
+    final LogConfig.Builder config;
+    private final List<Long> expectedHashes = new ArrayList<>();
+    private final int snapshotPaddingLength;
+    private final UnsafeBuffer command = new UnsafeBuffer(new byte[Replica.MAX_COMMAND_LENGTH]);
+    private long lastCommandId;
+
+    /** Creates stopped nodes. Each process reads {@code config} when it starts. */
+    RaftGroup(long seed, LogConfig.Builder config, int snapshotPaddingLength) {
+        this.config = config.setBufferBytes(LogConfig.MIN_BUFFER_BYTES);
+        this.snapshotPaddingLength = snapshotPaddingLength;
+        new SplittableRandom(seed).nextBytes(command.byteArray());
+        cluster = new SimulatedCluster<>(
+                seed,
+                1,
+                (node, environment) -> new Replica<>(
+                        ReplicaConfig.createDefault(node, 1, LogImplementation.RAFT.createFactory(config.build())),
+                        outbox -> createMachine(),
+                        environment));
+    }
+
+    /** Returns a group whose replicas have all recovered. */
+    static RaftGroup startGroup(LogConfig.Builder config) {
+        var group = new RaftGroup(1, config, 150_000);
+        group.cluster.startStoppedNodes();
+        group.waitForConvergence();
+        return group;
+    }
+
+    SimulatedNode<HashChainMachine> getNode(int replica) {
+        return cluster.getNodes().get(replica);
+    }
+
+    SimulatedNode<HashChainMachine> getLeader() {
+        return cluster.findLeader(0).orElseThrow();
+    }
+
+    boolean hasLeader() {
+        return cluster.findLeader(0).isPresent();
+    }
+
+    long getTerm() {
+        return getLeader().getReplica().getCounters().term();
+    }
+
+    /** Submits a new command to every replica that believes it leads. */
+    void submitCommand(int length) {
+        for (var node : cluster.getNodes()) {
+            if (node.isRunning() && !node.isPaused() && node.getReplica().isLeader()) {
+                command.putLong(length - Long.BYTES, ++lastCommandId);
+                node.getReplica().submit(command, 0, length);
+                node.wakeUp();
+            }
+        }
+    }
+
+    /** Submits one command per millisecond. */
+    void runLoad(int durationMs, int commandLength) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            submitCommand(commandLength);
+            runForMs(1);
+        }
+    }
+
+    /** Submits a command every millisecond until one of them is applied, and returns the milliseconds that took. */
+    int commitCommand() {
+        long previousCommandId = lastCommandId;
+        int elapsedMs = 0;
+        for (; !isAppliedBeyond(previousCommandId); elapsedMs++) {
+            assertThat(elapsedMs).as("milliseconds without a commit").isLessThan(10_000);
+            runLoad(1, Long.BYTES);
+        }
+        return elapsedMs;
+    }
+
+    /** Commits a command, and waits until all running replicas have recovered and applied every entry. */
+    void waitForConvergence() {
+        commitCommand();
+        waitUntil(() -> cluster.getNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .map(SimulatedNode::getReplica)
+                .allMatch(replica ->
+                        !replica.isRecovering() && replica.getStateMachine().entryCount == getCommittedEntryCount()));
+    }
+
+    int getCommittedEntryCount() {
+        return expectedHashes.size();
+    }
+
+    /** Replays a node's files through the offline reader, and returns the number of entries in the resulting state. */
+    long replayDisk(int replica) throws IOException {
+        var replayer = new LogReplayer<>(
+                new CommittedLogReader(getNode(replica).getDisk()),
+                1,
+                outbox -> createMachine(),
+                (group, buffer, offset, length) -> {});
+        while (replayer.applyNextEntry()) {
+            // The machine checks each entry.
+        }
+        return replayer.getStateMachine().entryCount;
+    }
+
+    void runForMs(long durationMs) {
+        cluster.getScheduler().runFor(MILLISECONDS.toNanos(durationMs));
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        assertThat(cluster.getScheduler().runUntil(condition, MILLISECONDS.toNanos(20_000)))
+                .as("condition holds within 20 s")
+                .isTrue();
+    }
+
+    private boolean isAppliedBeyond(long commandId) {
+        return cluster.getNodes().stream()
+                .anyMatch(node -> node.isRunning() && node.getReplica().getStateMachine().lastCommandId > commandId);
+    }
+
+    private HashChainMachine createMachine() {
+        return new HashChainMachine(expectedHashes, snapshotPaddingLength);
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.replication.log.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.store.CommittedLogReader;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commit path, snapshots and catch-up, in simulated time. Replica 0 leads at the start of each test. */
+class RaftReplicationTest {
+    private static final int RETENTION_BYTES = 2 << 20;
+
+    private final RaftGroup group = RaftGroup.startGroup(LogConfig.builder().setRetentionBytes(RETENTION_BYTES));
+
+    @Test
+    void commitCostsLittleMoreThanTwoSyncs() {
+        long initialSyncCount = countSyncs();
+        int initialEntryCount = group.getCommittedEntryCount();
+        group.runLoad(1000, 100);
+
+        assertThat((double) (countSyncs() - initialSyncCount) / (group.getCommittedEntryCount() - initialEntryCount))
+                .isBetween(2.0, 2.15);
+    }
+
+    @Test
+    void idleGroupDoesNotSync() {
+        group.runForMs(1000);
+        long syncCount = countSyncs();
+        group.runForMs(10_000);
+
+        assertThat(countSyncs()).isEqualTo(syncCount);
+    }
+
+    @Test
+    void severalEntriesShareOneRoundTrip() {
+        group.cluster.getNetwork().setLatency(10_000_000, 0);
+        group.runLoad(500, 100);
+
+        assertThat(group.commitCommand()).isBetween(20, 25);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void oneSlowDiskDoesNotDelayCommits(int replica) {
+        group.runLoad(100, 100);
+        group.getNode(replica).getDisk().setLatency(100_000_000, 100_000_000);
+
+        assertThat(group.commitCommand()).isLessThanOrEqualTo(2);
+        assertThat(IntStream.range(0, 500).map(round -> group.commitCommand()).filter(latencyMs -> latencyMs > 1))
+                .hasSizeLessThan(5);
+    }
+
+    @Test
+    void snapshotsKeepEveryDiskWithinBudgetAndReadable() throws IOException {
+        for (int round = 0; round < 20; round++) {
+            int entryCount = group.getCommittedEntryCount();
+            group.runLoad(250, 2000);
+            for (var node : group.cluster.getNodes()) {
+                // One snapshot may have been added since the last trim.
+                assertThat(node.getDisk().getUsedBytes()).isLessThan(RETENTION_BYTES + 300_000);
+                assertThat(group.replayDisk(node.getId())).isGreaterThan(entryCount);
+                assertThat(node.getReplica().getCounters().loadedSnapshotCount())
+                        .isZero();
+            }
+        }
+        assertThat(new CommittedLogReader(group.getLeader().getDisk()).getSnapshotIndex())
+                .isPositive();
+    }
+
+    @Test
+    void wipedReplicaCatchesUpFromSnapshotUnderLoad() {
+        var node = group.getNode(2);
+        node.crashProcess();
+        node.getDisk().wipe();
+        group.runLoad(2000, 2000);
+
+        node.startProcess();
+        group.runLoad(300, 2000);
+
+        assertThat(node.getReplica().isRecovering()).isFalse();
+        assertThat(node.getReplica().getCounters().loadedSnapshotCount()).isOne();
+    }
+
+    @Test
+    void leaderStopsInsteadOfSendingDamagedSnapshot() {
+        var leader = group.getLeader();
+        group.runLoad(2000, 2000);
+        group.runForMs(1000);
+        leader.getDisk().listFiles().stream()
+                .filter(name -> name.startsWith("snapshot-"))
+                .forEach(name -> leader.getDisk().flipBit(name, 1000));
+        group.getNode(2).crashProcess();
+        group.getNode(2).getDisk().wipe();
+        group.getNode(2).startProcess();
+        group.runForMs(1000);
+
+        assertThat(leader.getStorageFailure()).hasMessageContainingAll("snapshot-", "is damaged");
+        leader.startProcess();
+        group.waitForConvergence();
+    }
+
+    private long countSyncs() {
+        return group.cluster.getNodes().stream()
+                .mapToLong(node -> node.getDisk().getSyncCount())
+                .sum();
+    }
+}

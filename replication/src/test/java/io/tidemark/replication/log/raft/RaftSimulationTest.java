@@ -1,0 +1,113 @@
+package io.tidemark.replication.log.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.simulated.Fault;
+import io.tidemark.replication.simulated.FaultInjector;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Random overlapping faults on one group. The seed chooses the configuration, the network, the load and a subset of the
+ * faults. Select seeds with {@code -DfirstSeed=N -DseedCount=N}.
+ */
+class RaftSimulationTest {
+    private static final int STEP_COUNT = 3000;
+
+    @Test
+    void committedEntriesSurviveAllFaultsAndGroupRecovers() {
+        long firstSeed = Long.getLong("firstSeed", 0);
+        LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 50))
+                .parallel()
+                .forEach(seed -> {
+                    try {
+                        new Run(seed).execute();
+                    } catch (IOException | RuntimeException | AssertionError e) {
+                        throw new AssertionError("seed " + seed + " failed: " + e, e);
+                    }
+                });
+    }
+
+    private static final class Run {
+        private final SplittableRandom random;
+        private final RaftGroup group;
+        private final int largeCommandPeriod;
+
+        Run(long seed) {
+            random = new SplittableRandom(seed);
+            LogConfig.Builder config = LogConfig.builder()
+                    .setRetentionBytes((long) LogConfig.MIN_RETENTION_BYTES << random.nextInt(10))
+                    .setElectionTimeoutNs(MILLISECONDS.toNanos(random.nextBoolean() ? 350 : 70))
+                    .setPipelineDepth(1 << random.nextInt(5))
+                    .setStandbyLazy(random.nextInt(4) > 0)
+                    .setPreferredLeader(random.nextInt(NodeIds.REPLICA_COUNT));
+            group = new RaftGroup(seed, config, random.nextInt(8) == 0 ? random.nextInt(150_000) : 0);
+            group.cluster.getNetwork().setLatency(random.nextLong(2_000_000), 1L << random.nextInt(10, 24));
+            largeCommandPeriod = 1 << random.nextInt(4, 16);
+        }
+
+        void execute() throws IOException {
+            group.cluster.startStoppedNodes();
+            runFaults();
+            checkRecovery();
+            checkProgressDespiteOneFaultyReplica();
+        }
+
+        private void runFaults() {
+            var injector = new FaultInjector(group.cluster, random.split(), description -> {});
+            List<Fault> faults = random.ints(random.nextInt(2, 12), 0, Fault.values().length)
+                    .mapToObj(List.of(Fault.values())::get)
+                    .toList();
+            int faultPeriod = 1 << random.nextInt(2, 7);
+            int durationBitCount = random.nextInt(5, 12);
+            for (int step = 0; step < STEP_COUNT; step++) {
+                boolean isLarge = random.nextInt(largeCommandPeriod) == 0;
+                group.submitCommand(random.nextInt(Long.BYTES, isLarge ? Replica.MAX_COMMAND_LENGTH : 600));
+                if (random.nextInt(faultPeriod) == 0) {
+                    long durationNs = random.nextLong(MILLISECONDS.toNanos(2L << random.nextInt(durationBitCount)));
+                    injector.injectFault(faults.get(random.nextInt(faults.size())), 0, durationNs);
+                }
+                group.cluster.getScheduler().runFor(random.nextLong(1L << random.nextInt(18, 25)));
+            }
+            injector.healFaults();
+        }
+
+        private void checkRecovery() throws IOException {
+            // A disk error from before the healing may still stop its replica.
+            group.runForMs(1000);
+            group.cluster.startStoppedNodes();
+            group.waitForConvergence();
+            group.runForMs(1000);
+            for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+                assertThat(group.getNode(replica).getStorageFailure()).isNull();
+                assertThat(group.replayDisk(replica)).isEqualTo(group.getCommittedEntryCount());
+            }
+        }
+
+        private void checkProgressDespiteOneFaultyReplica() {
+            List<Fault> faults = List.of(
+                    Fault.CRASH,
+                    Fault.POWER_LOSS,
+                    Fault.PAUSE,
+                    Fault.ISOLATION,
+                    Fault.ONE_WAY_PARTITION,
+                    Fault.SLOW_DISK);
+            new FaultInjector(group.cluster, random.split(), description -> {})
+                    .injectFault(faults.get(random.nextInt(faults.size())), 0, TimeUnit.HOURS.toNanos(1));
+            for (int round = 0; round < 5; round++) {
+                assertThat(group.commitCommand())
+                        .as("milliseconds until a commit")
+                        .isLessThan(1000);
+                group.runForMs(300);
+            }
+        }
+    }
+}
