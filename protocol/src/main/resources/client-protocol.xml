@@ -239,4 +239,22 @@
     <field name="transferType" id="4" type="TransferType"/>
     <data name="actor" id="5" type="Text"/>
   </sbe:message>
+
+  <!-- A request to a gateway: cancels the member's selected orders there. Answered by a RequestResult. -->
+  <sbe:message name="MassCancel" id="60">
+    <field name="member" id="1" type="int32"/>
+    <field name="account" id="2" type="int32" description="-1 for all accounts"/>
+    <field name="contract" id="3" type="int32" description="-1 for all contracts"/>
+    <field name="side" id="4" type="Side" description="255 for both sides"/>
+  </sbe:message>
+
+  <!-- In a gateway's log only: a session with cancel on disconnect has opened. -->
+  <sbe:message name="ClientConnected" id="61">
+    <field name="clientId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- In a gateway's log only: a session with cancel on disconnect has ended. -->
+  <sbe:message name="ClientDisconnected" id="62">
+    <field name="clientId" id="1" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -1,0 +1,122 @@
+package io.tidemark.gateway;
+
+import io.tidemark.escrow.Holder;
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.LimitScope;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The accounts whose home is this gateway, and their members. */
+final class AccountTable {
+    private final int gateway;
+    private final GroupLayout layout;
+    private final ExchangeSettings settings;
+    private final Holder holder;
+    private final List<AccountState> accounts = new ArrayList<>();
+    private final Map<Integer, MemberState> members = new TreeMap<>();
+    private final Map<Integer, LimitSlices> limitsByGroup = new HashMap<>();
+
+    /** By exchange-wide index, with null for the accounts of other gateways. */
+    private AccountState[] accountsByIndex = {};
+
+    AccountTable(int gateway, GroupLayout layout, ExchangeSettings settings, Holder holder) {
+        this.gateway = gateway;
+        this.layout = layout;
+        this.settings = settings;
+        this.holder = holder;
+        applySettings();
+    }
+
+    /** Returns the account, or null if {@code account} is not the index of one of this gateway's. */
+    @Nullable
+    AccountState findAccount(int account) {
+        return account >= 0 && account < accountsByIndex.length ? accountsByIndex[account] : null;
+    }
+
+    AccountState getAccount(int account) {
+        return accountsByIndex[account];
+    }
+
+    /** Returns the accounts in index order. */
+    List<AccountState> getAccounts() {
+        return accounts;
+    }
+
+    /** Returns the member, or null if it has no account on this gateway. */
+    @Nullable
+    MemberState findMember(int member) {
+        return members.get(member);
+    }
+
+    /** Returns the members in index order. */
+    Collection<MemberState> getMembers() {
+        return members.values();
+    }
+
+    /** Adds the accounts that are new in the settings, and copies the state of the kill switches. */
+    void applySettings() {
+        ReferenceData referenceData = settings.getReferenceData();
+        int knownCount = accountsByIndex.length;
+        if (knownCount < referenceData.getAccountCount()) {
+            accountsByIndex = Arrays.copyOf(accountsByIndex, referenceData.getAccountCount());
+        }
+        for (int account = knownCount; account < accountsByIndex.length; account++) {
+            if (referenceData.getAccountGateway(account) == gateway) {
+                addAccount(account, referenceData.getAccountMember(account), referenceData.getAccountGroup(account));
+            }
+        }
+        for (AccountState account : accounts) {
+            account.isBlocked = settings.isBlocked(account.index);
+        }
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        for (AccountState account : accounts) {
+            output.writeLong(account.lastSequence);
+            output.writeLong(account.lastOrderId);
+        }
+        for (MemberState member : members.values()) {
+            output.writeLong(member.frozen);
+        }
+    }
+
+    /** The settings must be restored first. */
+    void readSnapshot(DataInput input) throws IOException {
+        applySettings();
+        for (AccountState account : accounts) {
+            account.lastSequence = input.readLong();
+            account.lastOrderId = input.readLong();
+        }
+        for (MemberState member : members.values()) {
+            member.frozen = input.readLong();
+        }
+    }
+
+    private void addAccount(int index, int memberIndex, int group) {
+        MemberState member = members.computeIfAbsent(
+                memberIndex, owner -> new MemberState(owner, createLimitSlices(LimitScope.MEMBER, owner), holder));
+        LimitSlices groupLimits = group == ReferenceData.NO_GROUP
+                ? null
+                : limitsByGroup.computeIfAbsent(group, owner -> createLimitSlices(LimitScope.GROUP, owner));
+        AccountState account = new AccountState(index, member, groupLimits);
+        accountsByIndex[index] = account;
+        accounts.add(account);
+        member.accounts.add(account);
+    }
+
+    private LimitSlices createLimitSlices(LimitScope scope, int owner) {
+        int productCount = settings.getReferenceData().getProductCount();
+        return new LimitSlices(holder, scope, owner, layout.getOwnerShard(owner), productCount);
+    }
+}

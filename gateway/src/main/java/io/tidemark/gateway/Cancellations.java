@@ -1,0 +1,139 @@
+package io.tidemark.gateway;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.MassCancelDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Selects the orders to cancel. A cancel needs neither credit nor a lease, and never waits in a queue. */
+final class Cancellations {
+    /** The account or contract of a {@code MassCancel} that selects all. */
+    private static final int ALL = -1;
+
+    /** Selects live and parked orders. */
+    @FunctionalInterface
+    private interface OrderFilter {
+        boolean matches(AccountState account, long clientId, int contract, boolean isBuy);
+    }
+
+    private final AccountTable accounts;
+    private final Contracts contracts;
+    private final OrderTable orders;
+    private final PendingRequests pendingRequests;
+    private final ParkedRequests parkedRequests;
+    private final OrderLifecycle lifecycle;
+    private final EventWriter events;
+
+    Cancellations(
+            AccountTable accounts,
+            Contracts contracts,
+            OrderTable orders,
+            PendingRequests pendingRequests,
+            ParkedRequests parkedRequests,
+            OrderLifecycle lifecycle,
+            EventWriter events) {
+        this.accounts = accounts;
+        this.contracts = contracts;
+        this.orders = orders;
+        this.pendingRequests = pendingRequests;
+        this.parkedRequests = parkedRequests;
+        this.lifecycle = lifecycle;
+        this.events = events;
+    }
+
+    void cancelOrder(AccountState account, long orderId, long requestId) {
+        parkedRequests.rejectOrder(account, orderId, Reason.CANCEL_REQUESTED);
+        Order order = orders.find(account.index, orderId);
+        if (order == null) {
+            events.emitCancelRejected(account, orderId, null, requestId, Reason.UNKNOWN_ORDER);
+        } else if (!order.isBeingCancelled()) {
+            order.cancelRequestId = requestId;
+            lifecycle.requestRemoval(order, Reason.CANCEL_REQUESTED);
+        } else if (pendingRequests.hasCapacity(order)) {
+            pendingRequests.append(order, PendingRequest.Kind.LATE_CANCEL, requestId, 0, Messages.NO_PRICE);
+        } else {
+            events.emitCancelRejected(account, orderId, order, requestId, Reason.OVERLOADED);
+        }
+    }
+
+    /** Returns {@code NONE}, or the reason why the request is invalid. */
+    Reason applyMassCancel(MassCancelDecoder request) {
+        MemberState member = accounts.findMember(request.member());
+        AccountState selectedAccount = accounts.findAccount(request.account());
+        int selectedContract = request.contract();
+        Side selectedSide = request.side();
+        if (request.account() != ALL && (selectedAccount == null || selectedAccount.member != member)) {
+            return Reason.UNKNOWN_ACCOUNT;
+        }
+        if (selectedContract != ALL && !contracts.isKnown(selectedContract)) {
+            return Reason.UNKNOWN_CONTRACT;
+        }
+        if (member != null) {
+            OrderFilter filter = (account, clientId, contract, isBuy) -> account.member == member
+                    && (selectedAccount == null || account == selectedAccount)
+                    && (selectedContract == ALL || contract == selectedContract)
+                    && selectedSide != (isBuy ? Side.SELL : Side.BUY);
+            cancelAll(List.of(member), filter, Reason.CANCEL_REQUESTED);
+        }
+        return Reason.NONE;
+    }
+
+    void cancelBlockedAccounts() {
+        cancelAll(accounts.getMembers(), (account, clientId, contract, isBuy) -> account.isBlocked, Reason.KILL_SWITCH);
+    }
+
+    /** Cancels the orders that the client entered. */
+    void cancelDisconnectedClient(long disconnectedId) {
+        OrderFilter filter = (account, clientId, contract, isBuy) -> clientId == disconnectedId;
+        cancelAll(accounts.getMembers(), filter, Reason.DISCONNECTED);
+    }
+
+    /**
+     * Cancels the member's opening orders, newest first, until the others freeze at most {@code maxFrozen}. An order
+     * that is being cancelled, by the gateway or by the fence of an epoch before {@code epoch}, does not count.
+     */
+    void reduceFrozen(int memberIndex, long maxFrozen, int epoch) {
+        MemberState member = accounts.findMember(memberIndex);
+        if (member == null || member.frozen <= maxFrozen) {
+            return;
+        }
+        List<Order> candidates = new ArrayList<>();
+        orders.forEachOrder(member, order -> {
+            if (order.frozen > 0 && !order.isBeingCancelled() && order.epoch == epoch) {
+                candidates.add(order);
+            }
+        });
+        long frozen = candidates.stream().mapToLong(order -> order.frozen).sum();
+        for (int index = 0; index < candidates.size() && frozen > maxFrozen; index++) {
+            lifecycle.requestRemoval(candidates.get(index), Reason.SHORTFALL);
+            frozen -= candidates.get(index).frozen;
+        }
+    }
+
+    /** Live orders go first, so that a parked replace that resumes meanwhile takes no credit for one of them. */
+    private void cancelAll(Collection<MemberState> members, OrderFilter filter, Reason reason) {
+        for (MemberState member : members) {
+            orders.forEachOrder(member, order -> {
+                if (matchesOrder(filter, order)) {
+                    lifecycle.requestRemoval(order, reason);
+                }
+            });
+        }
+        parkedRequests.rejectAll((account, request) -> matchesRequest(filter, account, request), reason);
+    }
+
+    private boolean matchesOrder(OrderFilter filter, Order order) {
+        return filter.matches(accounts.getAccount(order.account), order.clientId, order.contract, order.isBuy);
+    }
+
+    private boolean matchesRequest(OrderFilter filter, AccountState account, Request request) {
+        if (!request.isReplace) {
+            return filter.matches(account, request.clientId, request.contract, request.isBuy);
+        }
+        Order order = orders.find(account.index, request.orderId);
+        return order != null && matchesOrder(filter, order);
+    }
+}

@@ -1,0 +1,125 @@
+package io.tidemark.gateway;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.AccountEventEncoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.OrderFilledDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers, encodes and counts account events. */
+final class EventWriter {
+    private static final int NO_CONTRACT = -1;
+    private static final int EVENT_LENGTH = Messages.HEADER_LENGTH + AccountEventEncoder.BLOCK_LENGTH;
+
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[EVENT_LENGTH]);
+    private final AccountEventEncoder event = Messages.wrapEncoder(new AccountEventEncoder(), buffer, 0);
+    private final Contracts contracts;
+    private final GatewayCounters counters;
+    private final GatewayListener listener;
+
+    EventWriter(Contracts contracts, GatewayCounters counters, GatewayListener listener) {
+        this.contracts = contracts;
+        this.counters = counters;
+        this.listener = listener;
+    }
+
+    void emitAccepted(AccountState account, Order order, long requestId) {
+        counters.acceptedCount++;
+        emitVersion(account, order, EventType.ACCEPTED, requestId);
+    }
+
+    void emitReplaced(AccountState account, Order order, long requestId) {
+        emitVersion(account, order, EventType.REPLACED, requestId);
+    }
+
+    void emitFilled(AccountState account, Order order, OrderFilledDecoder fill) {
+        counters.fillCount++;
+        putOrder(order.orderId, order);
+        putValues(
+                fill.quantity(),
+                fill.price(),
+                Math.addExact(fill.frozenAmount(), fill.topUpAmount()),
+                Messages.NO_PRICE);
+        event.tradeId(fill.tradeId());
+        emit(account, EventType.FILLED, 0, Reason.NONE);
+    }
+
+    void emitCancelled(AccountState account, Order order, long requestId, Reason reason) {
+        putOrder(order.orderId, order);
+        putValues(order.getOpenQuantity(), getLimitPrice(order), order.frozen, Messages.NO_PRICE);
+        emit(account, EventType.CANCELLED, requestId, reason);
+    }
+
+    void emitRejected(AccountState account, Request request, Reason reason) {
+        counters.countReject(reason);
+        event.orderId(request.orderId)
+                .contract(contracts.isKnown(request.contract) ? request.contract : NO_CONTRACT)
+                .side(request.isBuy ? Side.BUY : Side.SELL)
+                .effect(request.isOpening ? Effect.OPEN : Effect.CLOSE)
+                .timeInForce(request.isImmediateOrCancel ? TimeInForce.IOC : TimeInForce.DAY);
+        putValues(request.quantity, request.price, 0, request.freezePrice);
+        emit(account, EventType.REJECTED, request.requestId, reason);
+    }
+
+    void emitReplaceRejected(AccountState account, Request request, @Nullable Order order, Reason reason) {
+        putOrder(request.orderId, order);
+        putValues(request.quantity, request.price, 0, request.freezePrice);
+        emit(account, EventType.REPLACE_REJECTED, request.requestId, reason);
+    }
+
+    void emitCancelRejected(AccountState account, long orderId, @Nullable Order order, long requestId, Reason reason) {
+        putOrder(orderId, order);
+        putValues(0, Messages.NO_PRICE, 0, Messages.NO_PRICE);
+        emit(account, EventType.CANCEL_REJECTED, requestId, reason);
+    }
+
+    void emitPendingRejected(AccountState account, Order order, PendingRequest pending, Reason reason) {
+        boolean isCancel = pending.kind == PendingRequest.Kind.LATE_CANCEL;
+        putOrder(order.orderId, order);
+        putValues(pending.quantity, pending.price, 0, Messages.NO_PRICE);
+        emit(account, isCancel ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED, pending.requestId, reason);
+    }
+
+    private void emitVersion(AccountState account, Order order, EventType type, long requestId) {
+        putOrder(order.orderId, order);
+        putValues(order.quantity, getLimitPrice(order), order.frozen, order.freezePrice);
+        emit(account, type, requestId, Reason.NONE);
+    }
+
+    private void putOrder(long orderId, @Nullable Order order) {
+        event.orderId(orderId);
+        if (order != null) {
+            event.contract(order.contract)
+                    .side(order.getSide())
+                    .effect(order.getEffect())
+                    .timeInForce(order.getTimeInForce());
+        } else {
+            event.contract(NO_CONTRACT)
+                    .side(Side.NULL_VAL)
+                    .effect(Effect.NULL_VAL)
+                    .timeInForce(TimeInForce.NULL_VAL);
+        }
+    }
+
+    private void putValues(long quantity, long price, long amount, long freezePrice) {
+        event.tradeId(0).quantity(quantity).price(price).amount(amount).freezePrice(freezePrice);
+    }
+
+    private void emit(AccountState account, EventType type, long requestId, Reason reason) {
+        event.sequence(++account.lastSequence)
+                .requestId(requestId)
+                .account(account.index)
+                .eventType(type)
+                .reason(reason);
+        listener.onAccountEvent(counters.eventCount++, account.member.index, buffer, 0, EVENT_LENGTH);
+    }
+
+    private static long getLimitPrice(Order order) {
+        return order.isMarket ? Messages.NO_PRICE : order.price;
+    }
+}

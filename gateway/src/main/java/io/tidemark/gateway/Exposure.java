@@ -1,0 +1,78 @@
+package io.tidemark.gateway;
+
+import io.tidemark.margin.MarginMath;
+
+/**
+ * Computes the most that an order can still spend while the engine has not confirmed all of its versions.
+ *
+ * <p>The engine applies versions in order. While version {@code i} is in force, the lots filled from now on plus the
+ * open lots number {@code quantity[i] - filledQuantity}, and each has taken the lot margin of version {@code i} or of
+ * an earlier one. So the order needs the maximum over {@code i} of
+ *
+ * <pre>(quantity[i] - filledQuantity) * max(lotMargin[0], ..., lotMargin[i])</pre>
+ *
+ * A fill lowers this by at least what it collects, and neither a confirmation nor a refusal raises it.
+ */
+final class Exposure {
+    private int filledQuantity;
+    private long maxLotMargin;
+    private long latestLotMargin;
+    private long latestFreezePrice;
+    private long cents;
+    private int lots;
+
+    /** Computes the figures of {@code order}, which replace those of the previous call. */
+    Exposure compute(Order order) {
+        filledQuantity = order.filledQuantity;
+        maxLotMargin = 0;
+        cents = 0;
+        lots = 0;
+        addVersion(order.quantity, order.lotMargin, order.freezePrice);
+        for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
+            if (pending.kind == PendingRequest.Kind.AMENDMENT) {
+                addVersion(pending.quantity, pending.lotMargin, pending.freezePrice);
+            }
+        }
+        return this;
+    }
+
+    long getCents() {
+        return cents;
+    }
+
+    int getLots() {
+        return lots;
+    }
+
+    long getLatestLotMargin() {
+        return latestLotMargin;
+    }
+
+    long getLatestFreezePrice() {
+        return latestFreezePrice;
+    }
+
+    /** Returns what {@link #getCents} would be with one more version. */
+    long computeCentsWith(int quantity, long lotMargin) {
+        int openQuantity = Math.max(0, quantity - filledQuantity);
+        return Math.max(cents, MarginMath.multiplySaturated(openQuantity, Math.max(maxLotMargin, lotMargin)));
+    }
+
+    /** Returns what {@link #getLots} would be with one more version. */
+    int computeLotsWith(int quantity) {
+        return Math.max(lots, quantity - filledQuantity);
+    }
+
+    /** Returns whether one more version would need no more cents if it kept the freeze price of the latest. */
+    boolean isCoveredAtLatestFreeze(int quantity, long price) {
+        return Math.abs(price) <= Math.abs(latestFreezePrice) && computeCentsWith(quantity, latestLotMargin) == cents;
+    }
+
+    private void addVersion(int quantity, long lotMargin, long freezePrice) {
+        cents = computeCentsWith(quantity, lotMargin);
+        lots = computeLotsWith(quantity);
+        maxLotMargin = Math.max(maxLotMargin, lotMargin);
+        latestLotMargin = lotMargin;
+        latestFreezePrice = freezePrice;
+    }
+}

@@ -1,0 +1,328 @@
+package io.tidemark.gateway;
+
+import static io.tidemark.protocol.Messages.wrapDecoder;
+
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.ClaimResult;
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.AllocationDecoder;
+import io.tidemark.protocol.wire.ChangeEndDecoder;
+import io.tidemark.protocol.wire.ClientConnectedDecoder;
+import io.tidemark.protocol.wire.ClientDisconnectedDecoder;
+import io.tidemark.protocol.wire.CloseDayDecoder;
+import io.tidemark.protocol.wire.CorrectionNoticeDecoder;
+import io.tidemark.protocol.wire.DayClosedEncoder;
+import io.tidemark.protocol.wire.DenialDecoder;
+import io.tidemark.protocol.wire.EpochFencedDecoder;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.KillSwitchDecoder;
+import io.tidemark.protocol.wire.LeaseGrantDecoder;
+import io.tidemark.protocol.wire.MarginCallStatusDecoder;
+import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.OrderAmendedDecoder;
+import io.tidemark.protocol.wire.OrderFilledDecoder;
+import io.tidemark.protocol.wire.OrderRemovedDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReduceFrozenDecoder;
+import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.replication.Outbox;
+import io.tidemark.replication.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.agrona.DirectBuffer;
+
+/**
+ * The state machine of one gateway: the home of its accounts' orders, positions and event sequences. It checks each
+ * order against slices that it alone owns, so an order is accepted in the entry that carries it.
+ *
+ * <p>A request passes {@link RequestDispatcher}, {@link ParkedRequests}, {@link Admission} and {@link CreditCheck}. From
+ * its acceptance on, an order belongs to {@link OrderLifecycle}. Nothing is allocated unless a request has to wait.
+ */
+public final class Gateway implements StateMachine {
+    private static final int SNAPSHOT_VERSION = 1;
+
+    private final GroupLayout layout;
+    private final MessageWriter writer;
+    private final ExchangeSettings settings;
+    private final Holder holder;
+    private final Leases leases;
+    private final AccountTable accounts;
+    private final Contracts contracts;
+    private final Positions positions;
+    private final OrderTable orders;
+    private final CreditCheck credit;
+    private final OrderLifecycle lifecycle;
+    private final ParkedRequests parkedRequests;
+    private final Cancellations cancellations;
+    private final CancelOnDisconnect cancelOnDisconnect;
+    private final RequestDispatcher dispatcher;
+    private final GatewayReader reader;
+    private final PendingRequests pendingRequests = new PendingRequests();
+    private final GatewayCounters counters = new GatewayCounters();
+    private final RequestDeduplicator deduplicator = new RequestDeduplicator();
+
+    private final RequestBatchDecoder batch = new RequestBatchDecoder();
+    private final OrderFilledDecoder filled = new OrderFilledDecoder();
+    private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
+    private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
+    private final MarkDecoder mark = new MarkDecoder();
+    private final RequestDeduplicator.RequestHandler batchHandler = this::applyBatchRequest;
+    private long batchClientId;
+    private long nowNs;
+    private long wallTimeUs;
+
+    public Gateway(
+            int index,
+            GroupLayout layout,
+            Exchange exchange,
+            OpeningAllocation opening,
+            AllocationPolicy policy,
+            Outbox outbox,
+            GatewayListener listener) {
+        this.layout = layout;
+        writer = new MessageWriter(outbox);
+        settings = new ExchangeSettings(exchange.referenceData());
+        holder = new Holder(index, layout, opening, policy, outbox, this::onClaimResolved);
+        leases = new Leases(layout, outbox, writer);
+        accounts = new AccountTable(index, layout, settings, holder);
+        contracts = new Contracts(settings);
+        positions = new Positions(index, exchange);
+        orders = new OrderTable(accounts);
+        credit = new CreditCheck(holder, leases, counters);
+        var engines = new EngineChannels(layout, exchange.referenceData(), outbox, writer);
+        var events = new EventWriter(contracts, counters, listener);
+        lifecycle =
+                new OrderLifecycle(accounts, contracts, positions, orders, pendingRequests, holder, engines, events);
+        var admission =
+                new Admission(contracts, positions, orders, pendingRequests, credit, engines, lifecycle, events);
+        parkedRequests = new ParkedRequests(admission, credit, policy.parkTimeoutNs());
+        cancellations =
+                new Cancellations(accounts, contracts, orders, pendingRequests, parkedRequests, lifecycle, events);
+        cancelOnDisconnect = new CancelOnDisconnect(cancellations);
+        dispatcher = new RequestDispatcher(accounts, parkedRequests, cancellations, listener);
+        reader = new GatewayReader(
+                settings, accounts, contracts, positions, orders, holder, credit, parkedRequests, counters);
+    }
+
+    public GatewayReader getView() {
+        return reader;
+    }
+
+    /** Returns the gateway's slices, for reads only. */
+    public Holder getHolder() {
+        return holder;
+    }
+
+    public ReferenceData getReferenceData() {
+        return settings.getReferenceData();
+    }
+
+    public int getEpoch() {
+        return holder.getEpoch();
+    }
+
+    /** Returns whether the gateway held the lease of every shard in the latest entry. */
+    public boolean isReady() {
+        return leases.areAllHeld();
+    }
+
+    /** Returns the position of the next account event. */
+    public long getEventPosition() {
+        return counters.eventCount;
+    }
+
+    /** Returns the id of the client's first request that is not applied yet. */
+    public long getNextRequestId(long clientId) {
+        return deduplicator.getNextRequestId(clientId);
+    }
+
+    @Override
+    public void beginEntry(long logTimeNs, long wallTimeUs) {
+        this.nowNs = logTimeNs;
+        this.wallTimeUs = wallTimeUs;
+        holder.beginEntry(logTimeNs);
+        leases.beginEntry(logTimeNs);
+        parkedRequests.beginEntry(logTimeNs);
+    }
+
+    @Override
+    public void onLeaderChange() {
+        leases.dropAll();
+        cancelOnDisconnect.onLeaderChange(nowNs);
+    }
+
+    @Override
+    public void onCommand(DirectBuffer buffer, int offset, int length) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case RequestBatchDecoder.TEMPLATE_ID -> {
+                batchClientId = wrapDecoder(batch, buffer, offset).clientId();
+                deduplicator.applyBatch(buffer, offset, length, batchHandler);
+            }
+            case ClientConnectedDecoder.TEMPLATE_ID ->
+                cancelOnDisconnect.onConnected(wrapDecoder(new ClientConnectedDecoder(), buffer, offset)
+                        .clientId());
+            case ClientDisconnectedDecoder.TEMPLATE_ID ->
+                cancelOnDisconnect.onDisconnected(wrapDecoder(new ClientDisconnectedDecoder(), buffer, offset)
+                        .clientId());
+            default -> throw Invariant.createViolation("a gateway cannot handle command template " + templateId);
+        }
+    }
+
+    /**
+     * Applies one request within an entry, for an enclosing state machine that removes duplicates itself.
+     *
+     * @param requestId any value but 0. The answer carries it
+     */
+    public void applyRequest(long clientId, long requestId, DirectBuffer buffer, int offset) {
+        dispatcher.dispatch(clientId, requestId, buffer, offset);
+    }
+
+    @Override
+    public void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case OrderRemovedDecoder.TEMPLATE_ID -> lifecycle.onRemoved(wrapDecoder(removed, buffer, offset));
+            case OrderAmendedDecoder.TEMPLATE_ID -> lifecycle.onAmended(wrapDecoder(amended, buffer, offset));
+            case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
+            case MarkDecoder.TEMPLATE_ID ->
+                contracts.setMark(wrapDecoder(mark, buffer, offset).contract(), mark.price());
+            case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
+            default -> onControlMessage(sourceGroup, buffer, offset);
+        }
+    }
+
+    @Override
+    public void endEntry() {
+        leases.sendRenewals(holder.getEpoch());
+        cancelOnDisconnect.endEntry(nowNs);
+        parkedRequests.endEntry();
+        holder.endEntry();
+    }
+
+    @Override
+    public long getNextDeadlineNs() {
+        return Math.min(
+                Math.min(holder.getNextDeadlineNs(), leases.getNextDeadlineNs()),
+                Math.min(parkedRequests.getNextDeadlineNs(), cancelOnDisconnect.getNextDeadlineNs()));
+    }
+
+    @Override
+    public void writeSnapshot(DataOutput output) throws IOException {
+        output.writeByte(SNAPSHOT_VERSION);
+        settings.writeSnapshot(output);
+        holder.writeSnapshot(output);
+        deduplicator.writeSnapshot(output);
+        counters.writeSnapshot(output);
+        leases.writeSnapshot(output);
+        credit.writeSnapshot(output);
+        contracts.writeSnapshot(output);
+        positions.writeSnapshot(output);
+        accounts.writeSnapshot(output);
+        orders.writeSnapshot(output);
+        pendingRequests.writeSnapshot(output, orders);
+        parkedRequests.writeSnapshot(output);
+        cancelOnDisconnect.writeSnapshot(output);
+    }
+
+    @Override
+    public void readSnapshot(DataInput input) throws IOException {
+        int version = input.readUnsignedByte();
+        if (version != SNAPSHOT_VERSION) {
+            throw new IOException("gateway snapshot has format version " + version + ", expected " + SNAPSHOT_VERSION);
+        }
+        settings.readSnapshot(input);
+        holder.readSnapshot(input);
+        deduplicator.readSnapshot(input);
+        counters.readSnapshot(input);
+        leases.readSnapshot(input);
+        credit.readSnapshot(input);
+        contracts.readSnapshot(input);
+        positions.readSnapshot(input);
+        accounts.readSnapshot(input);
+        orders.readSnapshot(input);
+        pendingRequests.readSnapshot(input, orders);
+        parkedRequests.readSnapshot(input, accounts);
+        cancelOnDisconnect.readSnapshot(input);
+    }
+
+    private void applyBatchRequest(long requestId, DirectBuffer buffer, int offset) {
+        dispatcher.dispatch(batchClientId, requestId, buffer, offset);
+    }
+
+    private void onClaimResolved(long account, ClaimResult result) {
+        parkedRequests.onClaimResolved(accounts.getAccount(Math.toIntExact(account)), result);
+    }
+
+    private void onControlMessage(int sourceGroup, DirectBuffer buffer, int offset) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case LeaseGrantDecoder.TEMPLATE_ID -> {
+                LeaseGrantDecoder grant = wrapDecoder(new LeaseGrantDecoder(), buffer, offset);
+                leases.onGrant(layout.getIndexInRole(sourceGroup), grant.requestTimeNs());
+                parkedRequests.retryLeaseWaits();
+            }
+            case EpochFencedDecoder.TEMPLATE_ID -> onEpochFenced(wrapDecoder(new EpochFencedDecoder(), buffer, offset));
+            case MarginCallStatusDecoder.TEMPLATE_ID -> {
+                MarginCallStatusDecoder status = wrapDecoder(new MarginCallStatusDecoder(), buffer, offset);
+                credit.setMarginCall(status.member(), status.inMarginCall() == Flag.TRUE);
+            }
+            case ReduceFrozenDecoder.TEMPLATE_ID -> {
+                ReduceFrozenDecoder target = wrapDecoder(new ReduceFrozenDecoder(), buffer, offset);
+                cancellations.reduceFrozen(target.member(), target.maxFrozen(), holder.getEpoch());
+            }
+            case CorrectionNoticeDecoder.TEMPLATE_ID -> {
+                CorrectionNoticeDecoder notice = wrapDecoder(new CorrectionNoticeDecoder(), buffer, offset);
+                counters.correctionDelayUs = wallTimeUs - notice.markWallTimeUs();
+            }
+            default -> onOperatorChange(sourceGroup, buffer, offset);
+        }
+    }
+
+    /** The engines cancel the orders of the fenced epoch, and the holder drops what those release. */
+    private void onEpochFenced(EpochFencedDecoder fence) {
+        if (fence.epoch() >= holder.getEpoch()) {
+            leases.dropAll();
+            holder.advanceEpoch(fence.epoch() + 1);
+        }
+    }
+
+    private void onOperatorChange(int sourceGroup, DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case ReferenceChangeDecoder.TEMPLATE_ID -> {
+                settings.applyReferenceChange(buffer, offset);
+                accounts.applySettings();
+            }
+            case KillSwitchDecoder.TEMPLATE_ID -> {
+                settings.applyKillSwitch(buffer, offset);
+                accounts.applySettings();
+                cancellations.cancelBlockedAccounts();
+            }
+            case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
+            case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
+            case ChangeEndDecoder.TEMPLATE_ID ->
+                ExchangeSettings.acknowledgeChange(sourceGroup, buffer, offset, writer);
+            default -> throw Invariant.createViolation("a gateway cannot handle message template " + templateId);
+        }
+    }
+
+    /** Each engine expires the orders that precede {@code DayClosed} in its channel. */
+    private void closeDay(CloseDayDecoder message) {
+        parkedRequests.rejectAll((account, request) -> true, Reason.EXPIRED);
+        DayClosedEncoder dayClosed = writer.begin(new DayClosedEncoder()).tradingDay(message.tradingDay());
+        for (int engine = 0; engine < layout.engineCount(); engine++) {
+            writer.send(layout.getEngineGroup(engine), dayClosed);
+        }
+    }
+}

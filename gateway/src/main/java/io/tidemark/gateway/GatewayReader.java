@@ -1,0 +1,252 @@
+package io.tidemark.gateway;
+
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.admin.GatewayQuery;
+import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.HeldFunds;
+import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a gateway's state between entries, without changing it. */
+public final class GatewayReader implements GroupView.GatewayView {
+    private static final Comparator<Order> BY_ACCOUNT_AND_ID =
+            Comparator.<Order>comparingInt(order -> order.account).thenComparingLong(order -> order.orderId);
+
+    private final ExchangeSettings settings;
+    private final AccountTable accounts;
+    private final Contracts contracts;
+    private final Positions positions;
+    private final OrderTable orders;
+    private final Holder holder;
+    private final CreditCheck credit;
+    private final ParkedRequests parkedRequests;
+    private final GatewayCounters counters;
+
+    GatewayReader(
+            ExchangeSettings settings,
+            AccountTable accounts,
+            Contracts contracts,
+            Positions positions,
+            OrderTable orders,
+            Holder holder,
+            CreditCheck credit,
+            ParkedRequests parkedRequests,
+            GatewayCounters counters) {
+        this.settings = settings;
+        this.accounts = accounts;
+        this.contracts = contracts;
+        this.positions = positions;
+        this.orders = orders;
+        this.holder = holder;
+        this.credit = credit;
+        this.parkedRequests = parkedRequests;
+        this.counters = counters;
+    }
+
+    public long getMark(int contract) {
+        return contracts.getMark(contract);
+    }
+
+    public boolean isInMarginCall(int member) {
+        return credit.isInMarginCall(member);
+    }
+
+    /** Returns the cents that the member's live orders freeze, those of a fenced epoch included. */
+    public long getFrozenFunds(int member) {
+        MemberState state = accounts.findMember(member);
+        return state == null ? 0 : state.frozen;
+    }
+
+    public long getIdleFunds(int member) {
+        return holder.getIdle(ResourceIds.getFunds(member));
+    }
+
+    public int getLiveOrderCount() {
+        return orders.getOrderCount();
+    }
+
+    public int getParkedRequestCount() {
+        return parkedRequests.getRequestCount();
+    }
+
+    /** Returns the number of requests that were checked against the slices. */
+    public long getCreditCheckCount() {
+        return counters.sliceHitCount + counters.sliceMissCount;
+    }
+
+    /** Returns the number of credit checks that were decided without the ledger. */
+    public long getSliceHitCount() {
+        return counters.sliceHitCount;
+    }
+
+    /** Returns the indexes of the member's accounts on this gateway, in ascending order. */
+    public int[] listAccounts(int member) {
+        MemberState state = accounts.findMember(member);
+        return state == null
+                ? new int[0]
+                : state.accounts.stream().mapToInt(account -> account.index).toArray();
+    }
+
+    /** Returns the sequence number of the last event of one of this gateway's accounts, or 0. */
+    public long getLastSequence(int account) {
+        return accounts.getAccount(account).lastSequence;
+    }
+
+    /** Returns the id of the last accepted order of one of this gateway's accounts, or 0. */
+    public long getLastOrderId(int account) {
+        return accounts.getAccount(account).lastOrderId;
+    }
+
+    /** Returns the positions of this gateway's accounts. The caller must not change them. */
+    public PositionStore getPositions() {
+        return positions.getHeld();
+    }
+
+    /** Returns the member's orders by account and order id. */
+    public List<LiveOrder> listLiveOrders(int member) {
+        return selectOrders(member, order -> true, Integer.MAX_VALUE).stream()
+                .map(LiveOrder::copyOf)
+                .toList();
+    }
+
+    @Override
+    public Counters getCounters() {
+        return new Counters(
+                Map.ofEntries(
+                        Map.entry(Counters.ORDERS, counters.getOrderCount()),
+                        Map.entry(Counters.SLICE_HITS, counters.sliceHitCount),
+                        Map.entry(Counters.SLICE_MISSES, counters.sliceMissCount),
+                        Map.entry(Counters.LEDGER_REQUESTS, holder.getRequestCount()),
+                        Map.entry(Counters.CORRECTION_DELAY, counters.correctionDelayUs),
+                        Map.entry("accepted_orders_total", counters.acceptedCount),
+                        Map.entry("order_fills_total", counters.fillCount),
+                        Map.entry("live_orders", (long) getLiveOrderCount()),
+                        Map.entry("parked_requests", (long) getParkedRequestCount()),
+                        Map.entry("epoch", (long) holder.getEpoch())),
+                counters.getRejectCountsByCode());
+    }
+
+    @Override
+    public @Nullable String findTokenHash(String member) {
+        return settings.findTokenHash(member);
+    }
+
+    @Override
+    public List<HeldFunds> listHeldFunds(@Nullable String member) {
+        IntStream members = member == null
+                ? accounts.getMembers().stream().mapToInt(state -> state.index)
+                : IntStream.of(settings.getReferenceData().requireMember(member));
+        return members.mapToObj(index -> new HeldFunds(index, getIdleFunds(index), getFrozenFunds(index)))
+                .toList();
+    }
+
+    @Override
+    public long getIdleLots(long resource) {
+        boolean isValid = resource >= 0
+                && ResourceIds.getProduct(resource)
+                        < settings.getReferenceData().getProductCount();
+        return isValid ? holder.getIdle(resource) : 0;
+    }
+
+    @Override
+    public Page<GatewayQuery.OpenOrder> listOrders(GatewayQuery.ListOrders query) {
+        int member = settings.getReferenceData().requireMember(query.member());
+        IntPredicate isSelected = createAccountFilter(member, query.account());
+        List<Order> selection = selectOrders(
+                member,
+                order -> isSelected.test(order.account) && isAtOrAfter(query.start(), order.account, order.orderId),
+                Page.MAX_ROW_COUNT + 1);
+        Order next = selection.size() > Page.MAX_ROW_COUNT ? selection.get(Page.MAX_ROW_COUNT) : null;
+        return new Page<>(
+                selection.stream()
+                        .limit(Page.MAX_ROW_COUNT)
+                        .map(this::toOpenOrder)
+                        .toList(),
+                next == null ? null : new Page.Cursor(next.account, next.orderId));
+    }
+
+    @Override
+    public Page<GatewayQuery.AccountPosition> listPositions(GatewayQuery.ListPositions query) {
+        ReferenceData referenceData = settings.getReferenceData();
+        int member = referenceData.requireMember(query.member());
+        IntPredicate isSelected = createAccountFilter(member, query.account());
+        PositionStore store = positions.getHeld();
+        List<GatewayQuery.AccountPosition> rows = new ArrayList<>();
+        for (int account : IntStream.of(listAccounts(member)).filter(isSelected).toArray()) {
+            for (int entry = 0; entry < store.getEntryCount(account); entry++) {
+                int contract = store.getEntryContract(account, entry);
+                if (rows.size() == Page.MAX_ROW_COUNT) {
+                    return new Page<>(rows, new Page.Cursor(account, contract));
+                }
+                if (isAtOrAfter(query.start(), account, contract)) {
+                    rows.add(new GatewayQuery.AccountPosition(
+                            referenceData.getAccountName(account),
+                            referenceData.getContract(contract).name(),
+                            store.getEntryLongLots(account, entry),
+                            store.getEntryShortLots(account, entry)));
+                }
+            }
+        }
+        return new Page<>(rows, null);
+    }
+
+    /** Returns the first {@code maxCount} matching orders by account and order id, without sorting the others. */
+    private List<Order> selectOrders(int member, Predicate<Order> filter, int maxCount) {
+        TreeSet<Order> selection = new TreeSet<>(BY_ACCOUNT_AND_ID);
+        MemberState state = accounts.findMember(member);
+        if (state != null) {
+            orders.forEachOrder(state, order -> {
+                if (filter.test(order) && selection.add(order) && selection.size() > maxCount) {
+                    selection.pollLast();
+                }
+            });
+        }
+        return List.copyOf(selection);
+    }
+
+    /** An account of another member gets the same error as an unknown one, so a query does not reveal its name. */
+    private IntPredicate createAccountFilter(int member, @Nullable String accountName) {
+        if (accountName == null) {
+            return account -> true;
+        }
+        ReferenceData referenceData = settings.getReferenceData();
+        int selectedAccount = referenceData.findAccount(accountName);
+        if (selectedAccount == ReferenceData.NOT_FOUND || referenceData.getAccountMember(selectedAccount) != member) {
+            throw new InvalidInputException("unknown account " + Decimals.quote(accountName));
+        }
+        return account -> account == selectedAccount;
+    }
+
+    private GatewayQuery.OpenOrder toOpenOrder(Order order) {
+        return new GatewayQuery.OpenOrder(
+                settings.getReferenceData().getAccountName(order.account),
+                order.orderId,
+                contracts.getContract(order.contract).name(),
+                order.getSide(),
+                order.getEffect(),
+                order.getTimeInForce(),
+                order.price,
+                order.quantity,
+                order.filledQuantity,
+                order.frozen);
+    }
+
+    private static boolean isAtOrAfter(Page.Cursor start, int account, long key) {
+        return account > start.index() || (account == start.index() && key >= start.key());
+    }
+}

@@ -1,0 +1,44 @@
+package io.tidemark.gateway;
+
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.Slice;
+import io.tidemark.margin.LimitScope;
+
+/** Caches the position limit slices of one member or account group, so that the order path needs no hash lookup. */
+final class LimitSlices {
+    private static final Slice[] NO_SLICES = {};
+
+    /** The ledger shard that lends these slices. */
+    final int shard;
+
+    private final Holder holder;
+    private final LimitScope scope;
+    private final int owner;
+    private final int productCount;
+
+    /** By product and side. Allocated on first use, because most groups never trade on a given day. */
+    private Slice[] slices = NO_SLICES;
+
+    LimitSlices(Holder holder, LimitScope scope, int owner, int shard, int productCount) {
+        this.holder = holder;
+        this.scope = scope;
+        this.owner = owner;
+        this.shard = shard;
+        this.productCount = productCount;
+    }
+
+    Slice getSlice(int product, boolean isLong) {
+        int index = 2 * product + (isLong ? 1 : 0);
+        if (slices.length == 0) {
+            slices = new Slice[2 * productCount];
+        }
+        if (slices[index] == null) {
+            slices[index] = holder.getSlice(
+                    scope == LimitScope.MEMBER
+                            ? ResourceIds.getMemberLimit(owner, product, isLong)
+                            : ResourceIds.getGroupLimit(owner, product, isLong));
+        }
+        return slices[index];
+    }
+}

@@ -1,0 +1,39 @@
+package io.tidemark.gateway;
+
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A member that has accounts on this gateway. */
+final class MemberState {
+    final int index;
+    final LimitSlices limits;
+
+    /** In index order. */
+    final List<AccountState> accounts = new ArrayList<>();
+
+    /** The sum of {@link Order#frozen} over the member's orders. */
+    long frozen;
+
+    /** Owned by {@link OrderTable}. */
+    int newestOrderSlot;
+
+    private final Holder holder;
+    private @Nullable Slice funds;
+
+    MemberState(int index, LimitSlices limits, Holder holder) {
+        this.index = index;
+        this.limits = limits;
+        this.holder = holder;
+    }
+
+    Slice getFundsSlice() {
+        if (funds == null) {
+            funds = holder.getSlice(ResourceIds.getFunds(index));
+        }
+        return funds;
+    }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.gateway;
+
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An accepted order that has not ended. Instances are pooled and refer to each other by slot, so the order path stores
+ * no references that the garbage collector would have to track.
+ */
+final class Order {
+    /** Identifies the order at its engine. A later order has a larger key. */
+    long key;
+
+    long orderId;
+    long clientId;
+
+    // The version that the engine has confirmed. The price of a market order is the daily limit.
+    long price;
+    long freezePrice;
+    long lotMargin;
+    int quantity;
+
+    int filledQuantity;
+
+    /** The cents that the order holds, for the confirmed version and the unconfirmed ones. */
+    long frozen;
+
+    /** The lots that the order holds: of the position limits if it opens, and of the position if it closes. */
+    int heldLots;
+
+    int account;
+    int contract;
+    int epoch;
+    boolean isBuy;
+    boolean isOpening;
+    boolean isMarket;
+    boolean isImmediateOrCancel;
+
+    /** The client's cancel that the {@code cancelled} event will answer, or 0. */
+    long cancelRequestId;
+
+    /** The requests that wait for the engine, oldest first. */
+    @Nullable
+    PendingRequest firstPending;
+
+    // Slots, owned by OrderTable. A free order uses nextInBucket for the free list.
+    int nextInBucket;
+    int olderOfMember;
+    int newerOfMember;
+
+    private short cancelReason;
+
+    /** Returns why the gateway has asked the engine to remove the order, or {@code NONE}. */
+    Reason getCancelReason() {
+        return Reason.get(cancelReason);
+    }
+
+    void setCancelReason(Reason reason) {
+        cancelReason = reason.value();
+    }
+
+    boolean isBeingCancelled() {
+        return cancelReason != Reason.NONE.value();
+    }
+
+    /** Returns whether the order opens or closes long lots. */
+    boolean isLongSide() {
+        return isBuy == isOpening;
+    }
+
+    int getOpenQuantity() {
+        return quantity - filledQuantity;
+    }
+
+    Side getSide() {
+        return isBuy ? Side.BUY : Side.SELL;
+    }
+
+    Effect getEffect() {
+        return isOpening ? Effect.OPEN : Effect.CLOSE;
+    }
+
+    TimeInForce getTimeInForce() {
+        return isImmediateOrCancel ? TimeInForce.IOC : TimeInForce.DAY;
+    }
+
+    /** Writes all but the key, the links and the pending requests. */
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(orderId);
+        output.writeLong(clientId);
+        output.writeLong(price);
+        output.writeLong(freezePrice);
+        output.writeLong(lotMargin);
+        output.writeInt(quantity);
+        output.writeInt(filledQuantity);
+        output.writeLong(frozen);
+        output.writeInt(heldLots);
+        output.writeInt(account);
+        output.writeInt(contract);
+        output.writeInt(epoch);
+        output.writeBoolean(isBuy);
+        output.writeBoolean(isOpening);
+        output.writeBoolean(isMarket);
+        output.writeBoolean(isImmediateOrCancel);
+        output.writeLong(cancelRequestId);
+        output.writeShort(cancelReason);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        orderId = input.readLong();
+        clientId = input.readLong();
+        price = input.readLong();
+        freezePrice = input.readLong();
+        lotMargin = input.readLong();
+        quantity = input.readInt();
+        filledQuantity = input.readInt();
+        frozen = input.readLong();
+        heldLots = input.readInt();
+        account = input.readInt();
+        contract = input.readInt();
+        epoch = input.readInt();
+        isBuy = input.readBoolean();
+        isOpening = input.readBoolean();
+        isMarket = input.readBoolean();
+        isImmediateOrCancel = input.readBoolean();
+        cancelRequestId = input.readLong();
+        cancelReason = input.readShort();
+    }
+}

@@ -1,0 +1,220 @@
+package io.tidemark.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.escrow.ClaimResult;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.replication.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/**
+ * The slow path. An account whose request waits for credit or a lease has a queue, in which its later new orders and
+ * replaces wait too, so that they are decided in order of arrival. Other accounts are not delayed.
+ */
+final class ParkedRequests {
+    static final int MAX_COUNT_PER_ACCOUNT = 1 << 14;
+    private static final int MAX_COUNT = 1 << 16;
+
+    /** Bounds a request's total wait in a queue that keeps moving, as a multiple of the park timeout. */
+    private static final int MAX_WAIT_FACTOR = 20;
+
+    private final Admission admission;
+    private final CreditCheck credit;
+    private final long parkTimeoutNs;
+    private final Set<AccountState> parkedAccounts = new LinkedHashSet<>();
+    private int requestCount;
+
+    /** No later than the first timeout of a wait for a lease. */
+    private long leaseDeadlineNs = StateMachine.NO_DEADLINE;
+
+    private long nowNs;
+
+    ParkedRequests(Admission admission, CreditCheck credit, long parkTimeoutNs) {
+        this.admission = admission;
+        this.credit = credit;
+        this.parkTimeoutNs = parkTimeoutNs;
+    }
+
+    void beginEntry(long nowNs) {
+        this.nowNs = nowNs;
+    }
+
+    int getRequestCount() {
+        return requestCount;
+    }
+
+    /** Decides the request if it need not wait. Returns false if it was parked, so that the caller cannot reuse it. */
+    boolean decideOrPark(Request request, AccountState account) {
+        request.arrivalNs = nowNs;
+        request.creditDeadlineNs = nowNs + parkTimeoutNs;
+        if (account.queue == null && admission.tryDecide(request, account)) {
+            return true;
+        }
+        // An account's first request may always wait, so that the queues of others cannot cause its rejection.
+        if (account.queue != null
+                && (requestCount >= MAX_COUNT || account.queue.getLength() == MAX_COUNT_PER_ACCOUNT)) {
+            admission.reject(request, account, Reason.OVERLOADED);
+            return true;
+        }
+        enqueue(request, account);
+        scheduleLeaseTimeout(account);
+        return false;
+    }
+
+    void onClaimResolved(AccountState account, ClaimResult result) {
+        RequestQueue queue = getQueue(account);
+        if (result != ClaimResult.UNAVAILABLE) {
+            queue.progressTimeNs = nowNs;
+        }
+        Reason outcome = credit.completeClaim(queue.getFirst().pins, result);
+        if (outcome != Reason.NONE) {
+            reject(queue.getFirst(), account, outcome);
+        }
+        resume(account);
+    }
+
+    /** Evaluates the requests that wait for a lease again. */
+    void retryLeaseWaits() {
+        if (leaseDeadlineNs == StateMachine.NO_DEADLINE) {
+            return;
+        }
+        leaseDeadlineNs = StateMachine.NO_DEADLINE;
+        for (AccountState account : List.copyOf(parkedAccounts)) {
+            if (isWaitingForLease(account)) {
+                getQueue(account).progressTimeNs = nowNs;
+                resume(account);
+            }
+        }
+    }
+
+    /** Rejects the parked requests of one order. */
+    void rejectOrder(AccountState account, long orderId, Reason reason) {
+        if (account.queue != null) {
+            rejectAndResume(account.queue.listRequests(orderId), account, reason);
+        }
+    }
+
+    /** Rejects the parked requests that {@code filter} selects. */
+    void rejectAll(BiPredicate<AccountState, Request> filter, Reason reason) {
+        for (AccountState account : List.copyOf(parkedAccounts)) {
+            List<Request> requests = getQueue(account).listRequests().stream()
+                    .filter(request -> filter.test(account, request))
+                    .toList();
+            rejectAndResume(requests, account, reason);
+        }
+    }
+
+    void endEntry() {
+        if (nowNs >= leaseDeadlineNs) {
+            retryLeaseWaits();
+        }
+    }
+
+    long getNextDeadlineNs() {
+        return leaseDeadlineNs;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(leaseDeadlineNs);
+        output.writeInt(parkedAccounts.size());
+        for (AccountState account : parkedAccounts) {
+            output.writeInt(account.index);
+            output.writeInt(getQueue(account).getLength());
+            for (Request request : getQueue(account).listRequests()) {
+                request.writeSnapshot(output);
+            }
+            output.writeLong(getQueue(account).progressTimeNs);
+        }
+    }
+
+    void readSnapshot(DataInput input, AccountTable accounts) throws IOException {
+        leaseDeadlineNs = input.readLong();
+        for (int remainingAccounts = input.readInt(); remainingAccounts > 0; remainingAccounts--) {
+            AccountState account = accounts.getAccount(input.readInt());
+            for (int remainingRequests = input.readInt(); remainingRequests > 0; remainingRequests--) {
+                Request request = new Request();
+                request.readSnapshot(input);
+                enqueue(request, account);
+            }
+            getQueue(account).progressTimeNs = input.readLong();
+        }
+    }
+
+    private void enqueue(Request request, AccountState account) {
+        if (account.queue == null) {
+            account.queue = new RequestQueue();
+            parkedAccounts.add(account);
+        }
+        account.queue.add(request);
+        requestCount++;
+    }
+
+    private void dequeue(Request request, AccountState account) {
+        getQueue(account).remove(request);
+        requestCount--;
+    }
+
+    private void reject(Request request, AccountState account, Reason reason) {
+        dequeue(request, account);
+        admission.reject(request, account, reason);
+    }
+
+    /** {@code requests} are in queue order. */
+    private void rejectAndResume(List<Request> requests, AccountState account, Reason reason) {
+        boolean includesFirst =
+                !requests.isEmpty() && requests.get(0) == getQueue(account).getFirst();
+        for (Request request : requests) {
+            reject(request, account, reason);
+        }
+        if (includesFirst) {
+            resume(account);
+        }
+    }
+
+    /** Decides the account's requests until one has to wait. The first must have no pending claim. */
+    private void resume(AccountState account) {
+        RequestQueue queue = getQueue(account);
+        while (queue.getLength() > 0) {
+            Request request = queue.getFirst();
+            request.creditDeadlineNs = computeCreditDeadlineNs(request, queue);
+            if (!admission.tryDecide(request, account)) {
+                scheduleLeaseTimeout(account);
+                return;
+            }
+            dequeue(request, account);
+        }
+        account.queue = null;
+        parkedAccounts.remove(account);
+    }
+
+    /**
+     * The timeout starts again with each answer of the ledger, so a burst whose orders each need a round trip is not
+     * rejected for its length. Without answers it runs from the arrival, so a whole queue fails within one timeout.
+     */
+    private long computeCreditDeadlineNs(Request request, RequestQueue queue) {
+        return Math.min(
+                Math.max(request.arrivalNs, queue.progressTimeNs) + parkTimeoutNs,
+                request.arrivalNs + MAX_WAIT_FACTOR * parkTimeoutNs);
+    }
+
+    private void scheduleLeaseTimeout(AccountState account) {
+        if (isWaitingForLease(account)) {
+            long timeoutNs = getQueue(account).getFirst().arrivalNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
+            leaseDeadlineNs = Math.min(leaseDeadlineNs, timeoutNs);
+        }
+    }
+
+    private static boolean isWaitingForLease(AccountState account) {
+        return getQueue(account).getFirst().pins.claimedAmount == 0;
+    }
+
+    private static RequestQueue getQueue(AccountState parkedAccount) {
+        return requireNonNull(parkedAccount.queue);
+    }
+}

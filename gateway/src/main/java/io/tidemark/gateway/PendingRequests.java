@@ -1,0 +1,88 @@
+package io.tidemark.gateway;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Invariant;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The pool of {@link PendingRequest}s, and the operations on an order's list of them. */
+final class PendingRequests {
+    static final int MAX_COUNT_PER_ORDER = 1 << 10;
+    private static final int MAX_COUNT = 1 << 19;
+
+    private @Nullable PendingRequest firstFree;
+    private int count;
+
+    boolean hasCapacity(Order order) {
+        int orderCount = 0;
+        for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
+            orderCount++;
+        }
+        return orderCount < MAX_COUNT_PER_ORDER && count < MAX_COUNT;
+    }
+
+    /** Appends a request that freezes nothing. */
+    PendingRequest append(Order order, PendingRequest.Kind kind, long requestId, int quantity, long price) {
+        PendingRequest pending = firstFree != null ? firstFree : new PendingRequest();
+        firstFree = pending.next;
+        count++;
+        pending.kind = kind;
+        pending.requestId = requestId;
+        pending.quantity = quantity;
+        pending.price = price;
+        pending.freezePrice = Messages.NO_PRICE;
+        pending.lotMargin = 0;
+        pending.next = null;
+
+        PendingRequest last = order.firstPending;
+        if (last == null) {
+            order.firstPending = pending;
+        } else {
+            while (last.next != null) {
+                last = last.next;
+            }
+            last.next = pending;
+        }
+        return pending;
+    }
+
+    /** Removes the order's oldest request, which stays readable until the next {@link #append}. */
+    PendingRequest removeFirst(Order order) {
+        PendingRequest pending = order.firstPending;
+        if (pending == null) {
+            throw Invariant.createViolation("order " + order.key + " has a pending request");
+        }
+        order.firstPending = pending.next;
+        pending.next = firstFree;
+        firstFree = pending;
+        count--;
+        return pending;
+    }
+
+    void writeSnapshot(DataOutput output, OrderTable orders) throws IOException {
+        output.writeInt(count);
+        for (Order order : orders.listOrders()) {
+            for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
+                output.writeLong(order.key);
+                output.writeUTF(pending.kind.name());
+                output.writeLong(pending.requestId);
+                output.writeInt(pending.quantity);
+                output.writeLong(pending.price);
+                output.writeLong(pending.freezePrice);
+                output.writeLong(pending.lotMargin);
+            }
+        }
+    }
+
+    void readSnapshot(DataInput input, OrderTable orders) throws IOException {
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            Order order = orders.getByKey(input.readLong());
+            PendingRequest.Kind kind = PendingRequest.Kind.valueOf(input.readUTF());
+            PendingRequest pending = append(order, kind, input.readLong(), input.readInt(), input.readLong());
+            pending.freezePrice = input.readLong();
+            pending.lotMargin = input.readLong();
+        }
+    }
+}

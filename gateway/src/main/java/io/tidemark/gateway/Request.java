@@ -1,0 +1,107 @@
+package io.tidemark.gateway;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.NewOrderDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReplaceOrderDecoder;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** A new order or a replace that the gateway has not decided yet. */
+final class Request {
+    /** The outcome of a request that has to wait. Otherwise {@code NONE} means passed, and the rest are rejections. */
+    static final Reason PARKED = Reason.NULL_VAL;
+
+    boolean isReplace;
+    long clientId;
+    long requestId;
+    long orderId;
+    long quantity;
+    long price;
+    long arrivalNs;
+
+    // Of a new order only.
+    int contract;
+    boolean isBuy;
+    boolean isAutomaticEffect;
+    boolean isImmediateOrCancel;
+
+    /** For the effect {@code auto}, the result of the latest evaluation. */
+    boolean isOpening;
+
+    /** The freeze price of the latest evaluation, or {@link Messages#NO_PRICE}. */
+    long freezePrice;
+
+    /** The log time until which the current evaluation may wait for credit. */
+    long creditDeadlineNs;
+
+    boolean hasWaitedForLedger;
+    final Pins pins = new Pins();
+
+    void readNewOrder(NewOrderDecoder message) {
+        reset(message.orderId(), message.quantity(), message.price());
+        isReplace = false;
+        contract = message.contract();
+        isBuy = message.sideRaw() == Side.BUY.value();
+        isAutomaticEffect = message.effectRaw() == Effect.AUTO.value();
+        isOpening = message.effectRaw() != Effect.CLOSE.value();
+        isImmediateOrCancel = message.timeInForceRaw() == TimeInForce.IOC.value() || price == Messages.NO_PRICE;
+    }
+
+    void readReplace(ReplaceOrderDecoder message) {
+        reset(message.orderId(), message.quantity(), message.price());
+        isReplace = true;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeBoolean(isReplace);
+        output.writeLong(clientId);
+        output.writeLong(requestId);
+        output.writeLong(orderId);
+        output.writeLong(quantity);
+        output.writeLong(price);
+        output.writeLong(arrivalNs);
+        output.writeLong(freezePrice);
+        output.writeBoolean(hasWaitedForLedger);
+        pins.writeSnapshot(output);
+        if (!isReplace) {
+            output.writeInt(contract);
+            output.writeBoolean(isBuy);
+            output.writeBoolean(isAutomaticEffect);
+            output.writeBoolean(isImmediateOrCancel);
+            output.writeBoolean(isOpening);
+        }
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        isReplace = input.readBoolean();
+        clientId = input.readLong();
+        requestId = input.readLong();
+        orderId = input.readLong();
+        quantity = input.readLong();
+        price = input.readLong();
+        arrivalNs = input.readLong();
+        freezePrice = input.readLong();
+        hasWaitedForLedger = input.readBoolean();
+        pins.readSnapshot(input);
+        if (!isReplace) {
+            contract = input.readInt();
+            isBuy = input.readBoolean();
+            isAutomaticEffect = input.readBoolean();
+            isImmediateOrCancel = input.readBoolean();
+            isOpening = input.readBoolean();
+        }
+    }
+
+    private void reset(long orderId, long quantity, long price) {
+        this.orderId = orderId;
+        this.quantity = quantity;
+        this.price = price;
+        freezePrice = Messages.NO_PRICE;
+        hasWaitedForLedger = false;
+    }
+}

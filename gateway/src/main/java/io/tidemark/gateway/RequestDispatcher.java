@@ -1,0 +1,85 @@
+package io.tidemark.gateway;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.CancelOrderDecoder;
+import io.tidemark.protocol.wire.MassCancelDecoder;
+import io.tidemark.protocol.wire.NewOrderDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReplaceOrderDecoder;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the requests of clients and passes each on. */
+final class RequestDispatcher {
+    /** The server overwrites the account or member of a request that it has answered itself with this value. */
+    private static final int ALREADY_ANSWERED = -1;
+
+    private final AccountTable accounts;
+    private final ParkedRequests parkedRequests;
+    private final Cancellations cancellations;
+    private final GatewayListener listener;
+    private final NewOrderDecoder newOrder = new NewOrderDecoder();
+    private final CancelOrderDecoder cancel = new CancelOrderDecoder();
+    private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
+    private final MassCancelDecoder massCancel = new MassCancelDecoder();
+
+    /** Reused until it is parked. */
+    private Request request = new Request();
+
+    RequestDispatcher(
+            AccountTable accounts,
+            ParkedRequests parkedRequests,
+            Cancellations cancellations,
+            GatewayListener listener) {
+        this.accounts = accounts;
+        this.parkedRequests = parkedRequests;
+        this.cancellations = cancellations;
+        this.listener = listener;
+    }
+
+    void dispatch(long clientId, long requestId, DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case NewOrderDecoder.TEMPLATE_ID -> {
+                request.readNewOrder(Messages.wrapDecoder(newOrder, buffer, offset));
+                submitRequest(clientId, requestId, newOrder.account());
+            }
+            case ReplaceOrderDecoder.TEMPLATE_ID -> {
+                request.readReplace(Messages.wrapDecoder(replace, buffer, offset));
+                submitRequest(clientId, requestId, replace.account());
+            }
+            case CancelOrderDecoder.TEMPLATE_ID -> {
+                AccountState account = resolveAccount(
+                        Messages.wrapDecoder(cancel, buffer, offset).account(), requestId);
+                if (account != null) {
+                    cancellations.cancelOrder(account, cancel.orderId(), requestId);
+                }
+            }
+            case MassCancelDecoder.TEMPLATE_ID -> {
+                if (Messages.wrapDecoder(massCancel, buffer, offset).member() != ALREADY_ANSWERED) {
+                    listener.onRequestResult(requestId, cancellations.applyMassCancel(massCancel));
+                }
+            }
+            default -> throw Invariant.createViolation("a gateway cannot handle request template " + templateId);
+        }
+    }
+
+    private void submitRequest(long clientId, long requestId, int accountIndex) {
+        AccountState account = resolveAccount(accountIndex, requestId);
+        request.clientId = clientId;
+        request.requestId = requestId;
+        if (account != null && !parkedRequests.decideOrPark(request, account)) {
+            request = new Request();
+        }
+    }
+
+    /** Returns the account, or null after answering the request. */
+    private @Nullable AccountState resolveAccount(int accountIndex, long requestId) {
+        AccountState account = accounts.findAccount(accountIndex);
+        if (account == null && accountIndex != ALREADY_ANSWERED) {
+            listener.onRequestResult(requestId, Reason.UNKNOWN_ACCOUNT);
+        }
+        return account;
+    }
+}

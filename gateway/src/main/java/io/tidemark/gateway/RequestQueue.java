@@ -1,0 +1,52 @@
+package io.tidemark.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The undecided requests of one account, in order of arrival. A cancel finds those of its order in constant time. */
+final class RequestQueue {
+    private final Set<Request> requests = new LinkedHashSet<>();
+    private final Long2ObjectHashMap<Deque<Request>> requestsByOrderId = new Long2ObjectHashMap<>();
+
+    /** The log time at which the ledger last answered the first request. */
+    long progressTimeNs;
+
+    int getLength() {
+        return requests.size();
+    }
+
+    Request getFirst() {
+        return requests.iterator().next();
+    }
+
+    List<Request> listRequests() {
+        return List.copyOf(requests);
+    }
+
+    List<Request> listRequests(long orderId) {
+        Deque<Request> orderRequests = requestsByOrderId.get(orderId);
+        return orderRequests == null ? List.of() : List.copyOf(orderRequests);
+    }
+
+    void add(Request request) {
+        requests.add(request);
+        requestsByOrderId
+                .computeIfAbsent(request.orderId, orderId -> new ArrayDeque<>(1))
+                .add(request);
+    }
+
+    void remove(Request request) {
+        requests.remove(request);
+        Deque<Request> orderRequests = requireNonNull(requestsByOrderId.get(request.orderId));
+        orderRequests.remove(request);
+        if (orderRequests.isEmpty()) {
+            requestsByOrderId.remove(request.orderId);
+        }
+    }
+}
