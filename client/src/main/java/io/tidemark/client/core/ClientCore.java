@@ -1,5 +1,6 @@
 package io.tidemark.client.core;
 
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminRequest;
@@ -69,6 +70,10 @@ public final class ClientCore implements Closeable {
         this.listener = listener;
         sessionsByGroup = new GroupSession[directory.getLayout().getGroupCount()];
         selector = Selector.open();
+    }
+
+    public GroupLayout getLayout() {
+        return directory.getLayout();
     }
 
     /** Opens a session before the first request to {@code group}. At a gateway this subscribes to its events. */

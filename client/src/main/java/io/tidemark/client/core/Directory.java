@@ -25,16 +25,22 @@ public final class Directory {
 
     private final long clusterId;
     private final GroupLayout layout;
-    private final List<Endpoint> nodes = new ArrayList<>();
-    private final List<Contract> contracts = new ArrayList<>();
-    private final Map<String, Contract> contractsByName = new HashMap<>();
-    private final Map<String, Member> membersByName = new LinkedHashMap<>();
-    private final Map<String, Account> accountsByName = new LinkedHashMap<>();
-    private final Int2ObjectHashMap<Account> accountsByIndex = new Int2ObjectHashMap<>();
+    private final List<Endpoint> nodes;
+    private final List<Contract> contracts;
+    private final Map<String, Contract> contractsByName;
+    private final Map<String, Member> membersByName;
+    private final Map<String, Account> accountsByName;
+    private final Int2ObjectHashMap<Account> accountsByIndex;
 
     Directory(long clusterId, DirectoryDecoder message) {
         this.clusterId = clusterId;
         layout = new GroupLayout(message.gatewayCount(), message.engineCount(), message.shardCount());
+        nodes = new ArrayList<>();
+        contracts = new ArrayList<>();
+        contractsByName = new HashMap<>();
+        membersByName = new LinkedHashMap<>();
+        accountsByName = new LinkedHashMap<>();
+        accountsByIndex = new Int2ObjectHashMap<>();
         for (var row : message.nodes()) {
             nodes.add(new Endpoint(row.host(), row.port()));
         }
@@ -55,6 +61,25 @@ public final class Directory {
             accountsByIndex.put(account.index(), account);
             accountsByName.put(account.name(), account);
         }
+    }
+
+    private Directory(Directory source, List<Endpoint> nodes) {
+        this.nodes = List.copyOf(nodes);
+        clusterId = source.clusterId;
+        layout = source.layout;
+        contracts = source.contracts;
+        contractsByName = source.contractsByName;
+        membersByName = source.membersByName;
+        accountsByName = source.accountsByName;
+        accountsByIndex = source.accountsByIndex;
+    }
+
+    /** Returns a copy that reaches the nodes at other addresses, such as those of a proxy. */
+    public Directory withNodes(List<Endpoint> addresses) {
+        if (addresses.size() != nodes.size()) {
+            throw new IllegalArgumentException("expected " + nodes.size() + " addresses, got " + addresses.size());
+        }
+        return new Directory(this, addresses);
     }
 
     public long getClusterId() {

@@ -13,7 +13,9 @@ import java.net.ConnectException;
 import java.nio.channels.Selector;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -48,11 +50,34 @@ public final class NodeProbe implements Closeable {
 
     /** Returns the status of each node, which is empty if it refuses the connection or does not answer in time. */
     public List<Optional<NodeStatus>> queryStatuses(Duration timeout) throws IOException {
-        return queryStatuses(timeout, statuses -> false);
+        return queryStatusesUntil(timeout, statuses -> false);
+    }
+
+    /**
+     * Returns the status of each group's leader, by group, without waiting for the followers. The probe's endpoints
+     * must be all nodes, in order.
+     */
+    public Map<Integer, NodeStatus> queryLeaders(Duration timeout) throws IOException {
+        int groupCount = nodes.size() / Directory.REPLICA_COUNT;
+        return selectLeaders(
+                queryStatusesUntil(timeout, statuses -> selectLeaders(statuses).size() == groupCount));
+    }
+
+    /** Of the statuses of all nodes, returns for each group the one that claims to lead in the highest term. */
+    public static Map<Integer, NodeStatus> selectLeaders(List<Optional<NodeStatus>> statuses) {
+        Map<Integer, NodeStatus> leaders = new HashMap<>();
+        for (int node = 0; node < statuses.size(); node++) {
+            int group = node / Directory.REPLICA_COUNT;
+            statuses.get(node)
+                    .filter(NodeStatus::isLeader)
+                    .ifPresent(status -> leaders.merge(
+                            group, status, (first, second) -> first.term() > second.term() ? first : second));
+        }
+        return leaders;
     }
 
     /** Also returns as soon as the statuses received so far satisfy {@code isSufficient}. */
-    public List<Optional<NodeStatus>> queryStatuses(
+    public List<Optional<NodeStatus>> queryStatusesUntil(
             Duration timeout, Predicate<List<Optional<NodeStatus>>> isSufficient) throws IOException {
         NodeConnection.pollAll(selector, 0);
         nodes.forEach(ProbedNode::requestStatus);

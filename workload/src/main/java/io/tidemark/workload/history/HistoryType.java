@@ -1,8 +1,7 @@
 package io.tidemark.workload.history;
 
 import io.tidemark.protocol.wire.EventType;
-import io.tidemark.protocol.wire.Reason;
-import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.workload.tape.Action;
 
 /** The {@code type} column of a history: the tape actions, then what a client receives. */
 public enum HistoryType {
@@ -46,10 +45,18 @@ public enum HistoryType {
         };
     }
 
-    public static HistoryType fromTransferResult(TransferType transferType, Reason reason) {
-        if (transferType == TransferType.DEPOSIT) {
-            return reason == Reason.NONE ? DEPOSITED : DEPOSIT_REJECTED;
-        }
-        return reason == Reason.NONE ? WITHDRAWN : WITHDRAW_REJECTED;
+    public static HistoryType fromAction(Action action) {
+        return valueOf(action.name());
+    }
+
+    public static HistoryType fromAnswer(Action action, boolean isRejected) {
+        return switch (action) {
+            case NEW -> isRejected ? REJECTED : ACCEPTED;
+            case CANCEL -> isRejected ? CANCEL_REJECTED : CANCELLED;
+            case REPLACE -> isRejected ? REPLACE_REJECTED : REPLACED;
+            case DEPOSIT -> isRejected ? DEPOSIT_REJECTED : DEPOSITED;
+            case WITHDRAW -> isRejected ? WITHDRAW_REJECTED : WITHDRAWN;
+            case MARK -> throw new IllegalArgumentException("a mark has no received row");
+        };
     }
 }

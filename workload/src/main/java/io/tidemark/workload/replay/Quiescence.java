@@ -1,0 +1,85 @@
+package io.tidemark.workload.replay;
+
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.Directory;
+import io.tidemark.client.core.NodeProbe;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the last events that the answered requests cause. An accepted order may still be in the channel to its engine,
+ * wait there for a top-up, or have a fill in the channel back. So each round waits until every gateway's channels have
+ * been empty and then every engine's, and rounds repeat until no gateway has a new event.
+ */
+final class Quiescence {
+    /** Ends the wait while a group is unavailable or other clients keep the channels busy. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    /** Longer than an order waits for credit. */
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(150);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+
+    private final long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+    private final NodeProbe probe;
+    private final GroupLayout layout;
+
+    private Quiescence(NodeProbe probe, GroupLayout layout) {
+        this.probe = probe;
+        this.layout = layout;
+    }
+
+    /** Returns the final event position of each gateway that has a leader. */
+    static Map<Integer, Long> awaitEventPositions(ClientConfig operatorConfig, Directory directory) throws IOException {
+        try (var probe = new NodeProbe(operatorConfig, directory.getNodes())) {
+            return new Quiescence(probe, directory.getLayout()).awaitStablePositions();
+        }
+    }
+
+    private Map<Integer, Long> awaitStablePositions() throws IOException {
+        Map<Integer, Long> positions = runRound();
+        Map<Integer, Long> previousPositions;
+        do {
+            LockSupport.parkNanos(ROUND_INTERVAL.toNanos());
+            previousPositions = positions;
+            positions = runRound();
+        } while (!positions.equals(previousPositions) && !hasTimedOut());
+        return positions;
+    }
+
+    private Map<Integer, Long> runRound() throws IOException {
+        awaitEmptyChannels(Role.GATEWAY);
+        awaitEmptyChannels(Role.ENGINE);
+        Map<Integer, Long> positions = new HashMap<>();
+        probe.queryLeaders(STATUS_TIMEOUT).forEach((group, leader) -> positions.put(group, leader.eventPosition()));
+        return positions;
+    }
+
+    private void awaitEmptyChannels(Role role) throws IOException {
+        Set<Integer> busyGroups = IntStream.range(0, layout.getGroupCount())
+                .filter(group -> layout.getRole(group) == role)
+                .boxed()
+                .collect(Collectors.toCollection(HashSet::new));
+        while (!busyGroups.isEmpty() && !hasTimedOut()) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            probe.queryLeaders(STATUS_TIMEOUT).forEach((group, leader) -> {
+                if (leader.channelBacklogBytes() == 0) {
+                    busyGroups.remove(group);
+                }
+            });
+        }
+    }
+
+    private boolean hasTimedOut() {
+        return System.nanoTime() - deadlineNs >= 0;
+    }
+}
