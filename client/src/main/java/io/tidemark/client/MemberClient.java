@@ -4,6 +4,7 @@ import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
+import io.tidemark.client.desk.MemberQueries;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Set;
@@ -76,6 +77,11 @@ public final class MemberClient implements AutoCloseable {
         return agent.submitOrderRequest(
                 account.gateway(),
                 core -> core.sendReplace(account.gateway(), account.index(), orderId, quantity, wirePrice));
+    }
+
+    /** Returns the blocking queries for the member's own funds, positions, live orders and statements. */
+    public MemberQueries getQueries() {
+        return new MemberQueries(agent);
     }
 
     /** Returns the contracts and the member's accounts, as last loaded. */

@@ -4,18 +4,32 @@ import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.admin.FeedPosition;
+import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.HeldFunds;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
+import io.tidemark.protocol.wire.ChangeEndDecoder;
+import io.tidemark.protocol.wire.CloseDayDecoder;
+import io.tidemark.protocol.wire.DayClosedDecoder;
+import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FenceDecoder;
+import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.Side;
@@ -26,19 +40,25 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine of one matching engine: the authority on the fills and the marks of its contracts. */
-public final class Engine implements StateMachine {
+public final class Engine implements StateMachine, GroupView.EngineView {
     private final int index;
     private final long parkTimeoutNs;
-    private final ReferenceData openingReferenceData;
+    private final GroupLayout layout;
+    private final ExchangeSettings settings;
+    private final MessageWriter writer;
     private final EngineListener listener;
     private final Holder holder;
     private final OrderTable orders;
     private final Reporter reporter;
     private final MarkPublisher marks;
     private final Matcher matcher;
+    private final DayCloser dayCloser;
     private final RequestDeduplicator requests = new RequestDeduplicator();
     private final int[] firstUnfencedEpoch;
 
@@ -59,14 +79,16 @@ public final class Engine implements StateMachine {
             EngineListener listener) {
         this.index = index;
         this.parkTimeoutNs = policy.parkTimeoutNs();
-        this.openingReferenceData = exchange.referenceData();
+        this.layout = layout;
         this.listener = listener;
-        MessageWriter writer = new MessageWriter(outbox);
+        settings = new ExchangeSettings(exchange.referenceData());
+        writer = new MessageWriter(outbox);
         holder = new Holder(layout.getEngineGroup(index), layout, opening, policy, outbox, this::onClaimResolved);
         orders = new OrderTable(layout.gatewayCount());
         reporter = new Reporter(layout, writer);
-        marks = new MarkPublisher(layout, openingReferenceData.getContractCount(), outbox, writer);
-        matcher = new Matcher(index, openingReferenceData, orders, holder, reporter, marks);
+        marks = new MarkPublisher(layout, exchange.referenceData().getContractCount(), outbox, writer);
+        matcher = new Matcher(index, exchange.referenceData(), orders, holder, reporter, marks);
+        dayCloser = new DayCloser(index, layout.gatewayCount(), orders, matcher, marks, reporter);
         firstUnfencedEpoch = new int[layout.gatewayCount()];
     }
 
@@ -76,7 +98,7 @@ public final class Engine implements StateMachine {
     }
 
     public ReferenceData getReferenceData() {
-        return matcher.getReferenceData();
+        return settings.getReferenceData();
     }
 
     public long getTradeCount() {
@@ -95,6 +117,7 @@ public final class Engine implements StateMachine {
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         nowNs = logTimeNs;
         holder.beginEntry(logTimeNs);
+        marks.beginEntry(wallTimeUs);
     }
 
     @Override
@@ -115,7 +138,8 @@ public final class Engine implements StateMachine {
             case AmendOrderDecoder.TEMPLATE_ID ->
                 onAmend(sourceGroup, Messages.wrapDecoder(amendDecoder, buffer, offset));
             case FenceDecoder.TEMPLATE_ID -> onFence(Messages.wrapDecoder(fenceDecoder, buffer, offset));
-            default -> holder.onMessage(buffer, offset);
+            case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
+            default -> onChangeMessage(sourceGroup, buffer, offset);
         }
     }
 
@@ -135,9 +159,12 @@ public final class Engine implements StateMachine {
         for (int epoch : firstUnfencedEpoch) {
             output.writeInt(epoch);
         }
+        settings.writeSnapshot(output);
+        dayCloser.writeSnapshot(output);
         requests.writeSnapshot(output);
         holder.writeSnapshot(output);
         marks.writeSnapshot(output);
+        reporter.writeSnapshot(output);
         matcher.writeSnapshot(output);
     }
 
@@ -146,10 +173,77 @@ public final class Engine implements StateMachine {
         for (int gateway = 0; gateway < firstUnfencedEpoch.length; gateway++) {
             firstUnfencedEpoch[gateway] = input.readInt();
         }
+        settings.readSnapshot(input);
+        matcher.setReferenceData(settings.getReferenceData());
+        dayCloser.readSnapshot(input);
         requests.readSnapshot(input);
         holder.readSnapshot(input);
         marks.readSnapshot(input);
+        reporter.readSnapshot(input);
         matcher.readSnapshot(input);
+    }
+
+    @Override
+    public Counters getCounters() {
+        return new Counters(
+                Map.of(
+                        Counters.LEDGER_REQUESTS,
+                        holder.getRequestCount(),
+                        "trades_total",
+                        getTradeCount(),
+                        "book_orders",
+                        (long) getLiveOrderCount()),
+                Map.of());
+    }
+
+    @Override
+    public @Nullable String findTokenHash(String member) {
+        return settings.findTokenHash(member);
+    }
+
+    @Override
+    public List<HeldFunds> listHeldFunds(@Nullable String member) {
+        IntStream members = member == null
+                ? IntStream.range(0, getReferenceData().getMemberCount())
+                : IntStream.of(getReferenceData().requireMember(member));
+        return members.mapToObj(
+                        memberIndex -> new HeldFunds(memberIndex, holder.getIdle(ResourceIds.getFunds(memberIndex)), 0))
+                .toList();
+    }
+
+    @Override
+    public List<FeedPosition> listFeedPositions() {
+        return IntStream.range(0, layout.shardCount())
+                .mapToObj(shard -> new FeedPosition(
+                        reporter.getFillCount(shard), marks.countSentAndDue(layout.getShardGroup(shard))))
+                .toList();
+    }
+
+    /** Applies part of an operator's change that shard 0 rolls out. */
+    private void onChangeMessage(int sourceGroup, DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case ReferenceChangeDecoder.TEMPLATE_ID -> {
+                settings.applyReferenceChange(buffer, offset);
+                matcher.setReferenceData(settings.getReferenceData());
+            }
+            case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
+            case SetMarkDecoder.TEMPLATE_ID -> {
+                SetMarkDecoder mark = Messages.wrapDecoder(setMarkDecoder, buffer, offset);
+                marks.recordOperatorMark(mark.contract(), mark.price());
+            }
+            case CloseDayDecoder.TEMPLATE_ID ->
+                dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
+                        .tradingDay());
+            case DayClosedDecoder.TEMPLATE_ID ->
+                dayCloser.onGatewayClosed(
+                        sourceGroup,
+                        Messages.wrapDecoder(new DayClosedDecoder(), buffer, offset)
+                                .tradingDay());
+            case ChangeEndDecoder.TEMPLATE_ID ->
+                ExchangeSettings.acknowledgeChange(sourceGroup, buffer, offset, writer);
+            default -> throw Invariant.createViolation("an engine cannot handle template " + templateId);
+        }
     }
 
     private void onPlace(int gateway, PlaceOrderDecoder message) {
@@ -168,6 +262,8 @@ public final class Engine implements StateMachine {
         order.isImmediateOrCancel = message.timeInForce() == TimeInForce.IOC;
         if (order.epoch < firstUnfencedEpoch[gateway]) {
             matcher.end(order, Reason.GATEWAY_FENCED);
+        } else if (dayCloser.isBehind(gateway)) {
+            matcher.end(order, Reason.EXPIRED);
         } else {
             matcher.place(order);
         }

@@ -26,17 +26,24 @@ final class MarkPublisher {
     private final MessageWriter writer;
     private final MarkEncoder encoder = new MarkEncoder();
     private final long[] marks;
+    private final long[] sentCountsByGroup;
     private final BitSet markedContracts = new BitSet();
     private final BitSet changedContracts = new BitSet();
     private final BitSet skippedGroups = new BitSet();
     private boolean hasOperatorMark;
     private long nextPublicationNs;
+    private long wallTimeUs;
 
     MarkPublisher(GroupLayout layout, int contractCount, Outbox outbox, MessageWriter writer) {
         this.layout = layout;
         this.outbox = outbox;
         this.writer = writer;
         this.marks = new long[contractCount];
+        this.sentCountsByGroup = new long[layout.getGroupCount()];
+    }
+
+    void beginEntry(long entryWallTimeUs) {
+        wallTimeUs = entryWallTimeUs;
     }
 
     void recordTrade(int contract, long price) {
@@ -50,6 +57,16 @@ final class MarkPublisher {
     void recordOperatorMark(int contract, long price) {
         recordTrade(contract, price);
         hasOperatorMark = true;
+    }
+
+    /** Sends every mark to every shard at once, also to one that is not responsive. */
+    void sendAllToShards() {
+        layout.listGroups(Role.LEDGER).forEach(group -> sendMarks(group, markedContracts));
+    }
+
+    /** Returns how many marks {@code group} must have received in all to know the current ones. */
+    long countSentAndDue(int group) {
+        return sentCountsByGroup[group] + (skippedGroups.get(group) ? markedContracts : changedContracts).cardinality();
     }
 
     void endEntry(long nowNs) {
@@ -79,6 +96,7 @@ final class MarkPublisher {
         }
         for (int group = 0; group < layout.getGroupCount(); group++) {
             output.writeBoolean(skippedGroups.get(group));
+            output.writeLong(sentCountsByGroup[group]);
         }
     }
 
@@ -91,6 +109,7 @@ final class MarkPublisher {
         }
         for (int group = 0; group < layout.getGroupCount(); group++) {
             skippedGroups.set(group, input.readBoolean());
+            sentCountsByGroup[group] = input.readLong();
         }
     }
 
@@ -113,8 +132,10 @@ final class MarkPublisher {
             writer.begin(encoder)
                     .price(marks[contract])
                     .contract(contract)
-                    .fromOperator(Messages.toFlag(hasOperatorMark));
+                    .fromOperator(Messages.toFlag(hasOperatorMark))
+                    .wallTimeUs(wallTimeUs);
             writer.send(group, encoder);
+            sentCountsByGroup[group]++;
         }
     }
 }

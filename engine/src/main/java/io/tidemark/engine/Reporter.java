@@ -3,7 +3,9 @@ package io.tidemark.engine;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.wire.BarrierEncoder;
+import io.tidemark.protocol.wire.DayClosedEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedEncoder;
 import io.tidemark.protocol.wire.FillReportEncoder;
@@ -12,11 +14,16 @@ import io.tidemark.protocol.wire.OrderFilledEncoder;
 import io.tidemark.protocol.wire.OrderRemovedEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Tells gateways and ledger shards what happened to orders. */
 final class Reporter {
     private final GroupLayout layout;
     private final MessageWriter writer;
+    private final long[] fillCountsByShard;
     private final OrderFilledEncoder filled = new OrderFilledEncoder();
     private final OrderRemovedEncoder removed = new OrderRemovedEncoder();
     private final OrderAmendedEncoder amended = new OrderAmendedEncoder();
@@ -27,6 +34,7 @@ final class Reporter {
     Reporter(GroupLayout layout, MessageWriter writer) {
         this.layout = layout;
         this.writer = writer;
+        fillCountsByShard = new long[layout.shardCount()];
     }
 
     /** Reports one side of a trade. {@code lotMargin} is the margin of one lot at {@code price}. */
@@ -54,10 +62,10 @@ final class Reporter {
                 .side(order.isBuy ? Side.BUY : Side.SELL)
                 .effect(order.isOpening ? Effect.OPEN : Effect.CLOSE);
         int memberShard = layout.getOwnerShard(referenceData.getAccountMember(order.account));
-        writer.send(layout.getShardGroup(memberShard), fillReport);
+        sendFillReport(memberShard);
         int accountGroup = referenceData.getAccountGroup(order.account);
         if (accountGroup != ReferenceData.NO_GROUP && layout.getOwnerShard(accountGroup) != memberShard) {
-            writer.send(layout.getShardGroup(layout.getOwnerShard(accountGroup)), fillReport);
+            sendFillReport(layout.getOwnerShard(accountGroup));
         }
     }
 
@@ -74,9 +82,35 @@ final class Reporter {
     }
 
     void sendBarriers(int gateway, int epoch) {
-        writer.begin(barrier).gateway(gateway).epoch(epoch);
-        for (int shard = 0; shard < layout.shardCount(); shard++) {
-            writer.send(layout.getShardGroup(shard), barrier);
+        sendToShards(writer.begin(barrier).gateway(gateway).epoch(epoch));
+    }
+
+    void sendDayClosed(int tradingDay) {
+        sendToShards(writer.begin(new DayClosedEncoder()).tradingDay(tradingDay));
+    }
+
+    long getFillCount(int shard) {
+        return fillCountsByShard[shard];
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        for (long fillCount : fillCountsByShard) {
+            output.writeLong(fillCount);
         }
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        for (int shard = 0; shard < fillCountsByShard.length; shard++) {
+            fillCountsByShard[shard] = input.readLong();
+        }
+    }
+
+    private void sendFillReport(int shard) {
+        fillCountsByShard[shard]++;
+        writer.send(layout.getShardGroup(shard), fillReport);
+    }
+
+    private void sendToShards(MessageEncoderFlyweight message) {
+        layout.listGroups(Role.LEDGER).forEach(group -> writer.send(group, message));
     }
 }

@@ -168,9 +168,7 @@ final class CommandPlanner {
 
     private BitSet selectGroups(Role role) {
         BitSet groups = new BitSet();
-        IntStream.range(0, shard.layout.getGroupCount())
-                .filter(group -> shard.layout.getRole(group) == role)
-                .forEach(groups::set);
+        shard.layout.listGroups(role).forEach(groups::set);
         return groups;
     }
 

@@ -290,6 +290,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
+    public ExchangeInfo.MemberLocation locateMember(LedgerRequest.LocateMember query) {
+        return reports.locateMember(query);
+    }
+
+    @Override
     public ExchangeInfo getExchange() {
         return reports.describeExchange(settlement.getTradingDay());
     }

@@ -8,13 +8,16 @@ import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.Product;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.PartyType;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +68,25 @@ final class LedgerReports {
                     account.gateway(),
                     group);
         });
+    }
+
+    ExchangeInfo.MemberLocation locateMember(LedgerRequest.LocateMember query) {
+        ReferenceData referenceData = shard.getReferenceData();
+        int member = referenceData.requireMember(query.member());
+        IntStream accounts = query.account() == null
+                ? IntStream.range(0, referenceData.getAccountCount())
+                : IntStream.of(referenceData.findAccount(query.account()));
+        BitSet gateways = new BitSet();
+        accounts.filter(account ->
+                        account != ReferenceData.NOT_FOUND && referenceData.getAccountMember(account) == member)
+                .map(referenceData::getAccountGateway)
+                .forEach(gateways::set);
+        if (query.account() != null && gateways.isEmpty()) {
+            throw new InvalidInputException(
+                    "member '" + query.member() + "' has no account " + Decimals.quote(query.account()));
+        }
+        return new ExchangeInfo.MemberLocation(
+                shard.layout.getOwnerShard(member), gateways.stream().boxed().toList());
     }
 
     ExchangeInfo describeExchange(int tradingDay) {

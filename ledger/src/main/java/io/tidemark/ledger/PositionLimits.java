@@ -126,7 +126,7 @@ final class PositionLimits {
     }
 
     private Usage computeUsage(long resource, long heldLots) {
-        return new Usage(resource, heldLots == 0 ? 0 : (double) heldLots / getLimit(resource));
+        return new Usage(resource, LedgerLimit.computeHeldFraction(heldLots, getLimit(resource)));
     }
 
     private LedgerLimit describeLimit(long resource) {

@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import java.util.stream.IntStream;
+
 /**
  * Numbers the replica groups of a cluster from 0: gateways, then engines, then ledger shards. A gateway's group number
  * therefore equals its gateway number.
@@ -41,5 +43,10 @@ public record GroupLayout(int gatewayCount, int engineCount, int shardCount) {
     /** Returns a name such as {@code engine-3}. */
     public String getGroupName(int group) {
         return getRole(group).getCode() + "-" + getIndexInRole(group);
+    }
+
+    /** Returns the numbers of the groups that have {@code role}. */
+    public IntStream listGroups(Role role) {
+        return IntStream.range(0, getGroupCount()).filter(group -> getRole(group) == role);
     }
 }

@@ -37,4 +37,6 @@ public record ExchangeInfo(int tradingDay, List<ProductInfo> products, List<Cont
             String account, int accountIndex, String member, int memberIndex, int gateway, String group) {}
 
     public record KillSwitchInfo(Scope scope, String id) {}
+
+    public record MemberLocation(int shard, List<Integer> gateways) {}
 }

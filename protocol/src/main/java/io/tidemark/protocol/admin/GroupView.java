@@ -51,6 +51,8 @@ public interface GroupView {
 
         Statement getStatement(LedgerRequest.GetStatement query);
 
+        ExchangeInfo.MemberLocation locateMember(LedgerRequest.LocateMember query);
+
         ExchangeInfo getExchange();
 
         List<ExchangeInfo.KillSwitchInfo> listKillSwitches();

@@ -14,4 +14,9 @@ public record LedgerLimit(
         long resource,
         long limit,
         long held,
-        long outstanding) {}
+        long outstanding) {
+    /** Returns the key by which limits are ranked. It is infinite for lots held under a limit of 0. */
+    public static double computeHeldFraction(long held, long limit) {
+        return held == 0 ? 0 : (double) held / limit;
+    }
+}

@@ -114,6 +114,14 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
+    /** Finds the groups that serve a member, or only its {@code account} if that is given. */
+    record LocateMember(String member, @Nullable String account) implements MemberQuery<ExchangeInfo.MemberLocation> {
+        @Override
+        public ExchangeInfo.MemberLocation readFrom(LedgerView ledger) {
+            return ledger.locateMember(this);
+        }
+    }
+
     record GetExchange() implements LedgerRequest<ExchangeInfo> {
         @Override
         public boolean isAllowedFor(Principal principal) {

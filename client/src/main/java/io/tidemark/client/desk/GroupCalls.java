@@ -1,0 +1,136 @@
+package io.tidemark.client.desk;
+
+import io.tidemark.client.AdminCaller;
+import io.tidemark.client.OutcomeUnknownException;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Blocking requests to one or many groups. */
+final class GroupCalls {
+    /** Covers several failovers of a group whose answer is required. */
+    static final Duration REQUIRED_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Covers one failover of a group that the result can do without. */
+    private static final Duration OPTIONAL_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    @FunctionalInterface
+    interface Poll<T> {
+        T readValue() throws IOException;
+    }
+
+    private final AdminCaller caller;
+
+    GroupCalls(AdminCaller caller) {
+        this.caller = caller;
+    }
+
+    GroupLayout getLayout() {
+        return caller.getLayout();
+    }
+
+    <R> R callGroup(int group, AdminRequest<R> request) throws IOException {
+        return awaitResult(caller.call(group, request, REQUIRED_TIMEOUT));
+    }
+
+    <R> R callAuthority(LedgerRequest<R> request) throws IOException {
+        return callGroup(getAuthorityGroup(), request);
+    }
+
+    int getAuthorityGroup() {
+        return getLayout().getShardGroup(LedgerRequest.AUTHORITY_SHARD);
+    }
+
+    /** Calls the shards concurrently and concatenates their results. */
+    <T> Stream<T> callShards(LedgerRequest<List<T>> request) throws IOException {
+        return awaitRows(getLayout()
+                .listGroups(Role.LEDGER)
+                .mapToObj(group -> caller.call(group, request, REQUIRED_TIMEOUT))
+                .toList());
+    }
+
+    /** Calls {@code groups} concurrently, and returns the results of those that answer in time, by group. */
+    <R> SortedMap<Integer, R> callReachable(IntStream groups, AdminRequest<R> request) throws IOException {
+        Map<Integer, CompletableFuture<R>> calls = new HashMap<>();
+        groups.forEach(group -> calls.put(group, caller.call(group, request, OPTIONAL_TIMEOUT)));
+        SortedMap<Integer, R> results = new TreeMap<>();
+        for (Map.Entry<Integer, CompletableFuture<R>> call : calls.entrySet()) {
+            try {
+                results.put(call.getKey(), awaitResult(call.getValue()));
+            } catch (OutcomeUnknownException timeout) {
+                // The missing key tells the caller that the group is unreachable.
+            }
+        }
+        return results;
+    }
+
+    /** Reads all pages from each of {@code groups} concurrently, and concatenates the rows. */
+    <T> Stream<T> readPages(IntStream groups, Function<Page.Cursor, AdminRequest<Page<T>>> queryAt) throws IOException {
+        return awaitRows(groups.mapToObj(group -> appendPages(group, queryAt, Page.Cursor.START, new ArrayList<>()))
+                .toList());
+    }
+
+    /** Polls with a growing interval. Returns the first value that satisfies {@code isDone}, or the last at the timeout. */
+    static <T> T pollUntil(T firstValue, Poll<T> poll, Predicate<T> isDone, Duration timeout) throws IOException {
+        long startNs = System.nanoTime();
+        T value = firstValue;
+        for (long elapsedNs = 0;
+                !isDone.test(value) && elapsedNs < timeout.toNanos();
+                elapsedNs = System.nanoTime() - startNs) {
+            LockSupport.parkNanos(Math.min(MAX_POLL_INTERVAL_NS, MIN_POLL_INTERVAL_NS + elapsedNs / 4));
+            value = poll.readValue();
+        }
+        return value;
+    }
+
+    /** Waits for {@code call}, and throws its exception unwrapped. */
+    static <R> R awaitResult(CompletableFuture<R> call) throws IOException {
+        try {
+            return call.join();
+        } catch (CompletionException failure) {
+            if (failure.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+        }
+    }
+
+    private <T> CompletableFuture<List<T>> appendPages(
+            int group, Function<Page.Cursor, AdminRequest<Page<T>>> queryAt, Page.Cursor start, List<T> rows) {
+        return caller.call(group, queryAt.apply(start), REQUIRED_TIMEOUT).thenCompose(page -> {
+            rows.addAll(page.rows());
+            return page.next() == null
+                    ? CompletableFuture.completedFuture(rows)
+                    : appendPages(group, queryAt, page.next(), rows);
+        });
+    }
+
+    private static <T> Stream<T> awaitRows(List<CompletableFuture<List<T>>> calls) throws IOException {
+        List<T> rows = new ArrayList<>();
+        for (CompletableFuture<List<T>> call : calls) {
+            rows.addAll(awaitResult(call));
+        }
+        return rows.stream();
+    }
+}

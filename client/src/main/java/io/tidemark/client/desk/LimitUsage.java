@@ -1,0 +1,11 @@
+package io.tidemark.client.desk;
+
+import io.tidemark.protocol.admin.Scope;
+
+/**
+ * One side of one position limit, in weighted lots.
+ *
+ * @param working the lots of live opening orders. The lots lent to an unreachable gateway count as working
+ */
+public record LimitUsage(
+        Scope scope, String id, String product, boolean longSide, long limit, long held, long working) {}

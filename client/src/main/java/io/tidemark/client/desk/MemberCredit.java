@@ -1,0 +1,20 @@
+package io.tidemark.client.desk;
+
+import io.tidemark.protocol.admin.FixedPoint.Cents;
+import java.util.List;
+
+/** Where a member's recorded equity is: in the shard's {@code pool}, collected, or in {@code holdings}. */
+public record MemberCredit(MemberFigures figures, @Cents long pool, List<Holding> holdings) {
+    /**
+     * The loan to one gateway or engine, in four parts that sum to it.
+     *
+     * @param holder a group name such as {@code gateway-3}
+     * @param inTransit grants, returns and fills that are in a channel
+     */
+    public record Holding(
+            String holder,
+            @Cents long idle,
+            @Cents long frozen,
+            @Cents long inTransit,
+            @Cents long inDoubt) {}
+}

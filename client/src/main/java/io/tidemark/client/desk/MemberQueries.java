@@ -1,0 +1,71 @@
+package io.tidemark.client.desk;
+
+import io.tidemark.client.AdminCaller;
+import io.tidemark.protocol.admin.ExchangeInfo;
+import io.tidemark.protocol.admin.GatewayQuery;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Statement;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries that a member may make about itself, and the risk desk about any member. Thread-safe.
+ *
+ * <p>Every method blocks, so none may be called from an event listener. It throws an {@code InvalidInputException} for
+ * an unknown name or a request that the caller's role does not allow, and an {@code OutcomeUnknownException} if a group
+ * whose answer is required stays unreachable.
+ */
+public sealed class MemberQueries permits RiskDesk {
+    final GroupCalls calls;
+
+    public MemberQueries(AdminCaller caller) {
+        calls = new GroupCalls(caller);
+    }
+
+    /** Returns the trading day, the products, and the contracts with their marks. */
+    public ExchangeInfo getExchange() throws IOException {
+        return calls.callAuthority(new LedgerRequest.GetExchange());
+    }
+
+    /** Returns the member's figures as of its latest correction, and where its credit is. */
+    public MemberCredit getCredit(String member) throws IOException {
+        return CreditAggregator.readCredit(calls, member).get(0);
+    }
+
+    /** Lists the accounts of {@code member}, or of all members if it is null. */
+    public List<ExchangeInfo.AccountInfo> listAccounts(@Nullable String member) throws IOException {
+        return calls.readPages(
+                        IntStream.of(calls.getAuthorityGroup()), start -> new LedgerRequest.ListAccounts(member, start))
+                .toList();
+    }
+
+    /** Lists the live orders of {@code account}, or of all of the member's accounts if it is null. */
+    public List<GatewayQuery.OpenOrder> listOrders(String member, @Nullable String account) throws IOException {
+        return calls.readPages(
+                        listGateways(member, account), start -> new GatewayQuery.ListOrders(member, account, start))
+                .toList();
+    }
+
+    /** Lists the positions of {@code account}, or of all of the member's accounts if it is null. */
+    public List<GatewayQuery.AccountPosition> listPositions(String member, @Nullable String account)
+            throws IOException {
+        return calls.readPages(
+                        listGateways(member, account), start -> new GatewayQuery.ListPositions(member, account, start))
+                .toList();
+    }
+
+    /** Returns the statement of a settled day. The current day is {@link ExchangeInfo#tradingDay}. */
+    public Statement getStatement(String member, int tradingDay) throws IOException {
+        int shard = calls.callAuthority(new LedgerRequest.LocateMember(member, null))
+                .shard();
+        return calls.callGroup(
+                calls.getLayout().getShardGroup(shard), new LedgerRequest.GetStatement(member, tradingDay));
+    }
+
+    private IntStream listGateways(String member, @Nullable String account) throws IOException {
+        return calls.callAuthority(new LedgerRequest.LocateMember(member, account)).gateways().stream()
+                .mapToInt(Integer::intValue);
+    }
+}

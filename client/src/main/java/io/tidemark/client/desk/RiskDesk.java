@@ -1,0 +1,184 @@
+package io.tidemark.client.desk;
+
+import io.tidemark.client.OperatorClient;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.admin.ExchangeInfo;
+import io.tidemark.protocol.admin.FeedPosition;
+import io.tidemark.protocol.admin.LedgerLimit;
+import io.tidemark.protocol.admin.LedgerProgress;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.TransferType;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the risk desk does on a running cluster. Changes are recorded under the name of the user who owns
+ * the client's token. Methods block and fail as those of {@link MemberQueries} do. After an {@code
+ * OutcomeUnknownException}, repeat the call with the same key: it takes effect once.
+ */
+public final class RiskDesk extends MemberQueries {
+    /** Long enough for a lost gateway to be fenced and reclaimed, after which no change waits for it. */
+    public static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Exceeds the longest correction cycle. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(3);
+
+    private final OperatorClient client;
+
+    public RiskDesk(OperatorClient client) {
+        super(client);
+        this.client = client;
+    }
+
+    /** Commits {@code command} once per {@code key}, without waiting for it to be in force. */
+    public Change submitCommand(String key, Command command) throws IOException {
+        return calls.callAuthority(new LedgerRequest.Submit(key, command));
+    }
+
+    /**
+     * Commits {@code command} once per {@code key}, and waits until it is in force. The result is rejected with the
+     * cause, completed, or after {@link #COMPLETION_TIMEOUT} still in progress with the names of the awaited groups.
+     */
+    public Change executeCommand(String key, Command command) throws IOException {
+        return GroupCalls.pollUntil(
+                submitCommand(key, command),
+                () -> getChange(key),
+                change -> change.status() != Change.Status.IN_PROGRESS,
+                COMPLETION_TIMEOUT);
+    }
+
+    public Change getChange(String key) throws IOException {
+        return calls.callAuthority(new LedgerRequest.GetChange(key));
+    }
+
+    /**
+     * Lists commands and transfers, newest first.
+     *
+     * @param beforeTimeUs {@code Long.MAX_VALUE} for the first page, then the time of the previous page's last row
+     */
+    public List<Change> listChanges(long beforeTimeUs, int maxCount) throws IOException {
+        return calls.callShards(new LedgerRequest.ListChanges(beforeTimeUs, maxCount))
+                .sorted(Comparator.comparingLong(Change::timeUs).reversed())
+                .limit(maxCount)
+                .toList();
+    }
+
+    /**
+     * Deposits or withdraws once per positive {@code transferId} of the member.
+     *
+     * @return {@code NONE} if the money moved, otherwise the cause of the rejection
+     */
+    public Reason transferFunds(TransferType type, String member, long transferId, long amountCents)
+            throws IOException {
+        return GroupCalls.awaitResult(client.transferFunds(type, member, transferId, amountCents));
+    }
+
+    /**
+     * Waits until the shards' figures reflect every trade and mark that a reachable engine committed before the call.
+     * That takes up to one correction interval, so a display that refreshes by itself does without it.
+     *
+     * @return false if the figures may be stale, because an engine is unreachable or cut off from a shard
+     */
+    public boolean awaitCurrentFigures() throws IOException {
+        GroupLayout layout = calls.getLayout();
+        Map<Integer, List<FeedPosition>> targets =
+                calls.callReachable(layout.listGroups(Role.ENGINE), new AdminRequest.GetEngineProgress());
+        boolean isCurrent = targets.size() == layout.engineCount();
+        // All versions are noted before any is awaited, so that the shards' correction intervals overlap.
+        long[] versions = new long[layout.shardCount()];
+        for (int shard = 0; shard < versions.length; shard++) {
+            Predicate<LedgerProgress> hasReceived = createFeedTest(shard, targets);
+            LedgerProgress progress = awaitProgress(shard, hasReceived);
+            isCurrent &= hasReceived.test(progress);
+            versions[shard] = progress.latestVersion();
+        }
+        for (int shard = 0; shard < versions.length; shard++) {
+            long version = versions[shard];
+            isCurrent &= awaitProgress(shard, progress -> progress.correctedVersion() >= version)
+                            .correctedVersion()
+                    >= version;
+        }
+        return isCurrent;
+    }
+
+    /** Lists all members' figures as of their latest correction, in the order of their creation. */
+    public List<MemberFigures> listMembers() throws IOException {
+        return CreditAggregator.readCredit(calls, null).stream()
+                .map(MemberCredit::figures)
+                .toList();
+    }
+
+    /**
+     * Lists position limits by the fraction of the limit that is held, largest first.
+     *
+     * @param id a member or a group of {@code scope}. If it is null, every shard scans all of its limits
+     */
+    public List<LimitUsage> listLimits(@Nullable Scope scope, @Nullable String id, int maxCount) throws IOException {
+        List<LedgerLimit> limits = calls.callShards(new LedgerRequest.ListLimits(scope, id, maxCount))
+                .sorted(Comparator.comparingDouble(
+                        limit -> -LedgerLimit.computeHeldFraction(limit.held(), limit.limit())))
+                .limit(maxCount)
+                .toList();
+        var idleQuery = new AdminRequest.GetIdleLots(
+                limits.stream().map(LedgerLimit::resource).toList());
+        Collection<List<Long>> idleLots = calls.callReachable(calls.getLayout().listGroups(Role.GATEWAY), idleQuery)
+                .values();
+        return IntStream.range(0, limits.size())
+                .mapToObj(index -> {
+                    LedgerLimit limit = limits.get(index);
+                    long working = Math.max(
+                            0,
+                            limit.outstanding()
+                                    - idleLots.stream()
+                                            .mapToLong(lots -> lots.get(index))
+                                            .sum());
+                    return new LimitUsage(
+                            limit.scope(),
+                            limit.id(),
+                            limit.product(),
+                            limit.longSide(),
+                            limit.limit(),
+                            limit.held(),
+                            working);
+                })
+                .toList();
+    }
+
+    public List<ExchangeInfo.KillSwitchInfo> listKillSwitches() throws IOException {
+        return calls.callAuthority(new LedgerRequest.ListKillSwitches());
+    }
+
+    /** Returns the counters of all reachable groups combined, with the rejects by reason. */
+    public Counters getCounters() throws IOException {
+        return Counters.combine(calls.callReachable(
+                        IntStream.range(0, calls.getLayout().getGroupCount()), new AdminRequest.GetCounters())
+                .values());
+    }
+
+    private Predicate<LedgerProgress> createFeedTest(int shard, Map<Integer, List<FeedPosition>> targetsByEngineGroup) {
+        return progress -> targetsByEngineGroup.entrySet().stream()
+                .allMatch(engine -> progress.feeds()
+                        .get(calls.getLayout().getIndexInRole(engine.getKey()))
+                        .hasReached(engine.getValue().get(shard)));
+    }
+
+    private LedgerProgress awaitProgress(int shard, Predicate<LedgerProgress> isDone) throws IOException {
+        GroupCalls.Poll<LedgerProgress> poll =
+                () -> calls.callGroup(calls.getLayout().getShardGroup(shard), new LedgerRequest.GetLedgerProgress());
+        return GroupCalls.pollUntil(poll.readValue(), poll, isDone, PROGRESS_TIMEOUT);
+    }
+}

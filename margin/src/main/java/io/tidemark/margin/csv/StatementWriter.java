@@ -1,0 +1,58 @@
+package io.tidemark.margin.csv;
+
+import io.tidemark.protocol.admin.Statement;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Writes statements as CSV: for each, one {@code funds} row and then one {@code position} row per contract. */
+public final class StatementWriter {
+    private static final List<String> FUNDS_COLUMNS = List.of(
+            "opening_cash", "deposits", "withdrawals", "profit", "closing_cash", "requirement", "margin_call", "fills");
+    private static final List<String> POSITION_COLUMNS = List.of("contract", "long", "short", "settlement_price");
+    private static final List<String> COLUMNS = Stream.of(
+                    List.of("trading_day", "member", "type"), FUNDS_COLUMNS, POSITION_COLUMNS)
+            .flatMap(List::stream)
+            .toList();
+
+    private StatementWriter() {}
+
+    /** Writes one header row and all of {@code statements}, then closes {@code output}. */
+    public static void writeStatements(List<Statement> statements, OutputStream output) throws IOException {
+        try (CsvWriter writer = new CsvWriter(output, COLUMNS)) {
+            for (Statement statement : statements) {
+                writeStatement(statement, writer);
+            }
+        }
+    }
+
+    private static void writeStatement(Statement statement, CsvWriter writer) throws IOException {
+        startRow(writer, statement, "funds")
+                .addMoney(statement.openingCash())
+                .addMoney(statement.deposits())
+                .addMoney(statement.withdrawals())
+                .addMoney(statement.profit())
+                .addMoney(statement.closingCash())
+                .addMoney(statement.requirement())
+                .addMoney(statement.marginCall())
+                .addLong(statement.fillCount())
+                .addEmpty(POSITION_COLUMNS.size())
+                .endRow();
+        for (Statement.Line line : statement.positions()) {
+            startRow(writer, statement, "position")
+                    .addEmpty(FUNDS_COLUMNS.size())
+                    .addText(line.contract())
+                    .addLong(line.longLots())
+                    .addLong(line.shortLots())
+                    .addPrice(line.settlementPrice())
+                    .endRow();
+        }
+    }
+
+    private static CsvWriter startRow(CsvWriter writer, Statement statement, String type) {
+        return writer.addLong(statement.tradingDay())
+                .addText(statement.member())
+                .addText(type);
+    }
+}
