@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Tidemark.ManifestVersion.class,
         subcommands = {
             GenerateCommand.class,
+            SimulateCommand.class,
             HelpCommand.class,
         })
 public final class Tidemark {

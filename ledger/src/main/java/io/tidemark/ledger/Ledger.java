@@ -249,9 +249,14 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         return getChange(request.key());
     }
 
+    public @Nullable Change findChange(String key) {
+        Change change = changeLog.findCommand(key);
+        return change == null ? null : authority.addProgress(change);
+    }
+
     @Override
     public Change getChange(String key) {
-        Change change = changeLog.findCommand(key);
+        Change change = findChange(key);
         if (change == null) {
             throw new InvalidInputException(
                     shard.index == LedgerRequest.AUTHORITY_SHARD
@@ -259,7 +264,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                             : "commands go to shard " + LedgerRequest.AUTHORITY_SHARD + ", not to shard "
                                     + shard.index);
         }
-        return authority.addProgress(change);
+        return change;
     }
 
     @Override

@@ -1,0 +1,50 @@
+package io.tidemark.simulation;
+
+import io.tidemark.protocol.wire.Reason;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A sent request and, once it has arrived, its answer. */
+public final class Call {
+    private final Request request;
+    private final long sendTimeNs;
+    private @Nullable Reason reason;
+    private long answerTimeNs;
+
+    Call(Request request, long sendTimeNs) {
+        this.request = request;
+        this.sendTimeNs = sendTimeNs;
+    }
+
+    public Request getRequest() {
+        return request;
+    }
+
+    public long getSendTimeNs() {
+        return sendTimeNs;
+    }
+
+    public boolean isAnswered() {
+        return reason != null;
+    }
+
+    /** Returns why the answered request was rejected, or {@code NONE} if it succeeded. */
+    public Reason getReason() {
+        return Objects.requireNonNull(reason, () -> request + " is unanswered");
+    }
+
+    /** Returns the simulated time that the answered request took. */
+    public long getLatencyNs() {
+        return answerTimeNs - sendTimeNs;
+    }
+
+    void setAnswer(Reason answer, long timeNs) {
+        reason = answer;
+        answerTimeNs = timeNs;
+    }
+
+    @Override
+    public String toString() {
+        return request + ": " + (reason == null ? "unanswered" : reason);
+    }
+}

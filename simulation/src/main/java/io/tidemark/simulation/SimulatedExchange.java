@@ -1,0 +1,255 @@
+package io.tidemark.simulation;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.tidemark.engine.Engine;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.Pool;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.gateway.Gateway;
+import io.tidemark.ledger.Ledger;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.LedgerFunds;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.replication.LogFactory;
+import io.tidemark.replication.NodeEnvironment;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ObservedOutbox;
+import io.tidemark.replication.Outbox;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaConfig;
+import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.channel.ChannelState;
+import io.tidemark.replication.entry.ReplicatedState;
+import io.tidemark.replication.simulated.Scheduler;
+import io.tidemark.replication.simulated.SimulatedCluster;
+import io.tidemark.workload.tape.Tape;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+
+/**
+ * A whole exchange in one thread: the production state machines, logs and channels on a simulated clock, network and
+ * disks, and a client of every group. The state that it exposes is the latest committed state of each group.
+ */
+public final class SimulatedExchange {
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    private final Exchange exchange;
+    private final SimulationConfig config;
+    private final GroupLayout layout;
+    private final OpeningAllocation opening;
+    private final SimulatedCluster<StateMachine> cluster;
+    private final List<SimulatedSession> sessions = new ArrayList<>();
+    private final List<GroupMonitor> monitors = new ArrayList<>();
+    private final List<CommitListener> commitListeners = new ArrayList<>();
+    private final List<AccountEvent> events = new ArrayList<>();
+
+    /** Creates the exchange with all nodes stopped. */
+    public SimulatedExchange(Exchange exchange, SimulationConfig config) {
+        this.exchange = exchange;
+        this.config = config;
+        ReferenceData referenceData = exchange.referenceData();
+        layout = new GroupLayout(referenceData.getGatewayCount(), referenceData.getEngineCount(), config.shardCount());
+        opening = new OpeningAllocation(exchange, layout, config.policy());
+        cluster = new SimulatedCluster<>(config.seed(), layout.getGroupCount(), this::createReplica);
+        long latencyNs = config.roundTripTime().toNanos() / 2;
+        cluster.getNetwork().setLatency(latencyNs * 9 / 10, latencyNs / 5);
+        for (int group = 0; group < layout.getGroupCount(); group++) {
+            sessions.add(new SimulatedSession(group, layout.getRole(group), cluster, latencyNs, events::add));
+            monitors.add(createMonitor(group));
+        }
+    }
+
+    /** Starts all nodes, and returns this exchange once every gateway can accept orders. */
+    public SimulatedExchange start() {
+        cluster.startStoppedNodes();
+        waitUntil(
+                "every gateway is ready",
+                () -> IntStream.range(0, layout.gatewayCount())
+                        .allMatch(gateway -> getGateway(gateway).isReady()));
+        waitUntil("every group has a leader", () -> monitors.stream().allMatch(monitor -> monitor.getLastIndex() > 0));
+        return this;
+    }
+
+    public void addCommitListener(CommitListener listener) {
+        commitListeners.add(listener);
+    }
+
+    public Call sendRequest(Request request) {
+        return sessions.get(request.getGroup(getReferenceData(), layout)).sendRequest(request);
+    }
+
+    /** Sends {@code request}, runs until it is answered, and returns {@link Call#getReason}. */
+    public Reason executeRequest(Request request) {
+        Call call = sendRequest(request);
+        waitUntil(request + " is answered", call::isAnswered);
+        return call.getReason();
+    }
+
+    /** Sends each row at its time, counted from now, and returns the answered calls in row order. */
+    public List<Call> playTape(Tape tape) {
+        Scheduler scheduler = cluster.getScheduler();
+        long startNs = scheduler.nanoTime();
+        List<Call> calls = new ArrayList<>(tape.getRowCount());
+        for (int row = 0; row < tape.getRowCount(); row++) {
+            scheduler.runFor(startNs + MICROSECONDS.toNanos(tape.getTimeUs(row)) - scheduler.nanoTime());
+            calls.add(sendRequest(TapeRequests.createRequest(tape, row, getReferenceData())));
+        }
+        waitUntilQuiescent();
+        return calls;
+    }
+
+    public void runFor(Duration duration) {
+        cluster.getScheduler().runFor(duration.toNanos());
+    }
+
+    /** Runs until {@code condition} holds, and fails after three simulated minutes. */
+    public void waitUntil(String description, BooleanSupplier condition) {
+        if (!cluster.getScheduler().runUntil(condition, TIMEOUT.toNanos())) {
+            throw Invariant.createViolation(description + " within " + TIMEOUT.toSeconds() + " s");
+        }
+    }
+
+    /** Runs until every request is answered, no message is in transit and every event has been received. */
+    public void waitUntilQuiescent() {
+        for (SimulatedSession session : sessions) {
+            if (!cluster.getScheduler().runUntil(session::isIdle, TIMEOUT.toNanos())) {
+                throw Invariant.createViolation("every request is answered: "
+                        + session.listUnansweredCalls().get(0));
+            }
+        }
+        waitUntil("every message is delivered", this::areChannelsEmpty);
+        runFor(config.roundTripTime());
+    }
+
+    /** Returns all received events in order of arrival. The list grows as the exchange runs. */
+    public List<AccountEvent> getEvents() {
+        return Collections.unmodifiableList(events);
+    }
+
+    public GroupLayout getLayout() {
+        return layout;
+    }
+
+    public SimulatedCluster<StateMachine> getCluster() {
+        return cluster;
+    }
+
+    public ReferenceData getReferenceData() {
+        return getLedger(LedgerRequest.AUTHORITY_SHARD).getReferenceData();
+    }
+
+    public StateMachine getStateMachine(int group) {
+        return monitors.get(group).getState().getStateMachine();
+    }
+
+    /** Returns the index of the latest entry that {@link #getStateMachine} includes. */
+    public long getAppliedIndex(int group) {
+        return monitors.get(group).getLastIndex();
+    }
+
+    public Gateway getGateway(int gateway) {
+        return (Gateway) getStateMachine(gateway);
+    }
+
+    public Engine getEngine(int engine) {
+        return (Engine) getStateMachine(layout.getEngineGroup(engine));
+    }
+
+    public Ledger getLedger(int shard) {
+        return (Ledger) getStateMachine(layout.getShardGroup(shard));
+    }
+
+    public Pool getPool(long resource) {
+        return getLedger(layout.getOwnerShard(ResourceIds.getOwner(resource))).peekPool(resource);
+    }
+
+    public LedgerFunds getLedgerFunds(int member) {
+        var query =
+                new LedgerRequest.ListFunds(getReferenceData().getMember(member).name(), Page.Cursor.START);
+        return getLedger(layout.getOwnerShard(member)).listFunds(query).rows().get(0);
+    }
+
+    public long getFrozenFunds(int member) {
+        return IntStream.range(0, layout.gatewayCount())
+                .mapToLong(gateway -> getGateway(gateway).getView().getFrozenFunds(member))
+                .sum();
+    }
+
+    /** Returns recorded equity less frozen and collected margin. It is exact while no message is in transit. */
+    public long getAvailableFunds(int member) {
+        Pool pool = getPool(ResourceIds.getFunds(member));
+        return pool.getCapacity() - pool.getSettled() - getFrozenFunds(member);
+    }
+
+    private boolean areChannelsEmpty() {
+        for (int source = 0; source < monitors.size(); source++) {
+            ChannelState channels = monitors.get(source).getState().getChannels();
+            for (int group = 0; group < monitors.size(); group++) {
+                if (channels.getSentPosition(group)
+                        != monitors.get(group).getState().getChannels().getReceivedPosition(source)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private void onCommit(int group, DirectBuffer buffer, int offset, int length) {
+        commitListeners.forEach(listener -> listener.onCommit(group, buffer, offset, length));
+        if (group == layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD)) {
+            answerOperatorCommands(sessions.get(group));
+        }
+    }
+
+    private void answerOperatorCommands(SimulatedSession session) {
+        for (Call call : session.listUnansweredCalls()) {
+            if (call.getRequest() instanceof Request.OperatorCommand command) {
+                Change change = getLedger(LedgerRequest.AUTHORITY_SHARD).findChange(command.key());
+                if (change != null && change.status() != Change.Status.IN_PROGRESS) {
+                    session.answerCall(
+                            call, change.status() == Change.Status.COMPLETED ? Reason.NONE : Reason.INVALID_FIELD);
+                }
+            }
+        }
+    }
+
+    private GroupMonitor createMonitor(int group) {
+        var output = new OutputDigest(sessions.get(group));
+        var state = new ReplicatedState<>(layout.getGroupCount(), outbox -> createStateMachine(group, outbox, output));
+        return new GroupMonitor(group, layout, state, output, this::onCommit);
+    }
+
+    private Replica<StateMachine> createReplica(int node, NodeEnvironment environment) {
+        int group = NodeIds.getGroup(node);
+        var output = new OutputDigest(null);
+        LogFactory monitoredLog = (logNode, logEnvironment, host) -> config.logFactory()
+                .openLog(logNode, logEnvironment, monitors.get(group).monitorHost(host, output));
+        ReplicaConfig replicaConfig =
+                config.replicaTuning().apply(ReplicaConfig.createDefault(node, layout.getGroupCount(), monitoredLog));
+        var replica = new Replica<>(replicaConfig, outbox -> createStateMachine(group, outbox, output), environment);
+        replica.setLeadershipListener(isLeader -> sessions.get(group).scheduleRetry());
+        return replica;
+    }
+
+    private StateMachine createStateMachine(int group, Outbox channels, OutputDigest output) {
+        int index = layout.getIndexInRole(group);
+        Outbox outbox = new ObservedOutbox(channels, output);
+        return switch (layout.getRole(group)) {
+            case GATEWAY -> new Gateway(index, layout, exchange, opening, config.policy(), outbox, output);
+            case ENGINE -> new Engine(index, layout, exchange, opening, config.policy(), outbox, output);
+            case LEDGER -> new Ledger(index, layout, exchange, opening, config.policy(), outbox, output);
+        };
+    }
+}

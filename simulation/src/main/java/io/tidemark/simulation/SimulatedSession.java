@@ -1,0 +1,161 @@
+package io.tidemark.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RequestBatchEncoder;
+import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.simulated.SimulatedCluster;
+import io.tidemark.replication.simulated.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A client's session with one group, in place of the client library and the server's sockets. It submits requests to
+ * the leader and sends them again to each new leader. It receives an entry's output as soon as any replica applies it.
+ */
+final class SimulatedSession implements OutputListener {
+    private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(10);
+    /** This many answered requests are sent again too, as if their answers had been lost. */
+    private static final int REDUNDANT_RETRANSMISSION_COUNT = 8;
+
+    private final int group;
+    private final boolean isLedger;
+    private final long clientId;
+    private final SimulatedCluster<StateMachine> cluster;
+    private final long latencyNs;
+    private final Consumer<AccountEvent> eventListener;
+    private final List<Call> calls = new ArrayList<>();
+    private int arrivedCount;
+    private int submittedCount;
+    private int firstUnansweredIndex;
+    private long leaderTerm;
+    private boolean isRetryScheduled;
+
+    SimulatedSession(
+            int group,
+            Role role,
+            SimulatedCluster<StateMachine> cluster,
+            long latencyNs,
+            Consumer<AccountEvent> eventListener) {
+        this.group = group;
+        this.cluster = cluster;
+        this.latencyNs = latencyNs;
+        this.eventListener = eventListener;
+        isLedger = role == Role.LEDGER;
+        clientId = (group + 1L) << 32;
+    }
+
+    Call sendRequest(Request request) {
+        var call = new Call(request, cluster.getScheduler().nanoTime());
+        calls.add(call);
+        cluster.getScheduler().schedule(latencyNs, () -> {
+            arrivedCount++;
+            submitRequests();
+        });
+        return call;
+    }
+
+    boolean isIdle() {
+        return firstUnansweredIndex == calls.size();
+    }
+
+    List<Call> listUnansweredCalls() {
+        return calls.subList(firstUnansweredIndex, calls.size()).stream()
+                .filter(call -> !call.isAnswered())
+                .toList();
+    }
+
+    /** Looks for the leader after a delay, as a client does that has lost its connection. */
+    void scheduleRetry() {
+        if (!isRetryScheduled) {
+            isRetryScheduled = true;
+            cluster.getScheduler().schedule(RETRY_DELAY_NS, () -> {
+                isRetryScheduled = false;
+                submitRequests();
+            });
+        }
+    }
+
+    void answerCall(Call call, Reason reason) {
+        if (call.isAnswered()) {
+            throw Invariant.createViolation("a request is answered once: " + call + ", then " + reason);
+        }
+        call.setAnswer(reason, cluster.getScheduler().nanoTime());
+        while (!isIdle() && calls.get(firstUnansweredIndex).isAnswered()) {
+            firstUnansweredIndex++;
+        }
+    }
+
+    @Override
+    public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
+        AccountEventDecoder decoder = Messages.wrapDecoder(new AccountEventDecoder(), buffer, offset);
+        AccountEvent event = AccountEvent.decode(decoder);
+        cluster.getScheduler().schedule(latencyNs, () -> eventListener.accept(event));
+        if (decoder.requestId() != 0) {
+            onRequestResult(decoder.requestId(), event.type() == EventType.CANCELLED ? Reason.NONE : event.reason());
+        }
+    }
+
+    @Override
+    public void onRequestResult(long requestId, Reason reason) {
+        Call call = calls.get(Math.toIntExact(requestId - clientId));
+        cluster.getScheduler().schedule(latencyNs, () -> answerCall(call, reason));
+    }
+
+    @Override
+    public void onTransferResult(DirectBuffer buffer, int offset, int length) {
+        TransferResultDecoder result = Messages.wrapDecoder(new TransferResultDecoder(), buffer, offset);
+        var transfer =
+                new Request.Transfer(result.transferType(), result.member(), result.transferId(), result.amount());
+        Reason reason = result.reason();
+        cluster.getScheduler()
+                .schedule(
+                        latencyNs,
+                        () -> listUnansweredCalls().stream()
+                                .filter(call -> call.getRequest().equals(transfer))
+                                .forEach(call -> answerCall(call, reason)));
+    }
+
+    private void submitRequests() {
+        cluster.findLeader(group).ifPresentOrElse(this::submitToLeader, this::scheduleRetry);
+    }
+
+    private void submitToLeader(SimulatedNode<StateMachine> leader) {
+        long term = leader.getReplica().getCounters().term();
+        if (term != leaderTerm) {
+            leaderTerm = term;
+            submittedCount = Math.max(0, firstUnansweredIndex - REDUNDANT_RETRANSMISSION_COUNT);
+        }
+        for (; submittedCount < arrivedCount; submittedCount++) {
+            byte[] command = encodeCommand(submittedCount);
+            if (!leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length)) {
+                scheduleRetry();
+                break;
+            }
+        }
+        leader.wakeUp();
+    }
+
+    private byte[] encodeCommand(int index) {
+        byte[] message = calls.get(index).getRequest().encodeMessage();
+        if (isLedger) {
+            return message;
+        }
+        byte[] header = Messages.encode(
+                new RequestBatchEncoder(), batch -> batch.clientId(clientId).firstRequestId(clientId + index));
+        byte[] command = Arrays.copyOf(header, header.length + message.length);
+        System.arraycopy(message, 0, command, header.length, message.length);
+        return command;
+    }
+}

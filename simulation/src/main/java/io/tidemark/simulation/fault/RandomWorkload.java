@@ -1,0 +1,144 @@
+package io.tidemark.simulation.fault;
+
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.simulation.Request;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Draws requests. Each instance has its own mix, order size and price range, and omits some kinds of request entirely,
+ * because a kind that is always present can hide the bugs of the others.
+ */
+final class RandomWorkload {
+    static final long TYPICAL_LOT_MARGIN_CENTS = 20_000;
+
+    private final RandomGenerator random;
+    private final ReferenceData data;
+    private final List<Supplier<Request>> weightedGenerators = new ArrayList<>();
+    private final List<Request.NewOrder> orders = new ArrayList<>();
+    private final int maxQuantity;
+    private final int priceRangeTicks;
+    private final int recentOrderCount;
+    private final double openingProbability;
+    private final double immediateProbability;
+    private long lastId;
+
+    RandomWorkload(RandomGenerator random, ReferenceData data) {
+        this.random = random;
+        this.data = data;
+        maxQuantity = 1 << random.nextInt(5);
+        priceRangeTicks = 1 << random.nextInt(7);
+        recentOrderCount = 1 << random.nextInt(7);
+        openingProbability = random.nextDouble(0.1, 0.9);
+        immediateProbability = random.nextDouble(0.4);
+        addGenerator(40, this::drawOrder);
+        addGenerator(drawWeight(50), this::drawCancel);
+        addGenerator(drawWeight(50), this::drawReplace);
+        addGenerator(drawWeight(4), this::drawMark);
+        addGenerator(drawWeight(4), () -> drawTransfer(TransferType.DEPOSIT));
+        addGenerator(drawWeight(4), () -> drawTransfer(TransferType.WITHDRAW));
+    }
+
+    void enableOperatorCommands() {
+        addGenerator(1, () -> new Request.OperatorCommand("change-" + ++lastId, drawCommand()));
+    }
+
+    Request drawRequest() {
+        return orders.isEmpty()
+                ? drawOrder()
+                : weightedGenerators
+                        .get(random.nextInt(weightedGenerators.size()))
+                        .get();
+    }
+
+    private void addGenerator(int weight, Supplier<Request> generator) {
+        weightedGenerators.addAll(Collections.nCopies(weight, generator));
+    }
+
+    private int drawWeight(int maxWeight) {
+        return random.nextInt(5) == 0 ? 0 : random.nextInt(1, maxWeight + 1);
+    }
+
+    private Request drawOrder() {
+        int contract = random.nextInt(data.getContractCount());
+        Effect closingEffect = random.nextBoolean() ? Effect.CLOSE : Effect.AUTO;
+        boolean isImmediate = random.nextDouble() < immediateProbability;
+        var order = new Request.NewOrder(
+                random.nextInt(data.getAccountCount()),
+                ++lastId,
+                contract,
+                random.nextBoolean() ? Side.BUY : Side.SELL,
+                random.nextDouble() < openingProbability ? Effect.OPEN : closingEffect,
+                drawQuantity(),
+                isImmediate && random.nextBoolean() ? Messages.NO_PRICE : drawPrice(contract, priceRangeTicks),
+                isImmediate ? TimeInForce.IOC : TimeInForce.DAY);
+        orders.add(order);
+        return order;
+    }
+
+    private Request drawCancel() {
+        Request.NewOrder order = drawRecentOrder();
+        return new Request.Cancel(order.account(), order.orderId());
+    }
+
+    private Request drawReplace() {
+        Request.NewOrder order = drawRecentOrder();
+        long price = random.nextBoolean() && order.price() != Messages.NO_PRICE
+                ? order.price()
+                : drawPrice(order.contract(), priceRangeTicks);
+        return new Request.Replace(order.account(), order.orderId(), drawQuantity(), price);
+    }
+
+    private Request drawMark() {
+        int contract = random.nextInt(data.getContractCount());
+        return new Request.SetMark(contract, drawPrice(contract, 80));
+    }
+
+    private Request drawTransfer(TransferType type) {
+        return new Request.Transfer(
+                type,
+                random.nextInt(data.getMemberCount()),
+                ++lastId,
+                random.nextLong(1, 10 * TYPICAL_LOT_MARGIN_CENTS));
+    }
+
+    private Command drawCommand() {
+        String product = data.getProduct(random.nextInt(data.getProductCount())).name();
+        int account = random.nextInt(data.getAccountCount());
+        int group = data.getAccountGroup(account);
+        Scope scope = group != ReferenceData.NO_GROUP && random.nextBoolean() ? Scope.GROUP : Scope.MEMBER;
+        String owner = scope == Scope.GROUP
+                ? data.getGroupName(group)
+                : data.getMember(data.getAccountMember(account)).name();
+        return switch (random.nextInt(8)) {
+            case 0 -> new Command.Settle(List.of());
+            case 1, 2 -> new Command.SetKillSwitch(scope, owner, random.nextInt(4) == 0);
+            case 3, 4 -> new Command.SetMarginRate(product, random.nextInt(500, 4000));
+            default -> new Command.SetPositionLimit(scope, owner, product, random.nextInt(100));
+        };
+    }
+
+    private Request.NewOrder drawRecentOrder() {
+        return orders.get(orders.size() - 1 - random.nextInt(Math.min(recentOrderCount, orders.size())));
+    }
+
+    private long drawQuantity() {
+        return random.nextInt(1, maxQuantity + 1);
+    }
+
+    private long drawPrice(int contractIndex, int rangeTicks) {
+        Contract contract = data.getContract(contractIndex);
+        return contract.settlementPrice() + contract.tickSize() * random.nextInt(-rangeTicks, rangeTicks + 1);
+    }
+}

@@ -1,0 +1,243 @@
+package io.tidemark.simulation.fault;
+
+import io.tidemark.ledger.Ledger;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.LedgerFunds;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.simulation.AccountEvent;
+import io.tidemark.simulation.Call;
+import io.tidemark.simulation.Request;
+import io.tidemark.simulation.SimulatedExchange;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The checks that hold once all faults have ended. They compare the groups with what the client has seen. */
+final class RecoveryCheck {
+    /** Longer than a fence, a reclaim and a correction cycle together. */
+    private static final Duration CONVERGENCE_TIME = Duration.ofSeconds(20);
+
+    private final Exchange openingBooks;
+    private final SimulatedExchange exchange;
+    private final List<Call> calls;
+    private long lastId = 1L << 40;
+
+    RecoveryCheck(Exchange openingBooks, SimulatedExchange exchange, List<Call> calls) {
+        this.openingBooks = openingBooks;
+        this.exchange = exchange;
+        this.calls = calls;
+    }
+
+    void verifyRecovery() {
+        exchange.waitUntilQuiescent();
+        cancelLiveOrders();
+        exchange.runFor(CONVERGENCE_TIME);
+        PositionStore positions = verifyPositions();
+        for (int member = 0; member < exchange.getReferenceData().getMemberCount(); member++) {
+            verifyFunds(member, positions);
+            verifyWithdrawal(member);
+        }
+        verifyOrdersAreDecided();
+        exchange.getCluster().getNodes().forEach(this::verifyReplicaState);
+    }
+
+    private void cancelLiveOrders() {
+        Set<Request> cancels = new LinkedHashSet<>();
+        for (AccountEvent event : exchange.getEvents()) {
+            if (event.type() == EventType.ACCEPTED) {
+                cancels.add(new Request.Cancel(event.account(), event.orderId()));
+            } else if (event.type() == EventType.CANCELLED) {
+                cancels.remove(new Request.Cancel(event.account(), event.orderId()));
+            }
+        }
+        cancels.forEach(exchange::sendRequest);
+        exchange.waitUntilQuiescent();
+        for (int gateway = 0; gateway < exchange.getLayout().gatewayCount(); gateway++) {
+            checkEqual(
+                    "live order count of gateway " + gateway,
+                    exchange.getGateway(gateway).getView().getLiveOrderCount(),
+                    0);
+        }
+        for (int engine = 0; engine < exchange.getLayout().engineCount(); engine++) {
+            checkEqual(
+                    "live order count of engine " + engine,
+                    exchange.getEngine(engine).getLiveOrderCount(),
+                    0);
+        }
+    }
+
+    private PositionStore verifyPositions() {
+        ReferenceData data = exchange.getReferenceData();
+        PositionStore positions = openingBooks.createPositionStore(account -> true);
+        exchange.getEvents().stream()
+                .filter(event -> event.type() == EventType.FILLED)
+                .forEach(fill -> fill.applyFill(positions, data));
+        for (int account = 0; account < data.getAccountCount(); account++) {
+            PositionStore atGateway = exchange.getGateway(data.getAccountGateway(account))
+                    .getView()
+                    .getPositions();
+            Ledger ledger = exchange.getLedger(exchange.getLayout().getOwnerShard(data.getAccountMember(account)));
+            for (int contract = 0; contract < data.getContractCount(); contract++) {
+                for (boolean isLong : new boolean[] {true, false}) {
+                    String position = "position of account " + account + " in contract " + contract;
+                    long expectedLots = positions.getLots(account, contract, isLong);
+                    checkEqual("the gateway's " + position, atGateway.getLots(account, contract, isLong), expectedLots);
+                    checkEqual("the ledger's " + position, ledger.getLots(account, contract, isLong), expectedLots);
+                }
+            }
+        }
+        return positions;
+    }
+
+    /** Recomputes the member's figures from scratch, once with the marks of each gateway. */
+    private void verifyFunds(int member, PositionStore positions) {
+        ReferenceData data = exchange.getReferenceData();
+        LedgerFunds funds = exchange.getLedgerFunds(member);
+        int[] accounts = IntStream.range(0, data.getAccountCount())
+                .filter(account -> data.getAccountMember(account) == member)
+                .toArray();
+        for (int gateway = 0; gateway < data.getGatewayCount(); gateway++) {
+            var calculator = new PortfolioCalculator(data);
+            for (int contract = 0; contract < data.getContractCount(); contract++) {
+                calculator.setMark(
+                        contract, exchange.getGateway(gateway).getView().getMark(contract));
+            }
+            String subject = " of member " + member + " at the marks of gateway " + gateway;
+            long requirement = Arrays.stream(accounts)
+                    .mapToLong(account -> calculator.computeRequirement(positions, account))
+                    .sum();
+            checkEqual("requirement" + subject, funds.requirement(), requirement);
+            long profit = Arrays.stream(accounts)
+                    .mapToLong(account -> calculator.computeProfit(positions, account))
+                    .sum();
+            long equity = computeCash(member) + MarginMath.roundDownToCents(profit);
+            // Each settlement rounds a fraction of a cent down.
+            long roundingLoss = Math.min(Math.max(0, equity - funds.markedEquity()), countSettlements());
+            checkEqual("marked equity" + subject, funds.markedEquity(), equity - roundingLoss);
+            checkEqual(
+                    "margin call" + subject,
+                    exchange.getGateway(gateway).getView().isInMarginCall(member),
+                    funds.marginCall() > 0);
+        }
+        checkEqual("frozen margin of member " + member, exchange.getFrozenFunds(member), 0L);
+        checkEqual("pending loss of member " + member, funds.pendingLoss(), 0L);
+    }
+
+    /** Credit that has leaked anywhere makes the last cent impossible to withdraw. */
+    private void verifyWithdrawal(int member) {
+        long available = exchange.getAvailableFunds(member);
+        String subject = "answer to member " + member + " withdrawing ";
+        checkEqual(
+                subject + "one cent too much",
+                transferFunds(TransferType.WITHDRAW, member, available + 1),
+                Reason.INSUFFICIENT_FUNDS);
+        if (available > 0) {
+            checkEqual(
+                    subject + "all available funds",
+                    transferFunds(TransferType.WITHDRAW, member, available),
+                    Reason.NONE);
+        }
+    }
+
+    /** With ample funds, only a rule can reject an order. No lease, slice or channel may still be stuck. */
+    private void verifyOrdersAreDecided() {
+        ReferenceData data = exchange.getReferenceData();
+        for (int member = 0; member < data.getMemberCount(); member++) {
+            checkEqual("answer to a deposit", transferFunds(TransferType.DEPOSIT, member, 1_000_000_000), Reason.NONE);
+        }
+        exchange.runFor(Duration.ofSeconds(1));
+        Set<Reason> validAnswers =
+                EnumSet.of(Reason.NONE, Reason.MEMBER_POSITION_LIMIT, Reason.GROUP_POSITION_LIMIT, Reason.KILL_SWITCH);
+        for (int account = 0; account < data.getAccountCount(); account++) {
+            var order = new Request.NewOrder(
+                    account,
+                    ++lastId,
+                    account % data.getContractCount(),
+                    Side.BUY,
+                    Effect.OPEN,
+                    1,
+                    Messages.NO_PRICE,
+                    TimeInForce.IOC);
+            Reason answer = exchange.executeRequest(order);
+            Invariant.check(
+                    validAnswers.contains(answer),
+                    "a healthy cluster gives no false reject, but answered " + answer + " to " + order);
+        }
+    }
+
+    private void verifyReplicaState(SimulatedNode<StateMachine> node) {
+        int group = NodeIds.getGroup(node.getId());
+        exchange.waitUntil(
+                "node " + node.getId() + " catches up",
+                () -> node.isRunning()
+                        && !node.getReplica().isRecovering()
+                        && node.getReplica().getAppliedIndex() == exchange.getAppliedIndex(group));
+        Invariant.check(
+                Arrays.equals(
+                        serializeState(node.getReplica().getStateMachine()),
+                        serializeState(exchange.getStateMachine(group))),
+                "node " + node.getId() + " has the state of its group");
+    }
+
+    private long computeCash(int member) {
+        long cash = openingBooks.referenceData().getMember(member).equityCents();
+        for (Call call : calls) {
+            if (call.getRequest() instanceof Request.Transfer transfer
+                    && transfer.member() == member
+                    && call.getReason() == Reason.NONE) {
+                cash += transfer.getSignedAmountCents();
+            }
+        }
+        return cash;
+    }
+
+    private long countSettlements() {
+        return calls.stream()
+                .filter(call -> call.getRequest() instanceof Request.OperatorCommand request
+                        && request.command() instanceof Command.Settle)
+                .count();
+    }
+
+    private Reason transferFunds(TransferType type, int member, long amountCents) {
+        return exchange.executeRequest(new Request.Transfer(type, member, ++lastId, amountCents));
+    }
+
+    private static byte[] serializeState(StateMachine stateMachine) {
+        var bytes = new ByteArrayOutputStream();
+        try {
+            stateMachine.writeSnapshot(new DataOutputStream(bytes));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    private static <T> void checkEqual(String subject, T actual, T expected) {
+        if (!actual.equals(expected)) {
+            throw Invariant.createViolation("after recovery, " + subject + " is " + actual + ", expected " + expected);
+        }
+    }
+}
