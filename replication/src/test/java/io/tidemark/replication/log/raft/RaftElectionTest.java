@@ -2,6 +2,7 @@ package io.tidemark.replication.log.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.replication.Replica;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.SimulatedNetwork;
 import io.tidemark.replication.simulated.SimulatedNode;
@@ -55,6 +56,25 @@ class RaftElectionTest {
         }
 
         assertThat(group.commitCommand()).isLessThan(420);
+    }
+
+    /** Figure 8 of the Raft paper: an entry of an earlier term can be overwritten although two replicas have it. */
+    @Test
+    void entriesOfEarlierTermCommitOnlyWithEntryOfCurrentTerm() {
+        Replica<HashChainMachine> leader = group.getLeader().getReplica();
+        long commitIndex = leader.getCounters().commitIndex();
+        int uncommittedCount = 4;
+        network.isolateNode(1);
+        network.isolateNode(2);
+        group.runLoad(uncommittedCount, Replica.MAX_COMMAND_LENGTH);
+        group.waitUntil(() -> !leader.isLeader());
+        network.breakConnection(0, 1);
+        network.healPartitions();
+        network.isolateNode(2);
+
+        group.waitUntil(() -> leader.getCounters().commitIndex() > commitIndex);
+
+        assertThat(leader.getCounters().commitIndex()).isGreaterThan(commitIndex + uncommittedCount);
     }
 
     @Test

@@ -1,0 +1,62 @@
+package io.tidemark.replication.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+    private final Semaphore wakeUps = new Semaphore(0);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void tasksRunInOrderInBackgroundAndCompleteOnPollingThread() throws Exception {
+        List<Thread> threads = new ArrayList<>();
+        try (var disk = new FileDisk(directory, wakeUps::release)) {
+            disk.submitTask(Disk.Queue.COMMIT, () -> {
+                threads.add(Thread.currentThread());
+                disk.openFile("old").write(1, ByteBuffer.wrap(new byte[] {7, 8}));
+            });
+            disk.submitTask(
+                    Disk.Queue.COMMIT,
+                    Disk.Task.of(() -> disk.renameFile("old", "new"), () -> threads.add(Thread.currentThread())));
+            waitForTasks(2);
+            disk.pollCompletions();
+
+            assertThat(threads)
+                    .extracting(Thread::getName)
+                    .containsExactly("disk-commit", Thread.currentThread().getName());
+            assertThat(disk.openReadOnlyFile("new").read(0, ByteBuffer.allocate(10)))
+                    .isEqualTo(3);
+        }
+        assertThat(directory.resolve("new")).hasBinaryContent(new byte[] {0, 7, 8});
+    }
+
+    @Test
+    void failedTaskStopsReplicaWithDirectoryAndCause() throws Exception {
+        try (var disk = new FileDisk(directory, wakeUps::release)) {
+            disk.submitTask(Disk.Queue.BULK, () -> {
+                throw new IOException("No space left on device");
+            });
+            waitForTasks(1);
+
+            assertThatThrownBy(disk::pollCompletions)
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContainingAll(directory.toString(), "No space left on device");
+        }
+    }
+
+    private void waitForTasks(int taskCount) throws InterruptedException {
+        assertThat(wakeUps.tryAcquire(taskCount, 30, TimeUnit.SECONDS)).isTrue();
+    }
+}

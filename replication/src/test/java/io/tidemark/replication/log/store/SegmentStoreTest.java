@@ -1,0 +1,158 @@
+package io.tidemark.replication.log.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.simulated.Scheduler;
+import io.tidemark.replication.simulated.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class SegmentStoreTest {
+    private static final LogConfig CONFIG = LogConfig.builder()
+            .setRetentionBytes(1 << 20)
+            .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
+            .build();
+
+    private final Scheduler scheduler = new Scheduler();
+    private final SimulatedDisk disk = new SimulatedDisk(scheduler, new SplittableRandom(1));
+    private SegmentStore store = openStore();
+
+    @Test
+    void entriesAreReadableAfterLeavingMemoryAndAfterPowerLoss() {
+        for (int count = 0; count < 200; count++) {
+            appendEntries(1, 1, 5001);
+            syncStore();
+        }
+        assertPayloads(200, 5001);
+
+        disk.losePower();
+        store = openStore();
+
+        assertPayloads(200, 5001);
+    }
+
+    @Test
+    void replacedSuffixIsUnsyncedAtFirstAndNeverReturns() {
+        appendEntries(10, 1, 100);
+        syncStore();
+
+        store.truncateFrom(4);
+        appendEntries(2, 2, 100);
+        assertThat(store.getSyncedIndex()).isEqualTo(3);
+        syncStore();
+        disk.losePower();
+        store = openStore();
+
+        assertThat(LongStream.rangeClosed(1, store.getLastIndex()).map(store::getTerm))
+                .containsExactly(1L, 1L, 1L, 2L, 2L);
+    }
+
+    @Test
+    void tornWriteKeepsAllSyncedEntries() {
+        int lostEntryCount = 0;
+        for (int round = 0; round < 30; round++) {
+            appendEntries(1, 1, 700);
+            syncStore();
+            long syncedIndex = store.getLastIndex();
+            appendEntries(5, 1, 700);
+            store.startSync();
+            disk.losePower();
+            store = openStore();
+
+            assertThat(store.getLastIndex()).isBetween(syncedIndex, syncedIndex + 5);
+            assertPayloads(store.getLastIndex(), 700);
+            lostEntryCount += (int) (syncedIndex + 5 - store.getLastIndex());
+        }
+        assertThat(lostEntryCount).isPositive();
+    }
+
+    @Test
+    void entriesRecoveredFromPageCacheSurviveLaterPowerLoss() {
+        for (int round = 0; round < 50; round++) {
+            appendEntries(1, 1, 700);
+            runDiskTasks();
+            store.startSync();
+            disk.crashProcess();
+            long syncedIndex = openStore().getSyncedIndex();
+
+            disk.losePower();
+            store = openStore();
+
+            assertThat(store.getLastIndex()).isEqualTo(syncedIndex);
+        }
+    }
+
+    @Test
+    void termSurvivesPowerLossOnceSynced() {
+        var terms = new TermStore(disk);
+        terms.raiseTerm(4);
+        terms.raiseTerm(7);
+        runDiskTasks();
+        assertThat(terms.isSynced()).isFalse();
+        runDiskTasks();
+        assertThat(terms.isSynced()).isTrue();
+
+        disk.losePower();
+
+        assertThat(new TermStore(disk).getTerm()).isEqualTo(7);
+    }
+
+    @Test
+    void fileOfAnotherFormatVersionIsRefusedAndKept() throws IOException {
+        appendEntries(1, 1, 100);
+        syncStore();
+        String name = disk.listFiles().get(0);
+        ByteBuffer header = ByteBuffer.allocate(FileHeader.LENGTH)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(Integer.BYTES, 2);
+        var checksum = new CRC32C();
+        checksum.update(header.position(Integer.BYTES));
+        disk.openFile(name).write(0, header.putInt(0, (int) checksum.getValue()).clear());
+
+        assertThatThrownBy(this::openStore).hasMessageContaining("format version 2, expected 1");
+        assertThat(disk.listFiles()).contains(name);
+    }
+
+    private SegmentStore openStore() {
+        return new SegmentStore(disk, new SnapshotStore(disk), CONFIG);
+    }
+
+    private void appendEntries(int count, long term, int length) {
+        var payload = new UnsafeBuffer(new byte[length]);
+        for (int i = 0; i < count; i++) {
+            payload.putLong(length - Long.BYTES, store.getLastIndex() + 1);
+            store.appendEntry(term, 0, payload, 0, length);
+        }
+    }
+
+    private void assertPayloads(long lastIndex, int length) {
+        var records = new RecordBatch();
+        for (long index = 1; index <= lastIndex; index++) {
+            store.readRecords(index, index, 0, records);
+            assertThat(records.nextRecord()).isTrue();
+            assertThat(records.getBuffer().getLong(records.getPayloadOffset() + length - Long.BYTES))
+                    .isEqualTo(index);
+        }
+    }
+
+    private void syncStore() {
+        while (store.getSyncedIndex() < store.getLastIndex()) {
+            store.startSync();
+            runDiskTasks();
+        }
+    }
+
+    private void runDiskTasks() {
+        scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
+        disk.pollCompletions();
+    }
+}
