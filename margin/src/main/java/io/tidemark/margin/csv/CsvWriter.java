@@ -33,7 +33,7 @@ public final class CsvWriter implements Closeable {
     }
 
     /** Writes a part of {@code file} to {@code stored}. Parts may be concatenated; only the first has columns. */
-    public static CsvWriter createPart(Path file, OutputStream stored, List<String> columns) throws IOException {
+    static CsvWriter createPart(Path file, OutputStream stored, List<String> columns) throws IOException {
         return new CsvWriter(CsvReader.isCompressed(file) ? new FastGzipOutputStream(stored) : stored, columns);
     }
 

@@ -1,15 +1,19 @@
 package io.tidemark.workload.generate;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Queue;
 import java.util.TreeMap;
 
-/** The resting orders of one side of one contract, in price-time priority. */
+/**
+ * The resting orders of one side of one contract, in price-time priority. A removal only invalidates the order's entry,
+ * which is dropped when it reaches the head of its queue.
+ */
 final class ModelBookSide {
-    private final NavigableMap<Long, Set<ModelOrder>> levels;
+    private record Entry(ModelOrder order, int removalCount) {}
+
+    private final NavigableMap<Long, Queue<Entry>> levels;
     private int orderCount;
 
     ModelBookSide(boolean buy) {
@@ -22,20 +26,31 @@ final class ModelBookSide {
 
     /** Returns the order with the highest priority. The side must not be empty. */
     ModelOrder getBestOrder() {
-        return levels.firstEntry().getValue().iterator().next();
+        while (dropRemovedEntries(levels.firstEntry().getValue()).isEmpty()) {
+            levels.pollFirstEntry();
+        }
+        return levels.firstEntry().getValue().element().order();
     }
 
     void add(ModelOrder order) {
-        levels.computeIfAbsent(order.price, price -> new LinkedHashSet<>()).add(order);
+        Queue<Entry> level = levels.computeIfAbsent(order.price, price -> new ArrayDeque<>());
+        level.add(new Entry(order, order.removalCount));
         orderCount++;
+        if (level.size() > orderCount) {
+            dropRemovedEntries(level);
+        }
     }
 
     void remove(ModelOrder order) {
-        Set<ModelOrder> level = Objects.requireNonNull(levels.get(order.price));
-        level.remove(order);
+        order.removalCount++;
         orderCount--;
-        if (level.isEmpty()) {
-            levels.remove(order.price);
+    }
+
+    private static Queue<Entry> dropRemovedEntries(Queue<Entry> level) {
+        while (!level.isEmpty()
+                && level.element().removalCount() != level.element().order().removalCount) {
+            level.remove();
         }
+        return level;
     }
 }

@@ -15,6 +15,9 @@ final class ModelOrder {
     long filledLots;
     long lotFreezeCents;
 
+    /** The number of times that the order has left its book. */
+    int removalCount;
+
     ModelOrder(int account, int contract, boolean buy) {
         this.account = account;
         this.contract = contract;

@@ -12,6 +12,7 @@ final class OrderFlow {
     /** The order rate is constant within an interval of this length. */
     private static final long INTERVAL_US = 10_000;
 
+    private static final int INTERVALS_PER_REVALUATION = 10;
     private static final double BURST_PROBABILITY = 0.03;
     private static final double BURST_FACTOR = 2;
     private static final int ORDERS_PER_FILL = 10;
@@ -57,8 +58,12 @@ final class OrderFlow {
                 timeline.runUntil(timeUs);
                 addOrder(timeUs);
             }
+            if (interval % INTERVALS_PER_REVALUATION == 0) {
+                market.getUsage().revaluePortfolios();
+            }
         }
         timeline.runUntil(durationUs - 1);
+        market.getUsage().revaluePortfolios();
     }
 
     private double[] drawCumulativeWeights(int intervalCount) {

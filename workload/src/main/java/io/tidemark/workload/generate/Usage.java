@@ -8,6 +8,7 @@ import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.workload.tape.Tape;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /** Follows the funds and the position limits that the orders of a {@link Market} use, and records their peaks. */
@@ -22,6 +23,11 @@ final class Usage {
     private final long[] committedCents;
     private final long[] profits;
     private final long[] peakFundsCents;
+
+    // By account, as of its last revaluation.
+    private final long[] accountRequirements;
+    private final long[] accountProfits;
+    private final BitSet staleAccounts = new BitSet();
 
     /** Weighted lots held or on order, by owner, product and side. */
     private static final class LotCounters {
@@ -56,8 +62,10 @@ final class Usage {
                 addLots(account, contract, false, positions.getEntryShortLots(account, entry));
             }
         }
-        addAllPortfolios(1);
-        IntStream.range(0, peakFundsCents.length).forEach(this::recordPeak);
+        accountRequirements = new long[referenceData.getAccountCount()];
+        accountProfits = new long[referenceData.getAccountCount()];
+        staleAccounts.set(0, referenceData.getAccountCount());
+        revaluePortfolios();
     }
 
     /** Returns the peak of frozen margin plus portfolio requirement plus net loss. */
@@ -89,7 +97,7 @@ final class Usage {
             addFrozenLots(order, -lots);
         }
         addLots(order.account, order.contract, order.isLongSide(), order.opening ? lots : -lots);
-        addPortfolio(order.account, -1);
+
         positions.applyFill(
                 order.account,
                 order.contract,
@@ -97,16 +105,21 @@ final class Usage {
                 order.opening,
                 lots,
                 referenceData.computeLotValue(order.contract, price));
-        addPortfolio(order.account, 1);
-        recordPeak(referenceData.getAccountMember(order.account));
+        staleAccounts.set(order.account);
     }
 
     void setMarks(long[] prices) {
-        addAllPortfolios(-1);
+
         for (int contract = 0; contract < prices.length; contract++) {
             calculator.setMark(contract, prices[contract]);
         }
-        addAllPortfolios(1);
+        staleAccounts.set(0, referenceData.getAccountCount());
+    }
+
+    /** Recomputes the requirement and the profit of the accounts whose positions or marks have changed. */
+    void revaluePortfolios() {
+        staleAccounts.stream().forEach(this::revaluePortfolio);
+        staleAccounts.clear();
         IntStream.range(0, peakFundsCents.length).forEach(this::recordPeak);
     }
 
@@ -124,16 +137,14 @@ final class Usage {
         }
     }
 
-    private void addAllPortfolios(int sign) {
-        for (int account = 0; account < referenceData.getAccountCount(); account++) {
-            addPortfolio(account, sign);
-        }
-    }
-
-    private void addPortfolio(int account, int sign) {
+    private void revaluePortfolio(int account) {
         int member = referenceData.getAccountMember(account);
-        committedCents[member] += sign * calculator.computeRequirement(positions, account);
-        profits[member] += sign * calculator.computeProfit(positions, account);
+        long requirement = calculator.computeRequirement(positions, account);
+        long profit = calculator.computeProfit(positions, account);
+        committedCents[member] += requirement - accountRequirements[account];
+        profits[member] += profit - accountProfits[account];
+        accountRequirements[account] = requirement;
+        accountProfits[account] = profit;
     }
 
     private void recordPeak(int member) {

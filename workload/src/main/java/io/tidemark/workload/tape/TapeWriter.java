@@ -1,20 +1,30 @@
 package io.tidemark.workload.tape;
 
 import io.tidemark.margin.csv.CsvWriter;
+import io.tidemark.margin.csv.ParallelCsvWriter;
 import io.tidemark.protocol.Codes;
 import java.io.IOException;
 import java.nio.file.Path;
 
 /** Writes {@code tape.csv}. */
 public final class TapeWriter {
+    private static final int BLOCK_ROW_COUNT = 16_384;
+
     private TapeWriter() {}
 
     /** Creates or replaces {@code file}, compressed if its name ends in {@code .gz}. */
     public static void write(Tape tape, Path file) throws IOException {
-        try (CsvWriter csv = CsvWriter.create(file, TapeReader.COLUMNS)) {
-            for (int row = 0; row < tape.getRowCount(); row++) {
-                writeRow(tape, row, csv);
+        try (var output = new ParallelCsvWriter(file, TapeReader.COLUMNS)) {
+            for (int nextRow = 0; nextRow < tape.getRowCount(); nextRow += BLOCK_ROW_COUNT) {
+                int startRow = nextRow;
+                output.addBlock(csv -> writeBlock(tape, startRow, csv));
             }
+        }
+    }
+
+    private static void writeBlock(Tape tape, int startRow, CsvWriter csv) throws IOException {
+        for (int row = startRow; row < Math.min(tape.getRowCount(), startRow + BLOCK_ROW_COUNT); row++) {
+            writeRow(tape, row, csv);
         }
     }
 
