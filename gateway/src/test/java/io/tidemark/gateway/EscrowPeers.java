@@ -1,0 +1,142 @@
+package io.tidemark.gateway;
+
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.Lender;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.protocol.wire.ChangeAckDecoder;
+import io.tidemark.protocol.wire.LeaseGrantEncoder;
+import io.tidemark.protocol.wire.LeaseRequestDecoder;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The production lenders of all shards and the idle holders of the other groups, as seen by gateway 0. */
+final class EscrowPeers {
+    private record Envelope(int source, int destination, DirectBuffer message) {}
+
+    private final GroupLayout layout;
+    private final BiConsumer<Integer, DirectBuffer> gatewayChannel;
+    private final Map<Integer, Lender> lenders = new HashMap<>();
+    private final Map<Integer, Holder> holders = new HashMap<>();
+    private final Queue<Envelope> inFlight = new ArrayDeque<>();
+
+    EscrowPeers(
+            GroupLayout layout,
+            OpeningAllocation opening,
+            AllocationPolicy policy,
+            Supplier<ReferenceData> referenceData,
+            BiConsumer<Integer, DirectBuffer> gatewayChannel) {
+        this.layout = layout;
+        this.gatewayChannel = gatewayChannel;
+        for (int group = 1; group < layout.getGroupCount(); group++) {
+            if (layout.getRole(group) == Role.LEDGER) {
+                lenders.put(
+                        group,
+                        new Lender(
+                                layout,
+                                opening,
+                                policy,
+                                createSink(group),
+                                resource -> getCapacity(referenceData.get(), resource)));
+            } else {
+                holders.put(
+                        group, new Holder(group, layout, opening, policy, createSink(group), (claimId, result) -> {}));
+            }
+        }
+    }
+
+    void receive(int shardGroup, DirectBuffer message) {
+        inFlight.add(new Envelope(0, shardGroup, message));
+    }
+
+    List<Integer> listTemplateIdsInFlight() {
+        return inFlight.stream()
+                .map(envelope -> Messages.getTemplateId(envelope.message(), 0))
+                .toList();
+    }
+
+    /** Delivers the oldest message in flight. Returns false if there is none. */
+    boolean deliverMessage(long nowNs) {
+        Envelope envelope = inFlight.poll();
+        if (envelope == null) {
+            return false;
+        }
+        if (envelope.destination() == 0) {
+            gatewayChannel.accept(envelope.source(), envelope.message());
+        } else if (holders.containsKey(envelope.destination())) {
+            Holder holder = holders.get(envelope.destination());
+            holder.beginEntry(nowNs);
+            holder.onMessage(envelope.message(), 0);
+            holder.endEntry();
+        } else {
+            deliverToShard(envelope, nowNs);
+        }
+        return true;
+    }
+
+    /** Moves {@code amount} from what the gateway owes to the settled amount, as the ledger does on a fill. */
+    void settle(long resource, int epoch, long amount, long nowNs) {
+        Lender lender = getLender(resource);
+        lender.beginEntry(nowNs);
+        lender.settle(lender.getPool(resource), 0, epoch, amount);
+        lender.endEntry();
+    }
+
+    long getOutstanding(long resource) {
+        return getLender(resource).peekPool(resource).getOutstanding(0);
+    }
+
+    private void deliverToShard(Envelope envelope, long nowNs) {
+        int templateId = Messages.getTemplateId(envelope.message(), 0);
+        if (templateId == LeaseRequestDecoder.TEMPLATE_ID) {
+            LeaseRequestDecoder request = Messages.wrapDecoder(new LeaseRequestDecoder(), envelope.message(), 0);
+            byte[] grant = Messages.encode(
+                    new LeaseGrantEncoder(),
+                    message -> message.requestTimeNs(request.requestTimeNs()).epoch(request.epoch()));
+            inFlight.add(new Envelope(envelope.destination(), 0, new UnsafeBuffer(grant)));
+        } else if (templateId != ChangeAckDecoder.TEMPLATE_ID) {
+            Lender lender = lenders.get(envelope.destination());
+            lender.beginEntry(nowNs);
+            lender.onMessage(envelope.source(), envelope.message(), 0);
+            lender.endEntry();
+        }
+    }
+
+    /** Fences and reclaims the gateway's epoch at every shard. */
+    void reclaimEpoch(int epoch, long nowNs) {
+        for (Lender lender : lenders.values()) {
+            lender.beginEntry(nowNs);
+            lender.fence(0, epoch);
+            lender.reclaim(0, epoch);
+            lender.endEntry();
+        }
+    }
+
+    private Lender getLender(long resource) {
+        return lenders.get(layout.getShardGroup(layout.getOwnerShard(ResourceIds.getOwner(resource))));
+    }
+
+    private MessageSink createSink(int source) {
+        return (destination, buffer, offset, length) ->
+                inFlight.add(new Envelope(source, destination, ReplicatedGateway.copyMessage(buffer, offset, length)));
+    }
+
+    private static long getCapacity(ReferenceData referenceData, long resource) {
+        return ResourceIds.isFunds(resource)
+                ? referenceData.getMember(ResourceIds.getOwner(resource)).equityCents()
+                : OpeningAllocation.getPositionLimit(referenceData, resource);
+    }
+}

@@ -1,0 +1,388 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.Slice;
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.HeldFunds;
+import io.tidemark.protocol.wire.CancelOrderEncoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EpochFencedEncoder;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.MarginCallStatusEncoder;
+import io.tidemark.protocol.wire.MarkEncoder;
+import io.tidemark.protocol.wire.MassCancelEncoder;
+import io.tidemark.protocol.wire.NewOrderEncoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReplaceOrderEncoder;
+import io.tidemark.protocol.wire.RequestBatchEncoder;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.AfterEach;
+
+/**
+ * Gateway 0 of a small exchange, between a scripted engine and the production escrow. Nothing reaches a peer until the
+ * test delivers it. After each test it checks that every request was answered once and that no credit has leaked.
+ *
+ * <p>The lot margin of {@code MINI} is a tenth of its price, and its mark is 100. Prices are given in whole units. Each
+ * member has 1,000.00 available.
+ */
+abstract class GatewayFixture {
+    static final GroupLayout LAYOUT = new GroupLayout(2, 1, 2);
+    static final int ENGINE_GROUP = LAYOUT.getEngineGroup(0);
+    static final int SHARD_GROUP = LAYOUT.getShardGroup(0);
+    static final Duration PARK_TIMEOUT = Duration.ofNanos(AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS);
+    static final long CLIENT_ID = 1_000_000;
+
+    static final int MEMBER = 0;
+    static final int OTHER_MEMBER = 1;
+
+    static final int ACCOUNT = 0;
+
+    /** Of {@code MEMBER}, with 10 long and 10 short lots of {@code MINI}, which need no margin. */
+    static final int HOLDING_ACCOUNT = 1;
+
+    static final int GROUP_ACCOUNT = 2;
+
+    /** Of {@code OTHER_MEMBER}, in the same group as {@code GROUP_ACCOUNT}. */
+    static final int OTHER_ACCOUNT = 3;
+
+    static final int REMOTE_ACCOUNT = 4;
+
+    static final int MINI = 0;
+
+    /** Has the weight 10 and the lot margin 1.00. A member may hold 30 lots of it, and a group 20. */
+    static final int LIMITED = 1;
+
+    final List<Event> events = new ArrayList<>();
+    final Map<Long, Reason> results = new HashMap<>();
+    final Queue<byte[]> engineReports = new ArrayDeque<>();
+    final ScriptedEngine engine = new ScriptedEngine(engineReports::add);
+    final ReplicatedGateway replicas;
+    final EscrowPeers peers;
+    final Gateway gateway;
+    final GatewayReader view;
+    long clientId = CLIENT_ID;
+    long nowNs;
+
+    private final Set<Long> unansweredRequestIds = new HashSet<>();
+    private final Map<Integer, Long> lastSequences = new HashMap<>();
+    private final Map<Long, ScriptedEngine.EngineOrder> engineOrdersById = new HashMap<>();
+    private int checkedEventCount;
+
+    GatewayFixture() {
+        Exchange exchange = createExchange();
+        AllocationPolicy policy = AllocationPolicy.createDefault();
+        OpeningAllocation opening = new OpeningAllocation(exchange, LAYOUT, policy);
+        replicas = new ReplicatedGateway(
+                (outbox, listener) -> new Gateway(0, LAYOUT, exchange, opening, policy, outbox, listener));
+        gateway = replicas.gateway;
+        view = gateway.getView();
+        peers = new EscrowPeers(LAYOUT, opening, policy, gateway::getReferenceData, this::applyMessage);
+        applyEntry(Gateway::onLeaderChange);
+        runLedger();
+    }
+
+    private static Exchange createExchange() {
+        ReferenceData referenceData = ReferenceData.builder()
+                .addProduct("INDEX", "0.1", "0", 1_000_000, 1_000_000)
+                .addProduct("METAL", "0.01", "0", 300, 200)
+                .addContract("MINI", "INDEX", 0, "1", "1", "100", "-150", "200", "0", 1)
+                .addContract("LIMITED", "METAL", 0, "1", "1", "100", "50", "100", "1", 10)
+                .addMember("MEMBER", "1000")
+                .addMember("OTHER_MEMBER", "1000")
+                .addAccount("ACCOUNT", "MEMBER", 0, "")
+                .addAccount("HOLDING_ACCOUNT", "MEMBER", 0, "")
+                .addAccount("GROUP_ACCOUNT", "MEMBER", 0, "GROUP")
+                .addAccount("OTHER_ACCOUNT", "OTHER_MEMBER", 0, "GROUP")
+                .addAccount("REMOTE_ACCOUNT", "MEMBER", 1, "GROUP")
+                .build();
+        return new Exchange(
+                referenceData,
+                CarriedPositions.builder(referenceData)
+                        .add(HOLDING_ACCOUNT, MINI, 10, 10)
+                        .build());
+    }
+
+    /** Ends every order. The ledger must then find all that it has lent and not collected idle in the slices. */
+    @AfterEach
+    void verifyNothingIsLeft() {
+        runLedger();
+        advanceTime(Duration.ofSeconds(1));
+        runEngine();
+        engine.listOrders().forEach(order -> engine.remove(order, Reason.EXPIRED));
+        runEngine();
+        runLedger();
+        assertThat(unansweredRequestIds).as("unanswered requests").isEmpty();
+        assertThat(view.getLiveOrderCount()).isZero();
+        assertThat(view.getParkedRequestCount()).isZero();
+        assertThat(view.listHeldFunds(null)).extracting(HeldFunds::frozen).containsOnly(0L);
+        for (Slice slice : gateway.getHolder().getSlices()) {
+            assertThat(slice.getIdle())
+                    .as(ResourceIds.describeResource(slice.getResource()))
+                    .isEqualTo(peers.getOutstanding(slice.getResource()));
+        }
+    }
+
+    /** Checks the events since the previous call. */
+    void expectEvents(String... summaries) {
+        assertThat(events.subList(checkedEventCount, events.size()))
+                .map(Event::toSummary)
+                .containsExactly(summaries);
+        skipEvents();
+    }
+
+    void skipEvents() {
+        checkedEventCount = events.size();
+    }
+
+    Event getLastEvent() {
+        return events.get(events.size() - 1);
+    }
+
+    /** Sends a day order that opens long lots of {@code MINI}, unless {@code changes} says otherwise. */
+    long sendOrder(int account, long orderId, long quantity, long price, Consumer<NewOrderEncoder> changes) {
+        return sendRequest(Messages.encode(
+                new NewOrderEncoder(),
+                order -> changes.accept(order.account(account)
+                        .orderId(orderId)
+                        .quantity(quantity)
+                        .price(price * Prices.ONE)
+                        .contract(MINI)
+                        .side(Side.BUY)
+                        .effect(Effect.OPEN)
+                        .timeInForce(TimeInForce.DAY))));
+    }
+
+    long sendOrder(int account, long orderId, long quantity, long price) {
+        return sendOrder(account, orderId, quantity, price, order -> {});
+    }
+
+    /** Sends a sell order of {@code HOLDING_ACCOUNT}. */
+    long sendSell(long orderId, long quantity, Effect effect) {
+        return sendOrder(
+                HOLDING_ACCOUNT,
+                orderId,
+                quantity,
+                100,
+                order -> order.side(Side.SELL).effect(effect));
+    }
+
+    /** Sends an order and checks that it is accepted, with the ledger's help if necessary. */
+    void placeOrder(int account, long orderId, long quantity, long price) {
+        sendOrder(account, orderId, quantity, price);
+        runLedger();
+        assertThat(getLastEvent().toSummary()).startsWith("accepted " + orderId);
+        skipEvents();
+    }
+
+    long sendCancel(int account, long orderId) {
+        return sendRequest(Messages.encode(
+                new CancelOrderEncoder(), cancel -> cancel.account(account).orderId(orderId)));
+    }
+
+    long sendReplace(int account, long orderId, long quantity, long price) {
+        return sendRequest(Messages.encode(
+                new ReplaceOrderEncoder(),
+                replace -> replace.account(account)
+                        .orderId(orderId)
+                        .quantity(quantity)
+                        .price(price * Prices.ONE)));
+    }
+
+    long sendMassCancel(int member, int account, int contract, Side side) {
+        return sendRequest(Messages.encode(
+                new MassCancelEncoder(),
+                cancel -> cancel.member(member)
+                        .account(account)
+                        .contract(contract)
+                        .side(side)));
+    }
+
+    /** Returns the request's id. */
+    long sendRequest(byte[] request) {
+        return sendRequests(List.of(request));
+    }
+
+    /** Sends one batch, and returns the id of its first request. */
+    long sendRequests(List<byte[]> requests) {
+        long firstRequestId = gateway.getNextRequestId(clientId);
+        LongStream.range(firstRequestId, firstRequestId + requests.size()).forEach(unansweredRequestIds::add);
+        var bytes = new ByteArrayOutputStream();
+        requests.forEach(bytes::writeBytes);
+        applyBatch(firstRequestId, bytes.toByteArray());
+        return firstRequestId;
+    }
+
+    void applyBatch(long requestId, byte[] request) {
+        byte[] header = Messages.encode(
+                new RequestBatchEncoder(), batch -> batch.clientId(clientId).firstRequestId(requestId));
+        applyCommand(ByteBuffer.allocate(header.length + request.length)
+                .put(header)
+                .put(request)
+                .array());
+    }
+
+    void applyCommand(byte[] command) {
+        applyEntry(replica -> replica.onCommand(new UnsafeBuffer(command), 0, command.length));
+    }
+
+    <E extends MessageEncoderFlyweight> void sendFromShard(E encoder, Consumer<E> fields) {
+        applyMessage(SHARD_GROUP, new UnsafeBuffer(Messages.encode(encoder, fields)));
+    }
+
+    void applyMessage(int sourceGroup, DirectBuffer message) {
+        applyEntry(replica -> replica.onMessage(sourceGroup, message, 0, message.capacity()));
+    }
+
+    void setMark(long price) {
+        applyMessage(
+                ENGINE_GROUP,
+                new UnsafeBuffer(Messages.encode(
+                        new MarkEncoder(), mark -> mark.contract(MINI).price(price * Prices.ONE))));
+    }
+
+    void setMarginCall(boolean isInMarginCall) {
+        sendFromShard(
+                new MarginCallStatusEncoder(),
+                status -> status.member(MEMBER).inMarginCall(Messages.toFlag(isInMarginCall)));
+    }
+
+    void applyUpdates(ReferenceUpdate... updates) {
+        applyMessage(SHARD_GROUP, new UnsafeBuffer(ExchangeSettings.encodeReferenceChange(List.of(updates))));
+    }
+
+    void advanceTime(Duration duration) {
+        long endNs = nowNs + duration.toNanos();
+        while (gateway.getNextDeadlineNs() <= endNs) {
+            nowNs = Math.max(nowNs, gateway.getNextDeadlineNs());
+            applyEntry(replica -> {});
+            assertThat(gateway.getNextDeadlineNs())
+                    .as("deadline after a timer entry")
+                    .isGreaterThan(nowNs);
+        }
+        nowNs = endNs;
+    }
+
+    /** Delivers messages between the gateway, the shards and the other holders until none is in flight. */
+    void runLedger() {
+        for (int messageCount = 0; peers.deliverMessage(nowNs); messageCount++) {
+            assertThat(messageCount).as("messages without new input").isLessThan(10_000);
+        }
+    }
+
+    /** Lets the engine answer all amendments and removals. */
+    void runEngine() {
+        deliverEngineReports();
+        engine.readAllMessages();
+        deliverEngineReports();
+    }
+
+    void deliverEngineReports() {
+        List<byte[]> reports = List.copyOf(engineReports);
+        engineReports.clear();
+        applyEntry(replica ->
+                reports.forEach(report -> replica.onMessage(ENGINE_GROUP, new UnsafeBuffer(report), 0, report.length)));
+    }
+
+    ScriptedEngine.EngineOrder getEngineOrder(long orderId) {
+        return engineOrdersById.get(orderId);
+    }
+
+    void fillOrder(long orderId, int quantity, long price) {
+        executeFill(getEngineOrder(orderId), quantity, price * Prices.ONE);
+        deliverEngineReports();
+    }
+
+    void removeOrder(long orderId, Reason reason) {
+        engine.remove(getEngineOrder(orderId), reason);
+        deliverEngineReports();
+    }
+
+    /** Fills at the engine and the ledger. The report to the gateway stays in flight. */
+    void executeFill(ScriptedEngine.EngineOrder order, int quantity, long price) {
+        ReferenceData referenceData = gateway.getReferenceData();
+        long collected = order.isOpening ? quantity * referenceData.computeLotMargin(order.contract, price) : 0;
+        long frozenAmount = Math.min(collected, quantity * order.lotMargin);
+        engine.fill(order, quantity, price, frozenAmount, collected - frozenAmount);
+
+        Contract contract = referenceData.getContract(order.contract);
+        long lots = (long) quantity * contract.weight() * (order.isOpening ? 1 : -1);
+        boolean isLong = order.isBuy == order.isOpening;
+        int member = referenceData.getAccountMember(order.account);
+        int group = referenceData.getAccountGroup(order.account);
+        peers.settle(ResourceIds.getFunds(member), order.epoch, frozenAmount, nowNs);
+        peers.settle(ResourceIds.getMemberLimit(member, contract.product(), isLong), order.epoch, lots, nowNs);
+        if (group != ReferenceData.NO_GROUP) {
+            peers.settle(ResourceIds.getGroupLimit(group, contract.product(), isLong), order.epoch, lots, nowNs);
+        }
+    }
+
+    /** Fences the current epoch at the engine and the shards. The reports to the gateway stay in flight. */
+    void fenceEpoch() {
+        int epoch = gateway.getEpoch();
+        engineReports.add(Messages.encode(new EpochFencedEncoder(), fence -> fence.epoch(epoch)));
+        engine.listOrders().forEach(order -> engine.remove(order, Reason.GATEWAY_FENCED));
+        peers.reclaimEpoch(epoch, nowNs);
+    }
+
+    final void applyEntry(Consumer<Gateway> input) {
+        ReplicatedGateway.Output output = replicas.applyEntry(nowNs, input);
+        int oldOrderCount = engine.listOrders().size();
+        for (ReplicatedGateway.Message message : output.messages()) {
+            if (message.group() == ENGINE_GROUP) {
+                engine.receive(message.buffer());
+            } else {
+                peers.receive(message.group(), message.buffer());
+            }
+        }
+        Iterator<ScriptedEngine.EngineOrder> placedOrders = engine.listOrders().listIterator(oldOrderCount);
+        for (Event event : output.events()) {
+            assertThat(event.sequence()).as("sequence").isEqualTo(lastSequences.merge(event.account(), 1L, Long::sum));
+            if (event.requestId() != 0) {
+                recordAnswer(event.requestId());
+            }
+            if (event.type() == EventType.ACCEPTED) {
+                engineOrdersById.put(event.orderId(), placedOrders.next());
+            }
+        }
+        assertThat(placedOrders).as("orders placed without an accepted event").isExhausted();
+        output.results().keySet().forEach(this::recordAnswer);
+        events.addAll(output.events());
+        results.putAll(output.results());
+    }
+
+    private void recordAnswer(long requestId) {
+        assertThat(unansweredRequestIds.remove(requestId))
+                .as("request %d is answered once", requestId)
+                .isTrue();
+    }
+}
