@@ -199,4 +199,20 @@
   <sbe:message name="DayClosed" id="149">
     <field name="tradingDay" id="1" type="int32"/>
   </sbe:message>
+
+  <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
+  <sbe:message name="PeerHello" id="200">
+    <field name="protocolVersion" id="1" type="int32"/>
+    <field name="sourceNode" id="2" type="int32"/>
+    <field name="targetNode" id="3" type="int32"/>
+    <field name="clusterId" id="4" type="int64"/>
+    <field name="openingDigest" id="5" type="int64" description="Of the opening data and the settings that all nodes must share"/>
+    <field name="nonceHigh" id="6" type="int64"/>
+    <field name="nonceLow" id="7" type="int64"/>
+  </sbe:message>
+
+  <!-- The second frame of each end. -->
+  <sbe:message name="PeerProof" id="201">
+    <data name="mac" id="1" type="Bytes" description="HMAC-SHA256 of the sender's side and both PeerHellos under the peer secret"/>
+  </sbe:message>
 </sbe:messageSchema>

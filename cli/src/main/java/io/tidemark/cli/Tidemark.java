@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             GenerateCommand.class,
             SimulateCommand.class,
+            NodeCommand.class,
             HelpCommand.class,
         })
 public final class Tidemark {

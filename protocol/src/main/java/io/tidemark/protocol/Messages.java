@@ -11,6 +11,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.agrona.sbe.MessageFlyweight;
 
 /** Reads and writes the SBE header that precedes every message. Only {@link #encode} allocates. */
 public final class Messages {
@@ -39,11 +40,7 @@ public final class Messages {
 
     /** Writes a header at {@code offset} and points {@code encoder} behind it. The caller sets every field. */
     public static <E extends MessageEncoderFlyweight> E wrapEncoder(E encoder, MutableDirectBuffer buffer, int offset) {
-        long header = encoder.sbeBlockLength()
-                | (long) encoder.sbeTemplateId() << 16
-                | (long) encoder.sbeSchemaId() << 32
-                | (long) encoder.sbeSchemaVersion() << 48;
-        buffer.putLong(offset, header, LITTLE_ENDIAN);
+        buffer.putLong(offset, encodeHeader(encoder), LITTLE_ENDIAN);
         encoder.wrap(buffer, offset + HEADER_LENGTH);
         return encoder;
     }
@@ -53,6 +50,14 @@ public final class Messages {
         ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
         writeFields.accept(wrapEncoder(encoder, buffer, 0));
         return Arrays.copyOf(buffer.byteArray(), HEADER_LENGTH + encoder.encodedLength());
+    }
+
+    /** Returns the header of {@code message}'s type as a little-endian int64. */
+    public static long encodeHeader(MessageFlyweight message) {
+        return message.sbeBlockLength()
+                | (long) message.sbeTemplateId() << 16
+                | (long) message.sbeSchemaId() << 32
+                | (long) message.sbeSchemaVersion() << 48;
     }
 
     public static Flag toFlag(boolean value) {

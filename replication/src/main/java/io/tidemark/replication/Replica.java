@@ -131,6 +131,16 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         log.startHandover();
     }
 
+    /** Returns the latest term in which this replica has known a leader. */
+    public long getTerm() {
+        return term;
+    }
+
+    /** Returns the length of the messages that other groups have not acknowledged. */
+    public long getChannelBacklogBytes() {
+        return state.getChannels().getBacklogBytes();
+    }
+
     public long getAppliedIndex() {
         return appliedIndex;
     }

@@ -5,15 +5,10 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
-import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,58 +45,23 @@ public final class FramedConnection implements FrameSink, AutoCloseable {
         this.isConnected = transport.channel.isConnected();
     }
 
-    /**
-     * Starts to connect. Frames may be sent at once, and are written when the connection is established. With {@code
-     * tlsContext}, the server's certificate must name the host of {@code address}.
-     */
+    /** Starts to connect, as {@link Transport#connect} does. Frames that are sent meanwhile are written afterwards. */
     public static FramedConnection connect(
             InetSocketAddress address, @Nullable SSLContext tlsContext, Selector selector, Limits limits)
             throws IOException {
-        SSLEngine engine = null;
-        if (tlsContext != null) {
-            engine = tlsContext.createSSLEngine(address.getHostString(), address.getPort());
-            engine.setUseClientMode(true);
-            SSLParameters parameters = engine.getSSLParameters();
-            parameters.setEndpointIdentificationAlgorithm("HTTPS");
-            engine.setSSLParameters(parameters);
-        }
-        return open(SocketChannel.open(), address, engine, selector, limits);
+        return new FramedConnection(Transport.connect(address, tlsContext, selector), limits);
     }
 
     /** Takes over a channel that a listener has accepted. */
     public static FramedConnection accept(
             SocketChannel channel, @Nullable SSLContext tlsContext, Selector selector, Limits limits)
             throws IOException {
-        SSLEngine engine = null;
-        if (tlsContext != null) {
-            engine = tlsContext.createSSLEngine();
-            engine.setUseClientMode(false);
-        }
-        return open(channel, null, engine, selector, limits);
-    }
-
-    private static FramedConnection open(
-            SocketChannel channel,
-            @Nullable InetSocketAddress remoteAddress,
-            @Nullable SSLEngine engine,
-            Selector selector,
-            Limits limits)
-            throws IOException {
-        try {
-            channel.configureBlocking(false);
-            channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-            boolean isConnected = remoteAddress == null || channel.connect(remoteAddress);
-            SelectionKey key = channel.register(selector, isConnected ? SelectionKey.OP_READ : SelectionKey.OP_CONNECT);
-            return new FramedConnection(engine == null ? new Transport(key) : new TlsTransport(key, engine), limits);
-        } catch (IOException | RuntimeException e) {
-            CloseHelper.quietClose(channel);
-            throw e;
-        }
+        return new FramedConnection(Transport.accept(channel, tlsContext, selector), limits);
     }
 
     /** Sets the attachment of the selection key. */
     public void attach(Object attachment) {
-        transport.key.attach(attachment);
+        transport.attach(attachment);
     }
 
     /** Applies from the next frame on, typically once the remote end is authenticated. */
@@ -177,14 +137,14 @@ public final class FramedConnection implements FrameSink, AutoCloseable {
 
     /** Returns the remote address, for log messages. */
     public String describeRemoteAddress() {
-        return String.valueOf(transport.channel.socket().getRemoteSocketAddress());
+        return transport.describeRemoteAddress();
     }
 
     /** Closes the socket and drops unwritten frames. */
     @Override
     public void close() {
         isClosed = true;
-        CloseHelper.quietClose(transport.channel);
+        transport.close();
     }
 
     private void readInput() throws IOException {

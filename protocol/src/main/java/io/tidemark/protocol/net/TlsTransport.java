@@ -52,7 +52,7 @@ final class TlsTransport extends Transport {
     }
 
     @Override
-    void read(ByteBuffer destination) throws IOException {
+    public void read(ByteBuffer destination) throws IOException {
         hasBufferedInput = false;
         if (isTaskRunning) {
             return;
@@ -77,7 +77,7 @@ final class TlsTransport extends Transport {
     }
 
     @Override
-    void write(ByteBuffer source) throws IOException {
+    public void write(ByteBuffer source) throws IOException {
         if (isAwaitingTask || !writeRecords() || !advanceHandshake() || isHandshaking()) {
             return;
         }
@@ -89,17 +89,17 @@ final class TlsTransport extends Transport {
     }
 
     @Override
-    int getMinReadSpace() {
+    public int getMinReadSpace() {
         return maxRecordLength;
     }
 
     @Override
-    boolean hasBufferedInput() {
+    public boolean hasBufferedInput() {
         return hasBufferedInput;
     }
 
     @Override
-    void setInterest(boolean isReading, boolean hasOutput) {
+    public void setInterest(boolean isReading, boolean hasOutput) {
         if (!isAwaitingTask) {
             boolean isSocketFull = encryptedOutput.position() > 0;
             boolean mustWriteFirst = isSocketFull && engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP;

@@ -2,12 +2,23 @@ package io.tidemark.protocol.net;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
-/** The byte stream of a non-blocking socket. This class passes bytes unchanged, and {@link TlsTransport} encrypts. */
-sealed class Transport permits TlsTransport {
+/**
+ * The byte stream of a non-blocking socket, plain or TLS. Whenever its key is selected the owner calls {@link #read},
+ * which also advances a TLS handshake, then {@link #write} if it has output, and then {@link #setInterest}.
+ */
+public sealed class Transport implements AutoCloseable permits TlsTransport {
     final SelectionKey key;
     final SocketChannel channel;
 
@@ -16,32 +27,88 @@ sealed class Transport permits TlsTransport {
         this.channel = (SocketChannel) key.channel();
     }
 
-    /** Reads with at most one system call, and throws {@link EOFException} at the end of the stream. */
-    void read(ByteBuffer destination) throws IOException {
+    /** Starts to connect. With {@code tlsContext}, the server's certificate must name the host of {@code address}. */
+    static Transport connect(InetSocketAddress address, @Nullable SSLContext tlsContext, Selector selector)
+            throws IOException {
+        SSLEngine engine = null;
+        if (tlsContext != null) {
+            engine = tlsContext.createSSLEngine(address.getHostString(), address.getPort());
+            engine.setUseClientMode(true);
+            SSLParameters parameters = engine.getSSLParameters();
+            parameters.setEndpointIdentificationAlgorithm("HTTPS");
+            engine.setSSLParameters(parameters);
+        }
+        return open(SocketChannel.open(), address, engine, selector);
+    }
+
+    /** Takes over a channel that a listener has accepted. */
+    public static Transport accept(SocketChannel channel, @Nullable SSLContext tlsContext, Selector selector)
+            throws IOException {
+        SSLEngine engine = null;
+        if (tlsContext != null) {
+            engine = tlsContext.createSSLEngine();
+            engine.setUseClientMode(false);
+        }
+        return open(channel, null, engine, selector);
+    }
+
+    private static Transport open(
+            SocketChannel channel, @Nullable InetSocketAddress address, @Nullable SSLEngine engine, Selector selector)
+            throws IOException {
+        try {
+            channel.configureBlocking(false);
+            channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+            boolean isConnected = address == null || channel.connect(address);
+            SelectionKey key = channel.register(selector, isConnected ? SelectionKey.OP_READ : SelectionKey.OP_CONNECT);
+            return engine == null ? new Transport(key) : new TlsTransport(key, engine);
+        } catch (IOException | RuntimeException e) {
+            CloseHelper.quietClose(channel);
+            throw e;
+        }
+    }
+
+    /** Sets the attachment of the selection key. */
+    public void attach(Object attachment) {
+        key.attach(attachment);
+    }
+
+    /** Reads from the socket at most once, and throws {@link EOFException} at the end of the stream. */
+    public void read(ByteBuffer destination) throws IOException {
         if (channel.read(destination) < 0) {
             throw createEndOfStream();
         }
     }
 
     /** Writes as much of {@code source} as the socket takes. */
-    void write(ByteBuffer source) throws IOException {
+    public void write(ByteBuffer source) throws IOException {
         if (source.hasRemaining()) {
             channel.write(source);
         }
     }
 
     /** Returns the free space that {@link #read} needs in its destination. */
-    int getMinReadSpace() {
+    public int getMinReadSpace() {
         return 1_024;
     }
 
     /** Returns whether {@link #read} has more to deliver although the selector may not report the socket. */
-    boolean hasBufferedInput() {
+    public boolean hasBufferedInput() {
         return false;
     }
 
-    void setInterest(boolean isReading, boolean hasOutput) {
+    /** Has the key selected for input if {@code isReading}, and when a write can continue if {@code hasOutput}. */
+    public void setInterest(boolean isReading, boolean hasOutput) {
         key.interestOps((isReading ? SelectionKey.OP_READ : 0) | (hasOutput ? SelectionKey.OP_WRITE : 0));
+    }
+
+    /** Returns the remote address, for log messages. */
+    public String describeRemoteAddress() {
+        return String.valueOf(channel.socket().getRemoteSocketAddress());
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.quietClose(channel);
     }
 
     static EOFException createEndOfStream() {

@@ -40,6 +40,11 @@ public final class ChannelState implements Outbox {
         return backlogs[group].getEndPosition();
     }
 
+    /** Returns the length of the unacknowledged messages to all groups. */
+    public long getBacklogBytes() {
+        return Arrays.stream(backlogs).mapToLong(ByteQueue::getLength).sum();
+    }
+
     /** Returns the length of the stream applied from {@code group}. */
     public long getReceivedPosition(int group) {
         return receivedPositions[group];

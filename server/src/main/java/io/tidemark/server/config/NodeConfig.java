@@ -40,6 +40,11 @@ public record NodeConfig(
         return NodeIds.getGroup(id);
     }
 
+    /** Returns the local address on which to listen for connections to {@code endpoint}. */
+    public Endpoint getBindAddress(Endpoint endpoint) {
+        return new Endpoint(bindHost, endpoint.port());
+    }
+
     boolean isLoopback() {
         return isLoopbackHost(address.host()) && isLoopbackHost(bindHost);
     }

@@ -9,10 +9,15 @@ import java.util.List;
 @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
 public enum Setting {
     LOG_IMPLEMENTATION("microraft", List.of("microraft", "raft")),
+    PARK_TIMEOUT_MS(100, 0, 10_000),
+    ELECTION_TIMEOUT_MS(350, 10, 60_000),
+    LOG_RETENTION_KIB(256 << 10, 16, 1L << 40),
+    METRICS_ACCESS("open_on_loopback", List.of("open_on_loopback", "token")),
     MAX_CONNECTIONS(1_024, 1, 65_536),
-    MAX_CONNECTIONS_PER_USER(64, 1, 65_536),
+    MAX_CONNECTIONS_PER_MEMBER(64, 1, 65_536),
     MAX_REQUESTS_PER_SECOND(5_000_000, 1, 1_000_000_000),
     MAX_REQUESTS_IN_FLIGHT(32_768, 1, 1 << 20),
+    MAX_SHARED_REQUESTS_IN_FLIGHT(4_096, 1, 1 << 20),
     CLIENT_IDLE_TIMEOUT_MS(5_000, 2_000, 3_600_000),
     EVENT_RING_CAPACITY(262_144, 16, 1 << 24);
 

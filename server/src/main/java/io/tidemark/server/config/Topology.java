@@ -3,8 +3,13 @@ package io.tidemark.server.config;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Tls;
+import io.tidemark.replication.NodeIds;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +39,20 @@ public record Topology(
                 .orElseThrow(() -> new InvalidInputException("the topology has no node '" + name + "'; its nodes are "
                         + nodes.get(0).name() + " to "
                         + nodes.get(nodes.size() - 1).name()));
+    }
+
+    /** Returns the replica of {@code group} that should lead at first, so that leaders spread evenly over the hosts. */
+    public int getPreferredLeader(int group) {
+        Map<String, Integer> leaderCounts = new HashMap<>();
+        NodeConfig leader = nodes.get(0);
+        for (int next = 0; next <= group; next++) {
+            leader = Collections.min(
+                    nodes.subList(NodeIds.getNode(next, 0), NodeIds.getNode(next + 1, 0)),
+                    Comparator.comparing(
+                            node -> leaderCounts.getOrDefault(node.address().host(), 0)));
+            leaderCounts.merge(leader.address().host(), 1, Integer::sum);
+        }
+        return NodeIds.getReplica(leader.id());
     }
 
     /** Returns the context with which a client verifies the nodes, or null if TLS is off. */

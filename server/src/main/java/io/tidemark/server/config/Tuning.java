@@ -1,8 +1,11 @@
 package io.tidemark.server.config;
 
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.DemandWeightedPolicy;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** The value of every {@link Setting}: its default unless it is among {@code overrides}. */
 public record Tuning(Map<Setting, Long> overrides) {
@@ -16,6 +19,11 @@ public record Tuning(Map<Setting, Long> overrides) {
             overrides.put(setting, setting.parseValue(text));
         });
         return new Tuning(Collections.unmodifiableMap(overrides));
+    }
+
+    /** Returns the policy that the cluster's state machines are built with, also when their logs are replayed. */
+    public AllocationPolicy createAllocationPolicy() {
+        return new DemandWeightedPolicy(TimeUnit.MILLISECONDS.toNanos(getLong(Setting.PARK_TIMEOUT_MS)));
     }
 
     public long getLong(Setting setting) {

@@ -1,0 +1,95 @@
+package io.tidemark.cli;
+
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.io.StorageException;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.server.Node;
+import io.tidemark.server.NodeSettings;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "node",
+        description = "Run one node of a topology. On SIGTERM a leader hands its group over before it exits.")
+final class NodeCommand implements Callable<Integer> {
+    private static final int STOP_TIMEOUT_SECONDS = 10;
+
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The topology file.")
+    private Path topologyFile;
+
+    @Option(names = "--id", required = true, paramLabel = "NODE", description = "The node's name, such as gateway-0-a.")
+    private String nodeName;
+
+    @Option(
+            names = "--lost-node",
+            paramLabel = "NODE",
+            description = "Recover without this other node of the group. "
+                    + "Only safe if its process is stopped and the disks of the remaining two are intact and current.")
+    private @Nullable String lostNodeName;
+
+    @Override
+    public Integer call() throws IOException {
+        Topology topology = Topology.read(topologyFile);
+        NodeConfig config = topology.getNode(nodeName);
+        CompletableFuture<Boolean> isClosed = new CompletableFuture<>();
+        try (Node node = new Node(new NodeSettings(topology, config, getLostReplica(topology, config)))) {
+            Thread.setDefaultUncaughtExceptionHandler(NodeCommand::haltProcess);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                node.requestStop();
+                isClosed.completeOnTimeout(false, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .join();
+            }));
+            runNode(node);
+        } catch (StorageException e) {
+            throw new IOException(e.getMessage(), e);
+        } finally {
+            isClosed.complete(true);
+        }
+        return ExitCode.OK;
+    }
+
+    private int getLostReplica(Topology topology, NodeConfig config) {
+        if (lostNodeName == null) {
+            return LogConfig.NO_REPLICA;
+        }
+        NodeConfig lostNode = topology.getNode(lostNodeName);
+        if (lostNode.getGroup() != config.getGroup() || lostNode.equals(config)) {
+            throw new InvalidInputException(
+                    "--lost-node " + lostNodeName + " is not another node of the group of " + nodeName);
+        }
+        return NodeIds.getReplica(lostNode.id());
+    }
+
+    private static void runNode(Node node) {
+        try {
+            node.run();
+        } catch (IOException | RuntimeException | Error e) {
+            haltProcess(Thread.currentThread(), e);
+        }
+    }
+
+    /** Ends the process without cleanup, which could block on a failed disk. Its closed sockets start the failover. */
+    private static void haltProcess(Thread thread, Throwable cause) {
+        try {
+            if (cause instanceof StorageException) {
+                LoggerFactory.getLogger(Node.class).error("stopping: {}", cause.getMessage());
+            } else {
+                LoggerFactory.getLogger(Node.class)
+                        .error("stopping after a fatal error in thread {}", thread.getName(), cause);
+            }
+        } finally {
+            Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package io.tidemark.server;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.net.FrameHandler;
+import io.tidemark.protocol.net.FramedConnection;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.PeerHelloDecoder;
+import io.tidemark.server.loop.EventLoop;
+import io.tidemark.server.loop.Poller;
+import io.tidemark.server.loop.SocketHandler;
+import io.tidemark.server.loop.TcpListener;
+import io.tidemark.server.loop.ThrottledLog;
+import io.tidemark.server.loop.UnauthenticatedConnections;
+import io.tidemark.server.peer.TcpNetwork;
+import io.tidemark.server.session.ClientConnection;
+import io.tidemark.server.session.ClientRegistry;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node port, which clients and peers share. It passes a connection that starts with {@code PeerHello} to the network,
+ * and moves the frames of all others between their sockets and their {@link ClientConnection}s.
+ */
+final class NodeListener implements TcpListener.ChannelHandler, Poller {
+    /** Small, because unsent events wait in the shared ring. It also bounds one client's share of a loop iteration. */
+    private static final int SEND_BUFFER_LIMIT = 128 << 10;
+
+    private final EventLoop loop;
+    private final @Nullable SSLContext tlsContext;
+    private final TcpNetwork network;
+    private final ClientRegistry registry;
+    private final ThrottledLog log;
+    private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
+    private final List<ClientSocket> sockets = new ArrayList<>();
+    private int firstPolledIndex;
+
+    NodeListener(EventLoop loop, @Nullable SSLContext tlsContext, TcpNetwork network, ClientRegistry registry) {
+        this.loop = loop;
+        this.tlsContext = tlsContext;
+        this.network = network;
+        this.registry = registry;
+        log = new ThrottledLog(NodeListener.class, loop);
+    }
+
+    @Override
+    public void onAccepted(SocketChannel channel) throws IOException {
+        var limits = new FramedConnection.Limits(SessionProtocol.MAX_REQUEST_FRAME_LENGTH, SEND_BUFFER_LIMIT);
+        var socket = new ClientSocket(FramedConnection.accept(channel, tlsContext, loop.getSelector(), limits));
+        sockets.add(socket);
+        unauthenticated.addConnection(socket.connection, socket::isAwaitingAuthentication, loop.nanoTime());
+    }
+
+    /** Starts with another client each time, so that blocked clients take turns when the log has room again. */
+    @Override
+    public long poll(long nowNs) {
+        long deadlineNs = unauthenticated.poll(nowNs);
+        int socketCount = sockets.size();
+        firstPolledIndex = firstPolledIndex + 1 < socketCount ? firstPolledIndex + 1 : 0;
+        for (int i = firstPolledIndex; i < firstPolledIndex + socketCount; i++) {
+            deadlineNs = Math.min(
+                    deadlineNs,
+                    sockets.get(i < socketCount ? i : i - socketCount).poll(nowNs));
+        }
+        sockets.removeIf(ClientSocket::isDetached);
+        return deadlineNs;
+    }
+
+    private final class ClientSocket implements SocketHandler, FrameHandler {
+        private final FramedConnection connection;
+        private final ClientConnection client;
+        private boolean hasLoggedOn;
+        private boolean isPeer;
+        private BooleanSupplier isPeerAuthenticated = () -> false;
+
+        ClientSocket(FramedConnection connection) {
+            this.connection = connection;
+            client = registry.openConnection(connection, connection.describeRemoteAddress());
+            connection.attach(this);
+        }
+
+        @Override
+        public void onSelected() {
+            try {
+                connection.poll(this);
+            } catch (IOException e) {
+                onFailure(e);
+                return;
+            }
+            if (isPeer) {
+                isPeerAuthenticated = network.adoptConnection(connection);
+            }
+        }
+
+        @Override
+        public boolean onFrame(UnsafeBuffer buffer, int offset, int length) {
+            if (hasLoggedOn || client.isClosing()) {
+                return client.onFrame(buffer, offset, length);
+            }
+            isPeer = length >= Messages.HEADER_LENGTH
+                    && Messages.getTemplateId(buffer, offset) == PeerHelloDecoder.TEMPLATE_ID;
+            if (isPeer) {
+                return false;
+            }
+            client.onFrame(buffer, offset, length);
+            hasLoggedOn = client.isLoggedOn();
+            connection.setLimits(new FramedConnection.Limits(client.getMaxFrameLength(), SEND_BUFFER_LIMIT));
+            return true;
+        }
+
+        long poll(long nowNs) {
+            if (isDetached()) {
+                return NO_DEADLINE;
+            }
+            long deadlineNs = client.poll(nowNs);
+            boolean wasFull = !connection.canSend();
+            try {
+                connection.flush();
+            } catch (IOException e) {
+                onFailure(e);
+            }
+            if (client.isCloseDue(nowNs)) {
+                close();
+            }
+            boolean hasSubmitted = client.isBlocked() && retryBlockedFrame();
+            return hasSubmitted || connection.isClosed() || (wasFull && connection.canSend()) ? nowNs : deadlineNs;
+        }
+
+        boolean isDetached() {
+            return isPeer || connection.isClosed();
+        }
+
+        boolean isAwaitingAuthentication() {
+            return !hasLoggedOn && !isPeerAuthenticated.getAsBoolean() && !connection.isClosed();
+        }
+
+        private boolean retryBlockedFrame() {
+            long frameCount = client.getHandledFrameCount();
+            onSelected();
+            return client.getHandledFrameCount() != frameCount;
+        }
+
+        private void onFailure(IOException cause) {
+            if (cause instanceof ProtocolException && !client.isClosing()) {
+                client.closeWithError(ErrorCode.MALFORMED_FRAME, String.valueOf(cause.getMessage()));
+                return;
+            }
+            if (cause instanceof SSLException) {
+                log.logWarning("TLS with {} failed: {}", connection.describeRemoteAddress(), cause.getMessage());
+            }
+            close();
+        }
+
+        private void close() {
+            connection.close();
+            client.onDisconnected();
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.replication.LogImplementation;
+import io.tidemark.replication.NodeEnvironment;
+import io.tidemark.replication.ReplicaConfig;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Setting;
+import io.tidemark.server.config.Tokens;
+import io.tidemark.server.config.Topology;
+import io.tidemark.server.config.Tuning;
+import io.tidemark.server.http.Access;
+import io.tidemark.server.session.ServiceContext;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Derives the configuration of each part of one node from the topology.
+ *
+ * @param lostReplica the replica of its group that an operator has declared lost, or {@link LogConfig#NO_REPLICA}
+ */
+public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) {
+    public ServiceContext createServiceContext(Exchange exchange, NodeEnvironment environment) {
+        GroupLayout layout = topology.layout();
+        ReferenceData referenceData = exchange.referenceData();
+        if (referenceData.getGatewayCount() != layout.gatewayCount()
+                || referenceData.getEngineCount() != layout.engineCount()) {
+            throw new InvalidInputException("%s has %d gateways and %d engines, but the topology has %d and %d"
+                    .formatted(
+                            topology.exchangeFile(),
+                            referenceData.getGatewayCount(),
+                            referenceData.getEngineCount(),
+                            layout.gatewayCount(),
+                            layout.engineCount()));
+        }
+        AllocationPolicy policy = topology.tuning().createAllocationPolicy();
+        var opening = new OpeningAllocation(exchange, layout, policy);
+        return new ServiceContext(
+                layout, exchange, opening, policy, topology.tuning(), createReplicaConfig(), environment);
+    }
+
+    /** Hashes everything besides the log on which the nodes of a cluster must agree. */
+    long computeOpeningDigest() throws IOException {
+        MessageDigest digest = Tokens.createSha256();
+        Files.copy(topology.exchangeFile(), new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+        List<Object> sharedSettings = List.of(
+                topology.layout().shardCount(),
+                topology.tuning().getText(Setting.LOG_IMPLEMENTATION),
+                topology.tuning().getText(Setting.PARK_TIMEOUT_MS));
+        return ByteBuffer.wrap(digest.digest(sharedSettings.toString().getBytes(UTF_8)))
+                .getLong();
+    }
+
+    Access getMetricsAccess() {
+        boolean isOpen = topology.tuning().getText(Setting.METRICS_ACCESS).equals("open_on_loopback")
+                && NodeConfig.isLoopbackHost(node.bindHost());
+        return isOpen ? Access.PUBLIC : Access.READ_ONLY;
+    }
+
+    private ReplicaConfig createReplicaConfig() {
+        Tuning tuning = topology.tuning();
+        LogConfig logConfig = LogConfig.builder()
+                .setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
+                .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
+                .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
+                .setLostReplica(lostReplica)
+                .build();
+        var implementation = LogImplementation.valueOf(
+                tuning.getText(Setting.LOG_IMPLEMENTATION).toUpperCase(Locale.ROOT));
+        return ReplicaConfig.createDefault(
+                node.id(), topology.layout().getGroupCount(), implementation.createFactory(logConfig));
+    }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.server.events;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import java.nio.ByteBuffer;
+import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The most recent encoded {@code AccountEvent}s, addressed by event position. The writer overwrites the oldest and never
+ * waits for a reader. Every replica fills its ring, so a client resumes from memory after a failover.
+ */
+public final class EventRing {
+    public static final int EVENT_LENGTH = Messages.HEADER_LENGTH + AccountEventDecoder.BLOCK_LENGTH;
+
+    private final UnsafeBuffer events;
+    private final int[] members;
+    private long startPosition;
+    private long endPosition;
+
+    /** Rounds {@code capacity} up to a power of two. */
+    public EventRing(int capacity) {
+        members = new int[BitUtil.findNextPositivePowerOfTwo(capacity)];
+        events = new UnsafeBuffer(ByteBuffer.allocateDirect(members.length * EVENT_LENGTH));
+    }
+
+    public void appendEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
+        Invariant.check(length == EVENT_LENGTH, "an account event has a fixed length", length);
+        continueAt(position);
+        members[getSlot(position)] = member;
+        events.putBytes(getOffset(position), buffer, offset, length);
+        endPosition++;
+    }
+
+    /** Empties the ring unless it ends at {@code position}. Positions jump when the replica loads a snapshot. */
+    public void continueAt(long position) {
+        if (position != endPosition) {
+            startPosition = position;
+            endPosition = position;
+        }
+    }
+
+    /** Returns the position of the oldest event. */
+    public long getStartPosition() {
+        return Math.max(startPosition, endPosition - members.length);
+    }
+
+    /** Returns the position of the next event to be appended. */
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    public int getMember(long position) {
+        return members[getSlot(position)];
+    }
+
+    public UnsafeBuffer getBuffer() {
+        return events;
+    }
+
+    /** Returns the offset in {@link #getBuffer} of the header of the event at {@code position}. */
+    public int getOffset(long position) {
+        return getSlot(position) * EVENT_LENGTH;
+    }
+
+    private int getSlot(long position) {
+        return (int) position & (members.length - 1);
+    }
+}

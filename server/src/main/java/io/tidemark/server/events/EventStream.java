@@ -1,0 +1,167 @@
+package io.tidemark.server.events;
+
+import io.tidemark.protocol.net.FrameSink;
+import io.tidemark.server.loop.Poller;
+import io.tidemark.server.loop.Worker;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Delivers a gateway's events to its clients. A client is only a position in the stream, so a slow one holds no memory
+ * and delays nobody. One that has fallen behind the ring is served from the archive, in chunks, until it is back.
+ */
+public final class EventStream {
+    private static final int MAX_EVENTS_PER_POLL = 8_192;
+    private static final int CHUNK_BUDGET_BYTES = 32 << 20;
+    private static final int MIN_CHUNK_BYTES = 64 << 10;
+    private static final long ARCHIVE_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Sees each event that a subscription sends from the ring. */
+    @FunctionalInterface
+    public interface EventObserver {
+        void onEventSent(DirectBuffer buffer, int offset, long nowNs);
+    }
+
+    private final EventRing ring;
+    private final EventArchive archive;
+    private final Worker worker;
+    private final EventBatchWriter batch = new EventBatchWriter();
+    private int reservedChunkBytes;
+    private int archiveReaderCount;
+
+    public EventStream(EventRing ring, EventArchive archive, Worker worker) {
+        this.ring = ring;
+        this.archive = archive;
+        this.worker = worker;
+    }
+
+    public Subscription subscribe(long position, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
+        return new Subscription(position, memberFilter, sink, observer);
+    }
+
+    /** One client's position. {@link #poll} sends as many of its events as the sink takes. */
+    public final class Subscription implements Poller {
+        private final IntPredicate memberFilter;
+        private final FrameSink sink;
+        private final EventObserver observer;
+        private final Queue<byte[]> chunkFrames = new ArrayDeque<>();
+        private long position;
+        private long sentPosition;
+        private long earliestArchiveReadNs;
+        private int chunkBytes;
+        private boolean isArchiveReader;
+        private boolean isAwaitingChunk;
+        private boolean isClosed;
+
+        private Subscription(long position, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
+            this.position = position;
+            this.sentPosition = position;
+            this.memberFilter = memberFilter;
+            this.sink = sink;
+            this.observer = observer;
+        }
+
+        @Override
+        public long poll(long nowNs) {
+            while (!chunkFrames.isEmpty() && sink.canSend()) {
+                byte[] frame = chunkFrames.remove();
+                sink.send(new UnsafeBuffer(frame), 0, frame.length);
+            }
+            if (isAwaitingChunk || !sink.canSend()) {
+                return NO_DEADLINE;
+            }
+            if (position < ring.getStartPosition()) {
+                return requestChunk(nowNs);
+            }
+            leaveArchive();
+            sendFromRing(nowNs);
+            return position < ring.getEndPosition() && sink.canSend() ? nowNs : NO_DEADLINE;
+        }
+
+        /** Reports the progress over other members' events, so that a quiet member later resumes within the ring. */
+        public void sendPosition() {
+            if (position > sentPosition && chunkFrames.isEmpty() && sink.canSend()) {
+                sendBatch();
+            }
+        }
+
+        public void close() {
+            isClosed = true;
+            if (!isAwaitingChunk) {
+                leaveArchive();
+            }
+        }
+
+        private void sendFromRing(long nowNs) {
+            long endPosition = Math.min(ring.getEndPosition(), position + MAX_EVENTS_PER_POLL);
+            while (position < endPosition && sink.canSend()) {
+                for (; position < endPosition && !batch.isFull(); position++) {
+                    if (memberFilter.test(ring.getMember(position))) {
+                        batch.addEvent(ring.getBuffer(), ring.getOffset(position));
+                        observer.onEventSent(ring.getBuffer(), ring.getOffset(position), nowNs);
+                    }
+                }
+                if (!batch.isEmpty()) {
+                    sendBatch();
+                }
+            }
+        }
+
+        private void sendBatch() {
+            sink.send(batch.getBuffer(), 0, batch.finishFrame(position));
+            sentPosition = position;
+        }
+
+        private long requestChunk(long nowNs) {
+            if (nowNs < earliestArchiveReadNs) {
+                return earliestArchiveReadNs;
+            }
+            earliestArchiveReadNs = nowNs + ARCHIVE_RETRY_INTERVAL_NS;
+            reserveChunkBytes(0);
+            if (reservedChunkBytes >= 2 * CHUNK_BUDGET_BYTES) {
+                return earliestArchiveReadNs;
+            }
+            // Each reader takes a part of what is left, so that clients that have stopped reading cannot exhaust it.
+            reserveChunkBytes(Math.max(MIN_CHUNK_BYTES, (CHUNK_BUDGET_BYTES - reservedChunkBytes) / 4));
+            archiveReaderCount += isArchiveReader ? 0 : 1;
+
+            isArchiveReader = true;
+            isAwaitingChunk = true;
+            long firstPosition = position;
+            int maxByteCount = chunkBytes;
+            worker.submit(() -> archive.readChunk(firstPosition, memberFilter, maxByteCount), this::onChunk);
+            return NO_DEADLINE;
+        }
+
+        private void onChunk(EventChunk chunk) {
+            isAwaitingChunk = false;
+            if (isClosed) {
+                leaveArchive();
+            } else if (chunk.nextPosition() > position) {
+                chunkFrames.addAll(chunk.frames());
+                position = chunk.nextPosition();
+                sentPosition = position;
+                earliestArchiveReadNs = 0;
+            }
+        }
+
+        private void leaveArchive() {
+            if (isArchiveReader) {
+                isArchiveReader = false;
+                reserveChunkBytes(0);
+                if (--archiveReaderCount == 0) {
+                    worker.background().execute(archive::releaseCache);
+                }
+            }
+        }
+
+        private void reserveChunkBytes(int byteCount) {
+            reservedChunkBytes += byteCount - chunkBytes;
+            chunkBytes = byteCount;
+        }
+    }
+}

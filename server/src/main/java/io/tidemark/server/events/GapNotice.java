@@ -1,0 +1,78 @@
+package io.tidemark.server.events;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tidemark.gateway.Gateway;
+import io.tidemark.gateway.GatewayReader;
+import io.tidemark.gateway.LiveOrder;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.AccountSnapshotEncoder;
+import io.tidemark.protocol.wire.ResumeGapEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Encodes what a client receives in place of events that are no longer retained. */
+final class GapNotice {
+    private GapNotice() {}
+
+    /** Returns a {@code ResumeGap} up to the position of {@code gateway}, and the state of each selected account. */
+    static EventChunk encodeGap(Gateway gateway, long firstMissedPosition, IntPredicate memberFilter) {
+        GatewayReader state = gateway.getView();
+        List<byte[]> frames = new ArrayList<>();
+        IntStream.range(0, gateway.getReferenceData().getMemberCount())
+                .filter(memberFilter)
+                .forEach(member -> {
+                    Map<Integer, List<LiveOrder>> orders =
+                            state.listLiveOrders(member).stream().collect(groupingBy(LiveOrder::account));
+                    for (int account : state.listAccounts(member)) {
+                        frames.add(encodeAccount(state, account, orders.getOrDefault(account, List.of())));
+                    }
+                });
+        frames.add(
+                0,
+                Messages.encode(
+                        new ResumeGapEncoder(),
+                        gap -> gap.firstMissedPosition(firstMissedPosition)
+                                .nextPosition(gateway.getEventPosition())
+                                .accountCount(frames.size())));
+        return new EventChunk(frames, gateway.getEventPosition());
+    }
+
+    private static byte[] encodeAccount(GatewayReader state, int account, List<LiveOrder> orders) {
+        return Messages.encode(new AccountSnapshotEncoder(), snapshot -> {
+            snapshot.account(account).lastSequence(state.getLastSequence(account));
+            writeOrders(snapshot, orders);
+            writePositions(snapshot, state.getPositions(), account);
+        });
+    }
+
+    private static void writeOrders(AccountSnapshotEncoder snapshot, List<LiveOrder> orders) {
+        var rows = snapshot.ordersCount(orders.size());
+        for (LiveOrder order : orders) {
+            rows.next()
+                    .orderId(order.orderId())
+                    .quantity(order.quantity())
+                    .filledQuantity(order.filledQuantity())
+                    .price(order.price())
+                    .frozenAmount(order.frozen())
+                    .contract(order.contract())
+                    .side(order.side())
+                    .effect(order.effect())
+                    .timeInForce(order.timeInForce());
+        }
+    }
+
+    private static void writePositions(AccountSnapshotEncoder snapshot, PositionStore positions, int account) {
+        var rows = snapshot.positionsCount(positions.getEntryCount(account));
+        for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
+            rows.next()
+                    .longLots(positions.getEntryLongLots(account, entry))
+                    .shortLots(positions.getEntryShortLots(account, entry))
+                    .contract(positions.getEntryContract(account, entry));
+        }
+    }
+}

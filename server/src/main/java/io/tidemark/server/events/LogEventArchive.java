@@ -1,0 +1,119 @@
+package io.tidemark.server.events;
+
+import io.tidemark.gateway.Gateway;
+import io.tidemark.gateway.GatewayListener;
+import io.tidemark.replication.LogReplayer;
+import io.tidemark.replication.Outbox;
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.log.store.CommittedLogReader;
+import io.tidemark.server.loop.ThrottledLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Regenerates events by running a second gateway over the retained snapshot and log. The gateway is deterministic, so
+ * they are the original events, and the order path never writes an event to disk.
+ */
+public final class LogEventArchive implements EventArchive {
+    private final Disk disk;
+    private final int groupCount;
+    private final BiFunction<Outbox, GatewayListener, Gateway> gatewayFactory;
+    private final ThrottledLog log = new ThrottledLog(LogEventArchive.class, System::nanoTime);
+
+    /** Stands where the previous chunk ended, which is where its client continues. */
+    private @Nullable LogReplayer<Gateway> replayer;
+
+    private GatewayListener eventSink = (position, member, buffer, offset, length) -> {};
+
+    public LogEventArchive(Disk disk, int groupCount, BiFunction<Outbox, GatewayListener, Gateway> gatewayFactory) {
+        this.disk = disk;
+        this.groupCount = groupCount;
+        this.gatewayFactory = gatewayFactory;
+    }
+
+    @Override
+    public EventChunk readChunk(long position, IntPredicate memberFilter, int maxByteCount) {
+        GatewayListener idleSink = eventSink;
+        var collector = new EventCollector(position, memberFilter);
+        eventSink = collector;
+        try {
+            return replayChunk(collector, maxByteCount);
+        } catch (IOException e) {
+            // Expected when the log is trimmed under the replayer. The retry then starts from a later snapshot.
+            log.logWarning("cannot regenerate the events from position {}: {}", position, e.getMessage());
+            releaseCache();
+            return new EventChunk(List.of(), position);
+        } finally {
+            eventSink = idleSink;
+        }
+    }
+
+    @Override
+    public void releaseCache() {
+        replayer = null;
+    }
+
+    private EventChunk replayChunk(EventCollector collector, int maxByteCount) throws IOException {
+        LogReplayer<Gateway> source = getOrOpenReplayer(collector.firstPosition);
+        Gateway gateway = source.getStateMachine();
+        if (gateway.getEventPosition() > collector.firstPosition) {
+            return GapNotice.encodeGap(gateway, collector.firstPosition, collector.memberFilter);
+        }
+        while (collector.byteCount < maxByteCount) {
+            if (!source.applyNextEntry()) {
+                releaseCache();
+                break;
+            }
+        }
+        return collector.finishChunk(gateway.getEventPosition());
+    }
+
+    private LogReplayer<Gateway> getOrOpenReplayer(long position) throws IOException {
+        if (replayer == null || replayer.getStateMachine().getEventPosition() > position) {
+            releaseCache();
+            GatewayListener listener = (eventPosition, member, buffer, offset, length) ->
+                    eventSink.onAccountEvent(eventPosition, member, buffer, offset, length);
+            replayer = new LogReplayer<>(
+                    new CommittedLogReader(disk),
+                    groupCount,
+                    outbox -> gatewayFactory.apply(outbox, listener),
+                    (group, buffer, offset, length) -> {});
+        }
+        return replayer;
+    }
+
+    private static final class EventCollector implements GatewayListener {
+        private final long firstPosition;
+        private final IntPredicate memberFilter;
+        private final EventBatchWriter batch = new EventBatchWriter();
+        private final List<byte[]> frames = new ArrayList<>();
+        private long byteCount;
+
+        EventCollector(long firstPosition, IntPredicate memberFilter) {
+            this.firstPosition = firstPosition;
+            this.memberFilter = memberFilter;
+        }
+
+        @Override
+        public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
+            if (position >= firstPosition && memberFilter.test(member)) {
+                batch.addEvent(buffer, offset);
+                byteCount += length;
+                if (batch.isFull()) {
+                    frames.add(batch.finishAndCopyFrame(position + 1));
+                }
+            }
+        }
+
+        EventChunk finishChunk(long replayedPosition) {
+            long nextPosition = Math.max(firstPosition, replayedPosition);
+            frames.add(batch.finishAndCopyFrame(nextPosition));
+            return new EventChunk(frames, nextPosition);
+        }
+    }
+}

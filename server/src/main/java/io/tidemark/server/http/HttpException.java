@@ -1,0 +1,17 @@
+package io.tidemark.server.http;
+
+/** Ends a request with an error status. The message is sent to the client. */
+public final class HttpException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+
+    public HttpException(int status, String message) {
+        super(message);
+        this.status = status;
+    }
+
+    public int getStatus() {
+        return status;
+    }
+}

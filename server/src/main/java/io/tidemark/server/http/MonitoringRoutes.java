@@ -1,0 +1,90 @@
+package io.tidemark.server.http;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaCounters;
+import io.tidemark.replication.channel.ChannelCounters;
+import io.tidemark.server.http.NodeMetrics.Sample;
+import io.tidemark.server.loop.EventLoop;
+import io.tidemark.server.peer.TcpNetwork;
+import io.tidemark.server.session.ClientRegistry;
+import io.tidemark.server.session.GatewayService;
+import io.tidemark.server.session.RoleService;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Serves {@code /health}, {@code /ready} and {@code /metrics}. */
+public record MonitoringRoutes(EventLoop loop, RoleService service, TcpNetwork network, ClientRegistry clients) {
+    public void addRoutes(Router router, Access metricsAccess) {
+        LoopCaller caller = new LoopCaller(loop);
+        router.addRoute(
+                "GET",
+                "/health",
+                Access.PUBLIC,
+                request -> caller.readOnLoop(() -> Response.createText(HTTP_OK, "ok\n")));
+        router.addRoute("GET", "/ready", Access.PUBLIC, request -> caller.readOnLoop(this::readReadiness));
+        router.addRoute(
+                "GET",
+                "/metrics",
+                metricsAccess,
+                request -> PrometheusFormat.formatMetrics(caller.readOnLoop(this::readMetrics)));
+    }
+
+    /** Only the event-loop thread may call. */
+    public NodeMetrics readMetrics() {
+        return new NodeMetrics(
+                Stream.of(readReplicaSamples(), readChannelSamples(), readProcessSamples())
+                        .flatMap(List::stream)
+                        .toList(),
+                service.getView().getCounters(),
+                service instanceof GatewayService gateway
+                        ? gateway.getAcceptLatency().takeSnapshot()
+                        : null);
+    }
+
+    private Response readReadiness() {
+        return service.isReady()
+                ? Response.createText(HTTP_OK, "ready\n")
+                : Response.createText(HTTP_UNAVAILABLE, "not ready\n");
+    }
+
+    private List<Sample> readReplicaSamples() {
+        Replica<?> replica = service.getReplica();
+        ReplicaCounters counters = replica.getCounters();
+        return List.of(
+                new Sample("ready", service.isReady() ? 1 : 0, "1 if the node is ready"),
+                new Sample("leader", replica.isLeader() ? 1 : 0, "1 if the node leads its group"),
+                new Sample("recovering", replica.isRecovering() ? 1 : 0, "1 until a restarted node has caught up"),
+                new Sample("term", counters.term(), "Latest term with a known leader"),
+                new Sample("leader_changes_total", counters.leaderChangeCount(), "Terms with a known leader"),
+                new Sample("log_commit_index", counters.commitIndex(), "Last committed entry"),
+                new Sample("log_applied_index", counters.appliedIndex(), "Last applied entry"),
+                new Sample("log_applied_entries_total", counters.appliedEntryCount(), "Applied entries"),
+                new Sample("log_applied_bytes_total", counters.appliedByteCount(), "Bytes of applied entries"),
+                new Sample("log_pending_bytes", counters.pendingByteCount(), "Input that waits for an entry"),
+                new Sample("snapshots_loaded_total", counters.loadedSnapshotCount(), "Snapshots loaded"));
+    }
+
+    private List<Sample> readChannelSamples() {
+        Replica<?> replica = service.getReplica();
+        ChannelCounters counters = replica.getCounters().channels();
+        return List.of(
+                new Sample("channel_backlog_bytes", replica.getChannelBacklogBytes(), "Unacknowledged messages"),
+                new Sample("channel_data_packets_total", counters.getDataPacketCount(), "Packets with messages"),
+                new Sample("channel_control_packets_total", counters.getControlPacketCount(), "Other packets"),
+                new Sample("channel_duplicate_bytes_total", counters.getDuplicateByteCount(), "Duplicates dropped"));
+    }
+
+    private List<Sample> readProcessSamples() {
+        return List.of(
+                new Sample("loop_iterations_total", loop.getIterationCount(), "Event loop iterations"),
+                new Sample("loop_busy_seconds_total", loop.getBusyTimeNs() / 1e9, "Time that the loop did not wait"),
+                new Sample("peer_connections", network.countConnectedPeers(), "Authenticated peers"),
+                new Sample("peer_sent_bytes_total", network.getSentByteCount(), "Bytes sent to peers"),
+                new Sample("peer_received_bytes_total", network.getReceivedByteCount(), "Bytes received from peers"),
+                new Sample("client_connections", clients.getConnectionCount(), "Logged-on clients"),
+                new Sample("protocol_errors_total", clients.getProtocolErrorCount(), "Clients closed with an error"));
+    }
+}

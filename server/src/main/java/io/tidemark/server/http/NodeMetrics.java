@@ -1,0 +1,18 @@
+package io.tidemark.server.http;
+
+import io.tidemark.protocol.admin.Counters;
+import io.tidemark.server.session.LatencyHistogram;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's figures at one instant. Immutable, so that it is formatted off the event loop.
+ *
+ * @param groupCounters the state machine's counters, which are the same on each replica of the group
+ * @param acceptLatency null unless the node is a gateway
+ */
+public record NodeMetrics(
+        List<Sample> samples, Counters groupCounters, LatencyHistogram.@Nullable Snapshot acceptLatency) {
+    /** A counter if {@code name} ends in {@code _total}, otherwise a gauge. */
+    public record Sample(String name, Number value, String help) {}
+}

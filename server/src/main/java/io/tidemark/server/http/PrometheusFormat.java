@@ -1,0 +1,105 @@
+package io.tidemark.server.http;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.tidemark.server.http.NodeMetrics.Sample;
+import io.tidemark.server.session.LatencyHistogram;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+
+/** Writes a node's metrics, and those of its JVM, in the Prometheus text format. */
+final class PrometheusFormat {
+    private static final String PREFIX = "tidemark_";
+    private static final String COUNTER_SUFFIX = "_total";
+
+    private PrometheusFormat() {}
+
+    static Response formatMetrics(NodeMetrics metrics) throws IOException {
+        MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+        metrics.samples().forEach(sample -> snapshots.metricSnapshot(convertSample(sample)));
+        readJvmSamples().forEach(sample -> snapshots.metricSnapshot(convertSample(sample)));
+        metrics.groupCounters()
+                .values()
+                .forEach((name, value) -> snapshots.metricSnapshot(
+                        convertSample(new Sample(name, value, "Replicated state of the node's group"))));
+        if (metrics.acceptLatency() != null) {
+            snapshots.metricSnapshot(convertRejects(metrics.groupCounters().rejectsByReason()));
+            snapshots.metricSnapshot(convertLatency(metrics.acceptLatency()));
+        }
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter.create().write(body, snapshots.build());
+        return Response.create(HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
+    }
+
+    private static List<Sample> readJvmSamples() {
+        long collectionTimeMs = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+        Runtime runtime = Runtime.getRuntime();
+        return List.of(
+                new Sample("heap_used_bytes", runtime.totalMemory() - runtime.freeMemory(), "Java heap in use"),
+                new Sample("heap_max_bytes", runtime.maxMemory(), "Limit of the Java heap"),
+                new Sample("gc_seconds_total", Unit.millisToSeconds(collectionTimeMs), "Time in garbage collection"));
+    }
+
+    private static MetricSnapshot convertSample(Sample sample) {
+        String name = PREFIX + sample.name();
+        double value = sample.value().doubleValue();
+        if (name.endsWith(COUNTER_SUFFIX)) {
+            return CounterSnapshot.builder()
+                    .name(name.substring(0, name.length() - COUNTER_SUFFIX.length()))
+                    .help(sample.help())
+                    .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
+                    .build();
+        }
+        return GaugeSnapshot.builder()
+                .name(name)
+                .help(sample.help())
+                .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
+                .build();
+    }
+
+    private static MetricSnapshot convertRejects(Map<String, Long> countsByReason) {
+        var counter = CounterSnapshot.builder().name(PREFIX + "rejects").help("Rejected new orders by reason");
+        countsByReason.forEach((reason, count) -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                .labels(Labels.of("reason", reason))
+                .value(count.doubleValue())
+                .build()));
+        return counter.build();
+    }
+
+    private static MetricSnapshot convertLatency(LatencyHistogram.Snapshot latency) {
+        var buckets = ClassicHistogramBuckets.builder();
+        int boundCount = latency.upperBoundsNs().size();
+        for (int i = 0; i < boundCount; i++) {
+            buckets.bucket(
+                    Unit.nanosToSeconds(latency.upperBoundsNs().get(i)),
+                    latency.counts().get(i));
+        }
+        buckets.bucket(Double.POSITIVE_INFINITY, latency.counts().get(boundCount));
+        return HistogramSnapshot.builder()
+                .name(PREFIX + "accept_latency_seconds")
+                .help("From submitting an order to the log to sending its accepted event")
+                .dataPoint(HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(buckets.build())
+                        .sum(latency.sumNs() / 1e9)
+                        .build())
+                .build();
+    }
+}

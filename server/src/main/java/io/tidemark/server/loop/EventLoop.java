@@ -1,0 +1,149 @@
+package io.tidemark.server.loop;
+
+import java.io.IOException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * The thread that owns all of a node's state. Each iteration waits for a socket, a wake-up or the earliest deadline,
+ * serves the ready sockets, runs the submitted tasks and then runs the pollers in order. Only {@link #execute}, {@link
+ * #wakeUp} and {@link #nanoTime} may be called from other threads.
+ *
+ * <p>A selector counts its timeout in whole milliseconds, so a deadline on an otherwise idle loop fires up to 1 ms late.
+ */
+public final class EventLoop implements Executor, NanoClock, AutoCloseable {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final int MAX_TASKS_PER_ITERATION = 64;
+
+    private enum State {
+        RUNNING,
+        WAITING,
+        SIGNALLED
+    }
+
+    private final Selector selector;
+    private final long originNs = System.nanoTime();
+    private final AtomicReference<State> state = new AtomicReference<>(State.RUNNING);
+    private final List<Poller> pollers = new ArrayList<>();
+    private final List<SelectionKey> selectedKeys = new ArrayList<>();
+    private final Consumer<SelectionKey> keyCollector = selectedKeys::add;
+
+    /** Each submitter bounds its own outstanding tasks. */
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    private boolean isStopped;
+    private long iterationCount;
+    private long busyTimeNs;
+
+    public EventLoop() throws IOException {
+        selector = Selector.open();
+    }
+
+    /** Returns the selector. Each key's attachment must be a {@link SocketHandler}. */
+    public Selector getSelector() {
+        return selector;
+    }
+
+    public void addPoller(Poller poller) {
+        pollers.add(poller);
+    }
+
+    /** Returns the monotonic time since the loop was created. It is never negative, so deadlines compare directly. */
+    @Override
+    public long nanoTime() {
+        return System.nanoTime() - originNs;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        wakeUp();
+    }
+
+    /** Makes the loop run its pollers again. Costs a system call only if the loop is waiting. */
+    public void wakeUp() {
+        if (state.getAndSet(State.SIGNALLED) == State.WAITING) {
+            selector.wakeup();
+        }
+    }
+
+    /** Runs on the calling thread until {@link #stop}. An exception of a handler, a task or a poller propagates. */
+    public void run() throws IOException {
+        long timeoutNs = 0;
+        while (!isStopped) {
+            selectSockets(timeoutNs);
+            long startNs = nanoTime();
+            serveSockets();
+            // A wake-up from here on may come too late for this iteration, so it must cancel the next wait.
+            state.set(State.RUNNING);
+            runTasks();
+            long deadlineNs = runPollers();
+            long endNs = nanoTime();
+            timeoutNs = deadlineNs <= endNs || !tasks.isEmpty() ? 0 : deadlineNs - endNs;
+            iterationCount++;
+            busyTimeNs += endNs - startNs;
+        }
+    }
+
+    /** Makes {@link #run} return after the current iteration. */
+    public void stop() {
+        isStopped = true;
+    }
+
+    public long getIterationCount() {
+        return iterationCount;
+    }
+
+    public long getBusyTimeNs() {
+        return busyTimeNs;
+    }
+
+    /** Closes every registered socket. */
+    @Override
+    public void close() throws IOException {
+        selector.keys().forEach(key -> CloseHelper.quietClose(key.channel()));
+        selector.close();
+    }
+
+    private void selectSockets(long timeoutNs) throws IOException {
+        if (timeoutNs > 0 && state.compareAndSet(State.RUNNING, State.WAITING)) {
+            selector.select(keyCollector, (timeoutNs - 1) / NANOS_PER_MILLI + 1);
+        } else {
+            selector.selectNow(keyCollector);
+        }
+        state.set(State.RUNNING);
+    }
+
+    private void serveSockets() {
+        for (int i = 0; i < selectedKeys.size(); i++) {
+            SelectionKey key = selectedKeys.get(i);
+            if (key.isValid()) {
+                ((SocketHandler) key.attachment()).onSelected();
+            }
+        }
+        selectedKeys.clear();
+    }
+
+    private void runTasks() {
+        for (int i = 0; i < MAX_TASKS_PER_ITERATION && !tasks.isEmpty(); i++) {
+            tasks.remove().run();
+        }
+    }
+
+    private long runPollers() {
+        long deadlineNs = Poller.NO_DEADLINE;
+        for (int i = 0; i < pollers.size(); i++) {
+            deadlineNs = Math.min(deadlineNs, pollers.get(i).poll(nanoTime()));
+        }
+        return deadlineNs;
+    }
+}

@@ -1,0 +1,2 @@
+/** Mutually authenticated TCP connections between the nodes of a cluster. */
+package io.tidemark.server.peer;

@@ -1,0 +1,86 @@
+package io.tidemark.server.session;
+
+import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.AdminStatus;
+import io.tidemark.replication.Replica;
+import io.tidemark.server.loop.Worker;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves one query or operator command. JSON is parsed and written by the worker, and the event loop only reads the
+ * state, behind a read barrier.
+ *
+ * @param replySink receives the one {@code AdminReply}, on the event loop
+ */
+record AdminCall(
+        RoleService service, Worker worker, Identity identity, long correlationId, Consumer<byte[]> replySink) {
+    private static final byte[] NO_COMMAND = {};
+
+    void start(byte[] json) {
+        worker.submit(() -> prepareRequest(json), Runnable::run);
+    }
+
+    /** Runs on the worker, and returns the step to run on the event loop. */
+    private Runnable prepareRequest(byte[] json) {
+        try {
+            AdminRequest<?> request = AdminCodec.decodeRequest(json);
+            String name = request.getClass().getSimpleName();
+            if (identity.principals().stream().noneMatch(request::isAllowedFor)) {
+                return () -> sendError(
+                        AdminStatus.NOT_AUTHORIZED, identity.getPrimaryPrincipal() + " may not send this " + name);
+            }
+            if (!request.isServedBy(service.getRole())) {
+                throw new InvalidInputException(
+                        name + " is not served by the role " + service.getRole().getCode());
+            }
+            byte[] command = request instanceof LedgerRequest.Submit submit
+                    ? AdminCodec.encodeLoggedCommand(
+                            identity.getPrimaryPrincipal().name(), submit)
+                    : NO_COMMAND;
+            return () -> submitRequest(request, command);
+        } catch (RuntimeException e) {
+            return () -> sendFailure(e);
+        }
+    }
+
+    private void submitRequest(AdminRequest<?> request, byte[] command) {
+        Replica<?> replica = service.getReplica();
+        boolean isSubmitted = command.length == 0 || replica.submit(new UnsafeBuffer(command), 0, command.length);
+        if (!isSubmitted || !replica.addReadBarrier(isCurrent -> readResult(request, isCurrent))) {
+            sendError(AdminStatus.RETRY, replica.isLeader() ? "the node is overloaded" : "the node is not the leader");
+        }
+    }
+
+    private void readResult(AdminRequest<?> request, boolean isCurrent) {
+        if (!isCurrent) {
+            sendError(AdminStatus.RETRY, "the node has lost the leadership");
+            return;
+        }
+        try {
+            Object result = request.readResult(service.getView());
+            worker.submit(() -> AdminCodec.encodeResult(correlationId, result), replySink);
+        } catch (RuntimeException e) {
+            sendFailure(e);
+        }
+    }
+
+    /** Parsing and reading change no state, so even a bug in them fails only this call. */
+    private void sendFailure(RuntimeException failure) {
+        if (failure instanceof InvalidInputException) {
+            sendError(AdminStatus.INVALID_REQUEST, String.valueOf(failure.getMessage()));
+        } else {
+            LoggerFactory.getLogger(AdminCall.class)
+                    .error("a call of {} failed", identity.getPrimaryPrincipal(), failure);
+            sendError(AdminStatus.INVALID_REQUEST, "the node could not serve the request; its log has the cause");
+        }
+    }
+
+    private void sendError(AdminStatus status, String message) {
+        replySink.accept(AdminCodec.encodeError(correlationId, status, message));
+    }
+}

@@ -1,0 +1,242 @@
+package io.tidemark.server.session;
+
+import static io.tidemark.server.session.FrameChecks.wrapFrame;
+
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.wire.AdminCallDecoder;
+import io.tidemark.protocol.wire.DirectoryRequestDecoder;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.HandoverRequestDecoder;
+import io.tidemark.protocol.wire.HeartbeatDecoder;
+import io.tidemark.protocol.wire.OpenSessionDecoder;
+import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.protocol.wire.TransferDecoder;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.loop.Poller;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the frames that follow a logon, and holds the connection's session while this node leads. */
+final class AuthenticatedConnection implements Poller {
+    private static final long HEARTBEAT_INTERVAL_NS =
+            TimeUnit.MILLISECONDS.toNanos(SessionProtocol.LEADER_HEARTBEAT_INTERVAL_MS);
+    private static final int MAX_PENDING_CALLS = 16;
+
+    // Every frame other than a request is charged to one budget, by the work that it causes.
+    private static final int CONTROL_UNITS_PER_SECOND = 5_000;
+    private static final int MEMBER_QUERY_UNITS = 25;
+    private static final int OPEN_SESSION_UNITS = 50;
+    private static final int DIRECTORY_UNITS = 250;
+
+    private final ClientRegistry registry;
+    private final RoleService service;
+    private final StatusReporter statusReporter;
+    private final ClientConnection parent;
+    private final ClientOutput output;
+    private final Identity identity;
+    private final RateLimiter controlLimiter = new RateLimiter(CONTROL_UNITS_PER_SECOND);
+    private @Nullable Session session;
+    private long sessionClientId;
+    private long sessionTerm;
+    private int pendingCallCount;
+    private long observedFrameCount;
+    private long nextHeartbeatNs;
+    private boolean isStatusDue;
+    private boolean isConfirmingLeadership;
+    private boolean isClosed;
+
+    AuthenticatedConnection(
+            ClientRegistry registry,
+            RoleService service,
+            StatusReporter statusReporter,
+            ClientConnection parent,
+            ClientOutput output,
+            Identity identity) {
+        this.registry = registry;
+        this.service = service;
+        this.statusReporter = statusReporter;
+        this.parent = parent;
+        this.output = output;
+        this.identity = identity;
+    }
+
+    /** Returns false if the frame must be offered again later. */
+    boolean onFrame(int templateId, UnsafeBuffer buffer, int offset, int length, long nowNs)
+            throws ProtocolViolationException {
+        if (isConfirmingLeadership || (!output.canSend() && templateId != HeartbeatDecoder.TEMPLATE_ID)) {
+            return false;
+        }
+        if (templateId == RequestBatchDecoder.TEMPLATE_ID || templateId == TransferDecoder.TEMPLATE_ID) {
+            // Without a session the request has crossed the redirect, and the client will send it again.
+            isStatusDue |= session == null;
+            return session == null || session.onRequest(buffer, offset, length, nowNs);
+        }
+        if (!controlLimiter.isAvailable(nowNs) || pendingCallCount == MAX_PENDING_CALLS) {
+            return false;
+        }
+        controlLimiter.charge(getControlUnits(templateId), nowNs);
+        onControlFrame(templateId, buffer, offset, length);
+        return true;
+    }
+
+    @Override
+    public long poll(long nowNs) {
+        if (isStatusDue && output.canSend()) {
+            isStatusDue = false;
+            if (session != null) {
+                session.onHeartbeat();
+            }
+            statusReporter.sendStatus(output, identity);
+        }
+        long deadlineNs = controlLimiter.getDeadlineNs(nowNs);
+        if (session == null) {
+            return deadlineNs;
+        }
+        deadlineNs = Math.min(deadlineNs, session.poll(nowNs));
+        return Math.min(deadlineNs, scheduleHeartbeat(nowNs));
+    }
+
+    Identity getIdentity() {
+        return identity;
+    }
+
+    boolean hasSession(long clientId) {
+        return session != null && sessionClientId == clientId;
+    }
+
+    /** A session ends with its term, because any suffix of its requests may have been lost. */
+    void onStatusChange() {
+        isStatusDue = true;
+        if (!service.getReplica().isLeader() || service.getReplica().getTerm() != sessionTerm) {
+            closeSession(false);
+        }
+    }
+
+    void onSessionReplaced() {
+        closeSession(false);
+        parent.closeWithError(ErrorCode.SESSION_REPLACED, "another connection has opened a session with this clientId");
+    }
+
+    void onTokenRevoked() {
+        parent.closeWithError(ErrorCode.AUTHENTICATION_FAILED, "a token of this connection has been revoked");
+    }
+
+    /** The connection counts toward the limits until its calls have ended, which bounds the worker's queue. */
+    void close() {
+        isClosed = true;
+        closeSession(true);
+        if (pendingCallCount == 0) {
+            registry.removeConnection(this);
+        }
+    }
+
+    private int getControlUnits(int templateId) {
+        return switch (templateId) {
+            case OpenSessionDecoder.TEMPLATE_ID -> OPEN_SESSION_UNITS;
+            case DirectoryRequestDecoder.TEMPLATE_ID -> DIRECTORY_UNITS;
+            case AdminCallDecoder.TEMPLATE_ID -> identity.isMember() ? MEMBER_QUERY_UNITS : 1;
+            default -> 1;
+        };
+    }
+
+    private void onControlFrame(int templateId, DirectBuffer buffer, int offset, int length)
+            throws ProtocolViolationException {
+        switch (templateId) {
+            case HeartbeatDecoder.TEMPLATE_ID -> {
+                wrapFrame(new HeartbeatDecoder(), buffer, offset, length);
+                isStatusDue = true;
+            }
+            case OpenSessionDecoder.TEMPLATE_ID ->
+                onOpenSession(SessionOptions.parse(wrapFrame(new OpenSessionDecoder(), buffer, offset, length)));
+            case DirectoryRequestDecoder.TEMPLATE_ID -> {
+                wrapFrame(new DirectoryRequestDecoder(), buffer, offset, length);
+                pendingCallCount++;
+                registry.encodeDirectory(identity, this::finishCall);
+            }
+            case AdminCallDecoder.TEMPLATE_ID -> onAdminCall(buffer, offset, length);
+            case HandoverRequestDecoder.TEMPLATE_ID -> {
+                wrapFrame(new HandoverRequestDecoder(), buffer, offset, length);
+                identity.requireRole(UserRole.OPERATOR, "a HandoverRequest");
+                service.getReplica().startHandover();
+                isStatusDue = true;
+            }
+            default ->
+                throw ProtocolViolationException.createUnexpected(
+                        "templateId " + templateId + " cannot start a frame after the logon");
+        }
+    }
+
+    private void onAdminCall(DirectBuffer buffer, int offset, int length) throws ProtocolViolationException {
+        AdminCallDecoder call = FrameChecks.wrapMessage(new AdminCallDecoder(), buffer, offset, length);
+        FrameChecks.checkVariableField("the request", call, offset + length);
+        byte[] json = new byte[call.requestLength()];
+        call.getRequest(json, 0, json.length);
+        FrameChecks.checkFrameEnd(call, offset + length);
+        pendingCallCount++;
+        registry.startAdminCall(identity, call.correlationId(), json, this::finishCall);
+    }
+
+    private void finishCall(byte[] reply) {
+        pendingCallCount--;
+        if (isClosed) {
+            close();
+        } else {
+            output.sendReply(reply);
+        }
+    }
+
+    private void onOpenSession(SessionOptions options) {
+        closeSession(options.clientId() != sessionClientId);
+        if (isAheadOfNode(options)) {
+            // Either the client is wrong, or this node has been deposed without knowing. The barrier tells which.
+            isConfirmingLeadership = service.getReplica().addReadBarrier(isCurrent -> openSession(options, isCurrent));
+            isStatusDue |= !isConfirmingLeadership;
+        } else {
+            openSession(options, service.getReplica().isLeader());
+        }
+    }
+
+    private void openSession(SessionOptions options, boolean isLeader) {
+        isConfirmingLeadership = false;
+        if (isClosed || !isLeader) {
+            isStatusDue = true;
+            return;
+        }
+        try {
+            if (isAheadOfNode(options)) {
+                throw ProtocolViolationException.createMalformed("resumePosition " + options.resumePosition()
+                        + " is beyond the gateway's event position " + service.getEventPosition());
+            }
+            registry.replaceSession(options.clientId(), identity);
+            session = service.openSession(new Client(identity, options, output));
+            sessionClientId = options.clientId();
+            sessionTerm = service.getReplica().getTerm();
+        } catch (ProtocolViolationException e) {
+            parent.closeWithError(e.getErrorCode(), String.valueOf(e.getMessage()));
+        }
+    }
+
+    private boolean isAheadOfNode(SessionOptions options) {
+        return service.getRole() == Role.GATEWAY && options.resumePosition() > service.getEventPosition();
+    }
+
+    private void closeSession(boolean isDisconnect) {
+        if (session != null) {
+            session.close(isDisconnect);
+            session = null;
+        }
+    }
+
+    private long scheduleHeartbeat(long nowNs) {
+        boolean hasSent = output.getSentFrameCount() != observedFrameCount;
+        observedFrameCount = output.getSentFrameCount();
+        if (hasSent || !output.canSend()) {
+            nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
+        }
+        isStatusDue |= nowNs >= nextHeartbeatNs;
+        return nextHeartbeatNs;
+    }
+}

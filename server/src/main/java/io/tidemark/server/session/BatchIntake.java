@@ -1,0 +1,169 @@
+package io.tidemark.server.session;
+
+import static io.tidemark.server.session.ProtocolViolationException.createUnexpected;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.protocol.wire.RequestBatchEncoder;
+import io.tidemark.protocol.wire.RequestResultEncoder;
+import io.tidemark.server.config.Setting;
+import java.util.function.LongSupplier;
+import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Takes one client's {@code RequestBatch} frames into the log, within its window and its rate.
+ *
+ * <p>A refused request stays in its batch, marked to be skipped, because request ids must reach the log without a gap.
+ * It is answered only once that batch is applied, so any answer proves that all earlier requests are applied.
+ */
+final class BatchIntake {
+    private static final int HEADER_LENGTH = Messages.HEADER_LENGTH + RequestBatchDecoder.BLOCK_LENGTH;
+
+    /** Validates the requests of one role. */
+    @FunctionalInterface
+    interface RequestChecker {
+        /**
+         * Checks the request at {@code offset}, of which {@code length} bytes are available. Returns {@link Reason#NONE},
+         * or marks it to be skipped and returns why. Checking it again gives the same result.
+         */
+        Reason checkRequest(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException;
+    }
+
+    private final RoleService service;
+    private final long clientId;
+    private final LongSupplier nextRequestIdSource;
+    private final RequestChecker checker;
+    private final ClientOutput output;
+    private final AdmissionControl.Window window;
+    private final RateLimiter rateLimiter;
+    private final RequestBatchDecoder batch = new RequestBatchDecoder();
+    private final RequestResultEncoder result = new RequestResultEncoder();
+
+    // Both hold pairs of a request id and a reason.
+    private final LongArrayList batchRefusals = new LongArrayList();
+    private final LongArrayQueue unansweredRefusals = new LongArrayQueue();
+
+    private long firstUnappliedId;
+    private long firstUnsubmittedId;
+
+    /** {@code nextRequestIdSource} returns the client's first request id that the state machine has not applied. */
+    BatchIntake(RoleService service, Client client, LongSupplier nextRequestIdSource, RequestChecker checker) {
+        this.service = service;
+        this.nextRequestIdSource = nextRequestIdSource;
+        this.checker = checker;
+        clientId = client.options().clientId();
+        output = client.output();
+        window = service.getAdmissionControl().getWindow(client.identity().getPrimaryPrincipal());
+        rateLimiter = new RateLimiter(service.getTuning().getLong(Setting.MAX_REQUESTS_PER_SECOND));
+        firstUnappliedId = nextRequestIdSource.getAsLong();
+        firstUnsubmittedId = firstUnappliedId;
+        service.addIntake(this);
+    }
+
+    long getFirstUnsubmittedId() {
+        return firstUnsubmittedId;
+    }
+
+    /** Returns false, with nothing submitted, if the frame must be offered again later. */
+    boolean offerBatch(UnsafeBuffer buffer, int offset, int length, long nowNs) throws ProtocolViolationException {
+        long firstRequestId = checkHeader(buffer, offset, length);
+        if (!window.requestAdmission(nowNs) || !rateLimiter.isAvailable(nowNs)) {
+            return false;
+        }
+        int frameEnd = offset + length;
+        int firstNewOffset = frameEnd;
+        long requestId = firstRequestId;
+        batchRefusals.clear();
+        for (int next = offset + HEADER_LENGTH; next < frameEnd; next += Messages.getFixedLength(buffer, next)) {
+            Reason reason = checker.checkRequest(buffer, next, frameEnd - next);
+            if (reason != Reason.NONE) {
+                batchRefusals.addLong(requestId);
+                batchRefusals.addLong(reason.value());
+            }
+            if (requestId++ == firstUnsubmittedId) {
+                firstNewOffset = next;
+            }
+        }
+        if (firstNewOffset < frameEnd) {
+            if (!submitRequests(buffer, offset, firstNewOffset, frameEnd)) {
+                return false;
+            }
+            window.addRequests(requestId - firstUnsubmittedId);
+            firstUnsubmittedId = requestId;
+        }
+        rateLimiter.charge((int) (requestId - firstRequestId), nowNs);
+        for (int i = 0; i < batchRefusals.size(); i++) {
+            unansweredRefusals.addLong(batchRefusals.getLong(i));
+        }
+        return true;
+    }
+
+    /** Accounts for newly applied requests, and returns when the rate limit next admits a batch. */
+    long poll(long nowNs) {
+        if (firstUnappliedId < firstUnsubmittedId) {
+            // An id below firstUnappliedId means that the group has evicted the client and drops its requests.
+            long nextRequestId = nextRequestIdSource.getAsLong();
+            releaseWindow(
+                    nextRequestId < firstUnappliedId
+                            ? firstUnsubmittedId
+                            : Math.min(nextRequestId, firstUnsubmittedId));
+        }
+        while (!unansweredRefusals.isEmpty() && unansweredRefusals.peekLong() < firstUnappliedId && output.canSend()) {
+            sendResult(unansweredRefusals.removeLong(), Reason.get((short) unansweredRefusals.removeLong()));
+        }
+        return rateLimiter.getDeadlineNs(nowNs);
+    }
+
+    /** Sends the result of the request that is being applied, if this client's counter has just passed it. */
+    void offerResult(long requestId, Reason reason) {
+        if (requestId >= firstUnappliedId && nextRequestIdSource.getAsLong() == requestId + 1) {
+            sendResult(requestId, reason);
+        }
+    }
+
+    void close() {
+        releaseWindow(firstUnsubmittedId);
+        service.removeIntake(this);
+    }
+
+    private void sendResult(long requestId, Reason reason) {
+        output.sendReply(output.beginReply(result).requestId(requestId).reason(reason));
+    }
+
+    private void releaseWindow(long endRequestId) {
+        window.addRequests(firstUnappliedId - endRequestId);
+        firstUnappliedId = endRequestId;
+    }
+
+    private long checkHeader(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException {
+        if (Messages.getTemplateId(buffer, offset) != RequestBatchDecoder.TEMPLATE_ID) {
+            throw createUnexpected("a Transfer must be sent to the member's ledger shard");
+        }
+        FrameChecks.checkRange(
+                "the length of a RequestBatch", length, HEADER_LENGTH + 1, SessionProtocol.MAX_REQUEST_FRAME_LENGTH);
+        if (FrameChecks.wrapMessage(batch, buffer, offset, length).clientId() != clientId) {
+            throw createUnexpected("the clientId of a RequestBatch differs from that of its session");
+        }
+        if (nextRequestIdSource.getAsLong() < firstUnappliedId) {
+            throw createUnexpected("the group has evicted this idle clientId; use a new one");
+        }
+        return FrameChecks.checkRange("firstRequestId", batch.firstRequestId(), clientId, firstUnsubmittedId);
+    }
+
+    /** Submits the requests from {@code firstNewOffset} on, so that retransmissions take no space in the log. */
+    private boolean submitRequests(UnsafeBuffer buffer, int offset, int firstNewOffset, int frameEnd) {
+        if (firstNewOffset == offset + HEADER_LENGTH) {
+            return service.getReplica().submit(buffer, offset, frameEnd - offset);
+        }
+        var trimmed = new UnsafeBuffer(new byte[HEADER_LENGTH + frameEnd - firstNewOffset]);
+        Messages.wrapEncoder(new RequestBatchEncoder(), trimmed, 0)
+                .clientId(clientId)
+                .firstRequestId(firstUnsubmittedId);
+        trimmed.putBytes(HEADER_LENGTH, buffer, firstNewOffset, frameEnd - firstNewOffset);
+        return service.getReplica().submit(trimmed, 0, trimmed.capacity());
+    }
+}

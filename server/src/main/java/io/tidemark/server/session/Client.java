@@ -1,0 +1,4 @@
+package io.tidemark.server.session;
+
+/** What a session knows of its connection. */
+record Client(Identity identity, SessionOptions options, ClientOutput output) {}

@@ -1,0 +1,136 @@
+package io.tidemark.server.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.net.FrameHandler;
+import io.tidemark.protocol.net.FrameSink;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.LogonDecoder;
+import io.tidemark.protocol.wire.ProtocolErrorEncoder;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.loop.Poller;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The life cycle of one client's connection: logon, back pressure, the idle timeout and protocol errors. */
+public final class ClientConnection implements FrameHandler, Poller {
+    /** Leaves room for the envelope of the longest {@code AdminCall}. */
+    private static final int MAX_OPERATOR_FRAME_LENGTH = AdminCodec.MAX_REQUEST_LENGTH + 1_000;
+
+    /** How long the socket stays open after a {@code ProtocolError}, so that a reset does not overtake it. */
+    private static final long LINGER_NS = MILLISECONDS.toNanos(200);
+
+    private final ClientRegistry registry;
+    private final ClientOutput output;
+    private final String remoteAddress;
+    private final NanoClock clock;
+    private final long idleTimeoutNs;
+    private @Nullable AuthenticatedConnection authenticated;
+    private long lastActiveNs;
+    private long closeTimeNs = NO_DEADLINE;
+    private long handledFrameCount;
+    private boolean isBlocked;
+
+    ClientConnection(ClientRegistry registry, FrameSink sink, String remoteAddress, NanoClock clock) {
+        this.registry = registry;
+        this.output = new ClientOutput(sink);
+        this.remoteAddress = remoteAddress;
+        this.clock = clock;
+        idleTimeoutNs = MILLISECONDS.toNanos(registry.getIdleTimeoutMs());
+    }
+
+    @Override
+    public boolean onFrame(UnsafeBuffer buffer, int offset, int length) {
+        if (isClosing()) {
+            return true;
+        }
+        long nowNs = clock.nanoTime();
+        try {
+            isBlocked = !handleFrame(buffer, offset, length, nowNs);
+        } catch (ProtocolViolationException e) {
+            closeWithError(e.getErrorCode(), String.valueOf(e.getMessage()));
+        }
+        // A client that waits for the node is active. One that has stopped reading its answers is not.
+        if (!isBlocked || output.canSend()) {
+            lastActiveNs = nowNs;
+        }
+        handledFrameCount += isBlocked ? 0 : 1;
+        return !isBlocked;
+    }
+
+    @Override
+    public long poll(long nowNs) {
+        output.sendQueuedReplies();
+        if (authenticated != null && nowNs - lastActiveNs >= idleTimeoutNs) {
+            closeWithError(
+                    ErrorCode.IDLE_TIMEOUT, "the client was inactive for " + registry.getIdleTimeoutMs() + " ms");
+        }
+        return authenticated == null ? closeTimeNs : Math.min(lastActiveNs + idleTimeoutNs, authenticated.poll(nowNs));
+    }
+
+    /** Returns whether the last frame was refused, and must be offered again after each poll. */
+    public boolean isBlocked() {
+        return isBlocked;
+    }
+
+    public long getHandledFrameCount() {
+        return handledFrameCount;
+    }
+
+    public boolean isLoggedOn() {
+        return authenticated != null;
+    }
+
+    public int getMaxFrameLength() {
+        return authenticated != null && authenticated.getIdentity().getRole() != UserRole.MEMBER
+                ? MAX_OPERATOR_FRAME_LENGTH
+                : SessionProtocol.MAX_REQUEST_FRAME_LENGTH;
+    }
+
+    public boolean isClosing() {
+        return closeTimeNs != NO_DEADLINE;
+    }
+
+    /** Returns whether the owner must now close the socket. */
+    public boolean isCloseDue(long nowNs) {
+        return nowNs >= closeTimeNs;
+    }
+
+    /** Sends a {@code ProtocolError}, and ignores all further frames. Only the first call has an effect. */
+    public void closeWithError(ErrorCode errorCode, String message) {
+        if (!isClosing()) {
+            onDisconnected();
+            registry.recordProtocolError(remoteAddress, message);
+            output.sendReply(Messages.encode(
+                    new ProtocolErrorEncoder(),
+                    error -> error.errorCode(errorCode).text(message)));
+        }
+    }
+
+    public void onDisconnected() {
+        closeTimeNs = Math.min(closeTimeNs, clock.nanoTime() + LINGER_NS);
+        isBlocked = false;
+        if (authenticated != null) {
+            authenticated.close();
+            authenticated = null;
+        }
+    }
+
+    private boolean handleFrame(UnsafeBuffer buffer, int offset, int length, long nowNs)
+            throws ProtocolViolationException {
+        int templateId = FrameChecks.readTemplateId(buffer, offset, length);
+        if (authenticated != null) {
+            return authenticated.onFrame(templateId, buffer, offset, length, nowNs);
+        }
+        if (templateId != LogonDecoder.TEMPLATE_ID) {
+            throw ProtocolViolationException.createUnexpected(
+                    "the first frame must be a Logon, but its templateId is " + templateId);
+        }
+        authenticated = registry.logOn(this, output, LogonParser.parseTokens(buffer, offset, length));
+        return true;
+    }
+}

@@ -1,0 +1,160 @@
+package io.tidemark.server.session;
+
+import io.tidemark.protocol.net.FrameSink;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.LogonAcceptedEncoder;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.server.config.Setting;
+import io.tidemark.server.config.Topology;
+import io.tidemark.server.loop.Poller;
+import io.tidemark.server.loop.ThrottledLog;
+import io.tidemark.server.loop.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.concurrent.NanoClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The logged-on connections of a node, and what they share. It is polled after the replica and before them. */
+public final class ClientRegistry implements Poller {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientRegistry.class);
+    private static final long TOKEN_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Topology topology;
+    private final int node;
+    private final RoleService service;
+    private final Authenticator authenticator;
+    private final Worker worker;
+    private final NanoClock clock;
+    private final StatusReporter statusReporter;
+    private final ThrottledLog violationLog;
+    private final List<AuthenticatedConnection> connections = new ArrayList<>();
+    private long nextTokenCheckNs;
+    private long protocolErrorCount;
+
+    /** {@code worker} encodes directories and the JSON of admin calls. */
+    public ClientRegistry(
+            Topology topology,
+            int node,
+            RoleService service,
+            Authenticator authenticator,
+            Worker worker,
+            NanoClock clock) {
+        this.topology = topology;
+        this.node = node;
+        this.service = service;
+        this.authenticator = authenticator;
+        this.worker = worker;
+        this.clock = clock;
+        statusReporter = new StatusReporter(service);
+        violationLog = new ThrottledLog(ClientRegistry.class, clock);
+    }
+
+    /** Starts the protocol on a new connection. {@code remoteAddress} is for log messages. */
+    public ClientConnection openConnection(FrameSink sink, String remoteAddress) {
+        return new ClientConnection(this, sink, remoteAddress, clock);
+    }
+
+    @Override
+    public long poll(long nowNs) {
+        if (statusReporter.detectChange()) {
+            connections.forEach(AuthenticatedConnection::onStatusChange);
+            LOG.info("{}", statusReporter);
+        }
+        if (nowNs >= nextTokenCheckNs) {
+            nextTokenCheckNs = nowNs + TOKEN_CHECK_INTERVAL_NS;
+            closeRevokedConnections();
+        }
+        return service.submitDeferredCommands() ? nowNs : NO_DEADLINE;
+    }
+
+    public int getConnectionCount() {
+        return connections.size();
+    }
+
+    public long getProtocolErrorCount() {
+        return protocolErrorCount;
+    }
+
+    int getIdleTimeoutMs() {
+        return topology.tuning().getInt(Setting.CLIENT_IDLE_TIMEOUT_MS);
+    }
+
+    /** Authenticates {@code tokens}, applies the connection limits and sends {@code LogonAccepted}. */
+    AuthenticatedConnection logOn(ClientConnection parent, ClientOutput output, List<String> tokens)
+            throws ProtocolViolationException {
+        Identity identity = authenticator.authenticateLogon(tokens);
+        checkConnectionLimits(identity);
+        output.sendReply(output.beginReply(new LogonAcceptedEncoder())
+                .clusterId(topology.clusterId())
+                .group(NodeIds.getGroup(node))
+                .replica(NodeIds.getReplica(node))
+                .idleTimeoutMs(getIdleTimeoutMs())
+                .userRole(identity.getRole()));
+        statusReporter.sendStatus(output, identity);
+        var connection = new AuthenticatedConnection(this, service, statusReporter, parent, output, identity);
+        connections.add(connection);
+        return connection;
+    }
+
+    void removeConnection(AuthenticatedConnection connection) {
+        connections.remove(connection);
+    }
+
+    /** Ends any other session of {@code clientId}: usually that of a connection whose loss is not detected yet. */
+    void replaceSession(long clientId, Identity identity) throws ProtocolViolationException {
+        for (AuthenticatedConnection other : connections) {
+            if (other.hasSession(clientId)) {
+                if (!other.getIdentity().getPrimaryPrincipal().equals(identity.getPrimaryPrincipal())) {
+                    throw new ProtocolViolationException(ErrorCode.NOT_AUTHORIZED, "clientId belongs to another user");
+                }
+                other.onSessionReplaced();
+                return;
+            }
+        }
+    }
+
+    void encodeDirectory(Identity identity, Consumer<byte[]> replySink) {
+        worker.submit(new DirectoryWriter(topology, service.getReferenceData(), identity)::encodeDirectory, replySink);
+    }
+
+    void startAdminCall(Identity identity, long correlationId, byte[] json, Consumer<byte[]> replySink) {
+        new AdminCall(service, worker, identity, correlationId, replySink).start(json);
+    }
+
+    void recordProtocolError(String remoteAddress, String message) {
+        protocolErrorCount++;
+        violationLog.logWarning("closing the connection of client {}: {}", remoteAddress, message);
+    }
+
+    /** Members and the other roles are counted separately, so that members cannot lock the operators out. */
+    private void checkConnectionLimits(Identity identity) throws ProtocolViolationException {
+        List<Identity> sameKind = connections.stream()
+                .map(AuthenticatedConnection::getIdentity)
+                .filter(other -> other.isMember() == identity.isMember())
+                .toList();
+        checkLimit(Setting.MAX_CONNECTIONS, sameKind.size());
+        checkLimit(
+                Setting.MAX_CONNECTIONS_PER_MEMBER,
+                sameKind.stream()
+                        .filter(other -> other.members().intersects(identity.members()))
+                        .count());
+    }
+
+    private void checkLimit(Setting setting, long connectionCount) throws ProtocolViolationException {
+        if (connectionCount >= topology.tuning().getLong(setting)) {
+            throw new ProtocolViolationException(
+                    ErrorCode.LIMIT_EXCEEDED, "the node has reached " + setting.getKey() + " = " + connectionCount);
+        }
+    }
+
+    private void closeRevokedConnections() {
+        for (int i = connections.size() - 1; i >= 0; i--) {
+            if (!authenticator.isValid(connections.get(i).getIdentity())) {
+                connections.get(i).onTokenRevoked();
+            }
+        }
+    }
+}

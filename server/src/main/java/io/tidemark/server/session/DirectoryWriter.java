@@ -1,0 +1,63 @@
+package io.tidemark.server.session;
+
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.DirectoryEncoder;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Topology;
+import java.util.stream.IntStream;
+
+/** Encodes the {@code Directory} that one identity may see. Its inputs are immutable, so any thread may call. */
+record DirectoryWriter(Topology topology, ReferenceData referenceData, Identity identity) {
+    byte[] encodeDirectory() {
+        return Messages.encode(new DirectoryEncoder(), directory -> {
+            directory
+                    .gatewayCount(topology.layout().gatewayCount())
+                    .engineCount(topology.layout().engineCount())
+                    .shardCount(topology.layout().shardCount());
+            writeNodes(directory);
+            writeContracts(directory);
+            writeMembers(directory);
+            writeAccounts(directory);
+        });
+    }
+
+    private void writeNodes(DirectoryEncoder directory) {
+        var rows = directory.nodesCount(topology.nodes().size());
+        for (NodeConfig node : topology.nodes()) {
+            rows.next().port(node.address().port()).host(node.address().host());
+        }
+    }
+
+    private void writeContracts(DirectoryEncoder directory) {
+        var rows = directory.contractsCount(referenceData.getContractCount());
+        for (Contract contract : referenceData.getContracts()) {
+            rows.next().tickSize(contract.tickSize()).engine(contract.engine()).name(contract.name());
+        }
+    }
+
+    private void writeMembers(DirectoryEncoder directory) {
+        int[] members = IntStream.range(0, referenceData.getMemberCount())
+                .filter(identity::canRead)
+                .toArray();
+        var rows = directory.membersCount(members.length);
+        for (int member : members) {
+            rows.next().member(member).name(referenceData.getMember(member).name());
+        }
+    }
+
+    private void writeAccounts(DirectoryEncoder directory) {
+        int[] accounts = IntStream.range(0, referenceData.getAccountCount())
+                .filter(account -> identity.canRead(referenceData.getAccountMember(account)))
+                .toArray();
+        var rows = directory.accountsCount(accounts.length);
+        for (int account : accounts) {
+            rows.next()
+                    .account(account)
+                    .member(referenceData.getAccountMember(account))
+                    .gateway(referenceData.getAccountGateway(account))
+                    .name(referenceData.getAccountName(account));
+        }
+    }
+}

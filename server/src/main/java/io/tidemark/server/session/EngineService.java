@@ -1,0 +1,95 @@
+package io.tidemark.server.session;
+
+import io.tidemark.engine.Engine;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.SetMarkDecoder;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.replication.Replica;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** An engine, whose sessions carry operators' marks. */
+final class EngineService extends RoleService {
+
+    private final SetMarkDecoder setMark = new SetMarkDecoder();
+    private final Replica<Engine> replica;
+
+    EngineService(ServiceContext context) {
+        super(context);
+        replica = context.openReplica(outbox -> new Engine(
+                context.getIndexInRole(),
+                context.layout(),
+                context.exchange(),
+                context.opening(),
+                context.policy(),
+                outbox,
+                this::routeRequestResult));
+    }
+
+    @Override
+    public Replica<Engine> getReplica() {
+        return replica;
+    }
+
+    @Override
+    public ReferenceData getReferenceData() {
+        return replica.getStateMachine().getReferenceData();
+    }
+
+    @Override
+    public GroupView getView() {
+        return replica.getStateMachine();
+    }
+
+    @Override
+    Session openSession(Client client) {
+        MarkSession session = new MarkSession(client);
+
+        client.output().sendSessionOpened(session.getNextRequestId(), 0);
+        return session;
+    }
+
+    private Reason checkMark(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException {
+        int templateId = FrameChecks.readTemplateId(buffer, offset, length);
+        if (templateId != SetMarkDecoder.TEMPLATE_ID) {
+            throw ProtocolViolationException.createUnexpected(
+                    "templateId " + templateId + " is not a request to an engine");
+        }
+        FrameChecks.wrapMessage(setMark, buffer, offset, length);
+        return Reason.NONE;
+    }
+
+    private final class MarkSession implements Session {
+        private final Identity identity;
+        private final long clientId;
+        private final BatchIntake intake;
+
+        MarkSession(Client client) {
+            identity = client.identity();
+            clientId = client.options().clientId();
+            intake = new BatchIntake(EngineService.this, client, this::getNextRequestId, EngineService.this::checkMark);
+        }
+
+        @Override
+        public boolean onRequest(UnsafeBuffer buffer, int offset, int length, long nowNs)
+                throws ProtocolViolationException {
+            identity.requireRole(UserRole.OPERATOR, "a request to an engine");
+            return intake.offerBatch(buffer, offset, length, nowNs);
+        }
+
+        @Override
+        public long poll(long nowNs) {
+            return intake.poll(nowNs);
+        }
+
+        @Override
+        public void close(boolean isDisconnect) {
+            intake.close();
+        }
+
+        private long getNextRequestId() {
+            return replica.getStateMachine().getNextRequestId(clientId);
+        }
+    }
+}

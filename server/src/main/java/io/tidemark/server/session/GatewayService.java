@@ -1,0 +1,138 @@
+package io.tidemark.server.session;
+
+import io.tidemark.gateway.Gateway;
+import io.tidemark.gateway.GatewayListener;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.wire.ClientConnectedEncoder;
+import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.replication.Outbox;
+import io.tidemark.replication.Replica;
+import io.tidemark.server.config.Setting;
+import io.tidemark.server.events.EventRing;
+import io.tidemark.server.events.EventStream;
+import io.tidemark.server.events.LogEventArchive;
+import io.tidemark.server.loop.Worker;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A gateway, whose sessions carry members' orders and their events. */
+public final class GatewayService extends RoleService {
+    private final LatencyHistogram acceptLatency = new LatencyHistogram();
+    private final EventRing ring;
+    private final EventStream eventStream;
+    private final Replica<Gateway> replica;
+
+    /** By client id, the latest {@code ClientConnected} or {@code ClientDisconnected} for which the log had no room. */
+    private final Map<Long, byte[]> deferredCommands = new LinkedHashMap<>();
+
+    GatewayService(ServiceContext context, Worker archiveWorker) {
+        super(context);
+        BiFunction<Outbox, GatewayListener, Gateway> factory = (outbox, listener) -> new Gateway(
+                context.getIndexInRole(),
+                context.layout(),
+                context.exchange(),
+                context.opening(),
+                context.policy(),
+                outbox,
+                listener);
+        ring = new EventRing(context.tuning().getInt(Setting.EVENT_RING_CAPACITY));
+        var archive = new LogEventArchive(
+                context.environment().disk(), context.layout().getGroupCount(), factory);
+        eventStream = new EventStream(ring, archive, archiveWorker);
+        replica = context.openReplica(outbox -> factory.apply(outbox, new OutputListener()));
+    }
+
+    @Override
+    public Replica<Gateway> getReplica() {
+        return replica;
+    }
+
+    @Override
+    public ReferenceData getReferenceData() {
+        return getGateway().getReferenceData();
+    }
+
+    @Override
+    public GroupView getView() {
+        return getGateway().getView();
+    }
+
+    @Override
+    public boolean isReady() {
+        return super.isReady() && getGateway().isReady();
+    }
+
+    public LatencyHistogram getAcceptLatency() {
+        return acceptLatency;
+    }
+
+    Gateway getGateway() {
+        return replica.getStateMachine();
+    }
+
+    EventStream getEventStream() {
+        return eventStream;
+    }
+
+    @Override
+    long getEventPosition() {
+        return getGateway().getEventPosition();
+    }
+
+    @Override
+    Session openSession(Client client) {
+        ring.continueAt(getEventPosition());
+        return new GatewaySession(this, client);
+    }
+
+    void reportConnected(long clientId) {
+        deferredCommands.put(
+                clientId, Messages.encode(new ClientConnectedEncoder(), command -> command.clientId(clientId)));
+        submitDeferredCommands();
+    }
+
+    void reportDisconnected(long clientId) {
+        deferredCommands.put(
+                clientId, Messages.encode(new ClientDisconnectedEncoder(), command -> command.clientId(clientId)));
+        submitDeferredCommands();
+    }
+
+    boolean hasDeferredCommands() {
+        return !deferredCommands.isEmpty();
+    }
+
+    /** A former leader drops them: after a leader change the gateway itself disconnects whoever does not return. */
+    @Override
+    boolean submitDeferredCommands() {
+        if (deferredCommands.isEmpty()) {
+            return false;
+        }
+        int initialCount = deferredCommands.size();
+        for (Iterator<byte[]> commands = deferredCommands.values().iterator(); commands.hasNext(); ) {
+            byte[] command = commands.next();
+            if (!replica.isLeader() || replica.submit(new UnsafeBuffer(command), 0, command.length)) {
+                commands.remove();
+            }
+        }
+        return deferredCommands.size() < initialCount;
+    }
+
+    private final class OutputListener implements GatewayListener {
+        @Override
+        public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
+            ring.appendEvent(position, member, buffer, offset, length);
+        }
+
+        @Override
+        public void onRequestResult(long requestId, Reason reason) {
+            routeRequestResult(requestId, reason);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.tidemark.server.session;
+
+import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.events.EventStream;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A client's order requests to a gateway, and the events of its members. */
+final class GatewaySession implements Session {
+    private final GatewayService service;
+    private final Client client;
+    private final BatchIntake intake;
+    private final AcceptLatencyRecorder latencyRecorder;
+    private final EventStream.Subscription events;
+
+    GatewaySession(GatewayService service, Client client) {
+        this.service = service;
+        this.client = client;
+        long clientId = client.options().clientId();
+        intake = new BatchIntake(
+                service,
+                client,
+                () -> service.getGateway().getNextRequestId(clientId),
+                new OrderChecker(service, client.identity()));
+        latencyRecorder = new AcceptLatencyRecorder(service.getAcceptLatency(), intake.getFirstUnsubmittedId());
+        long resumePosition = client.options().resumePosition();
+        long position = resumePosition == SessionProtocol.LATEST_POSITION ? service.getEventPosition() : resumePosition;
+        events = service.getEventStream()
+                .subscribe(position, client.identity()::canRead, client.output(), latencyRecorder);
+        client.output().sendSessionOpened(intake.getFirstUnsubmittedId(), position);
+        if (cancelsOnDisconnect()) {
+            service.reportConnected(clientId);
+        }
+    }
+
+    @Override
+    public boolean onRequest(UnsafeBuffer buffer, int offset, int length, long nowNs)
+            throws ProtocolViolationException {
+        client.identity().requireRole(UserRole.MEMBER, "a request to a gateway");
+        if (client.options().isDropCopy()) {
+            throw new ProtocolViolationException(ErrorCode.NOT_AUTHORIZED, "a drop-copy session may send no request");
+        }
+        // No order may precede the command that registers its client for cancel on disconnect.
+        if (service.hasDeferredCommands() || !intake.offerBatch(buffer, offset, length, nowNs)) {
+            return false;
+        }
+        latencyRecorder.onSubmitted(intake.getFirstUnsubmittedId(), nowNs);
+        return true;
+    }
+
+    @Override
+    public long poll(long nowNs) {
+        return Math.min(intake.poll(nowNs), events.poll(nowNs));
+    }
+
+    @Override
+    public void onHeartbeat() {
+        events.sendPosition();
+    }
+
+    @Override
+    public void close(boolean isDisconnect) {
+        intake.close();
+        events.close();
+        if (isDisconnect && cancelsOnDisconnect()) {
+            service.reportDisconnected(client.options().clientId());
+        }
+    }
+
+    private boolean cancelsOnDisconnect() {
+        return client.options().cancelsOnDisconnect()
+                && !client.options().isDropCopy()
+                && client.identity().isMember();
+    }
+}

@@ -1,0 +1,44 @@
+package io.tidemark.server.session;
+
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.UserRole;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Who has logged on a connection: one or several members, or one user of another role. Never modified.
+ *
+ * @param tokenHashes in the order of {@code principals}
+ * @param members the indexes of the members
+ */
+record Identity(List<Principal> principals, List<String> tokenHashes, BitSet members) {
+    /** Returns the principal of the first token, to which the connection's limits are charged. */
+    Principal getPrimaryPrincipal() {
+        return principals.get(0);
+    }
+
+    UserRole getRole() {
+        return getPrimaryPrincipal().role();
+    }
+
+    boolean isMember() {
+        return !members.isEmpty();
+    }
+
+    boolean canRead(int member) {
+        return members.isEmpty() || members.get(member);
+    }
+
+    boolean canTrade(int member) {
+        return members.get(member);
+    }
+
+    void requireRole(UserRole role, String operation) throws ProtocolViolationException {
+        if (getRole() != role) {
+            throw new ProtocolViolationException(
+                    ErrorCode.NOT_AUTHORIZED, operation + " requires the role " + Codes.getCode(role));
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.tidemark.server.session;
+
+import io.tidemark.ledger.Ledger;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.wire.TransferDecoder;
+import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.replication.Replica;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A ledger shard, whose sessions carry operators' deposits and withdrawals. */
+final class LedgerService extends RoleService {
+    private static final int MAX_PENDING_TRANSFERS_PER_SESSION = 4_096;
+
+    /** All four fields, because the ledger answers a reused {@code transferId} with different content separately. */
+    private record TransferKey(int member, long transferId, TransferType type, long amount) {}
+
+    private final List<TransferSession> sessions = new ArrayList<>();
+    private final TransferDecoder transfer = new TransferDecoder();
+    private final TransferResultDecoder result = new TransferResultDecoder();
+    private final Replica<Ledger> replica;
+
+    LedgerService(ServiceContext context) {
+        super(context);
+        replica = context.openReplica(outbox -> new Ledger(
+                context.getIndexInRole(),
+                context.layout(),
+                context.exchange(),
+                context.opening(),
+                context.policy(),
+                outbox,
+                this::onTransferResult));
+    }
+
+    @Override
+    public Replica<Ledger> getReplica() {
+        return replica;
+    }
+
+    @Override
+    public ReferenceData getReferenceData() {
+        return replica.getStateMachine().getReferenceData();
+    }
+
+    @Override
+    public GroupView getView() {
+        return replica.getStateMachine();
+    }
+
+    @Override
+    Session openSession(Client client) {
+        TransferSession session = new TransferSession(client);
+        sessions.add(session);
+        client.output().sendSessionOpened(client.options().clientId(), 0);
+        return session;
+    }
+
+    private void onTransferResult(DirectBuffer buffer, int offset, int length) {
+        Messages.wrapDecoder(result, buffer, offset);
+        var key = new TransferKey(result.member(), result.transferId(), result.transferType(), result.amount());
+        for (TransferSession session : sessions) {
+            session.answerTransfer(key, buffer, offset, length);
+        }
+    }
+
+    private final class TransferSession implements Session {
+        private final Client client;
+        private final Map<TransferKey, Integer> requestCounts = new HashMap<>();
+        private int pendingCount;
+
+        TransferSession(Client client) {
+            this.client = client;
+        }
+
+        @Override
+        public boolean onRequest(UnsafeBuffer buffer, int offset, int length, long nowNs)
+                throws ProtocolViolationException {
+            if (Messages.getTemplateId(buffer, offset) != TransferDecoder.TEMPLATE_ID) {
+                throw ProtocolViolationException.createUnexpected("a ledger shard takes no RequestBatch");
+            }
+            client.identity().requireRole(UserRole.OPERATOR, "a Transfer");
+            FrameChecks.wrapFrame(transfer, buffer, offset, length);
+            FrameChecks.checkRange("transferType", transfer.transferTypeRaw(), 0, TransferType.WITHDRAW.value());
+            if (pendingCount == MAX_PENDING_TRANSFERS_PER_SESSION) {
+                return false;
+            }
+            byte[] command = AdminCodec.encodeLoggedTransfer(
+                    client.identity().getPrimaryPrincipal().name(), transfer);
+            if (!replica.submit(new UnsafeBuffer(command), 0, command.length)) {
+                return false;
+            }
+            var key = new TransferKey(
+                    transfer.member(), transfer.transferId(), transfer.transferType(), transfer.amount());
+            requestCounts.merge(key, 1, Integer::sum);
+            pendingCount++;
+            return true;
+        }
+
+        @Override
+        public long poll(long nowNs) {
+            return NO_DEADLINE;
+        }
+
+        @Override
+        public void close(boolean isDisconnect) {
+            sessions.remove(this);
+        }
+
+        /** Sends the result once for each request, because the ledger answers the retries of a pending one together. */
+        void answerTransfer(TransferKey key, DirectBuffer buffer, int offset, int length) {
+            Integer requestCount = requestCounts.remove(key);
+            for (int i = 0; requestCount != null && i < requestCount; i++) {
+                pendingCount--;
+                client.output().sendReply(buffer, offset, length);
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.tidemark.server.session;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.CancelOrderDecoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.MassCancelDecoder;
+import io.tidemark.protocol.wire.NewOrderDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReplaceOrderDecoder;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Checks what the gateway's state machine relies on: the encoding of an order request and the ownership of its account.
+ * Another member's account is reported as unknown, so that its existence is not revealed.
+ */
+final class OrderChecker implements BatchIntake.RequestChecker {
+    /** The account or member of a request that the gateway skips. */
+    private static final int SKIPPED_OWNER = -1;
+
+    private final RoleService service;
+    private final Identity identity;
+    private final NewOrderDecoder newOrder = new NewOrderDecoder();
+    private final CancelOrderDecoder cancel = new CancelOrderDecoder();
+    private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
+    private final MassCancelDecoder massCancel = new MassCancelDecoder();
+
+    OrderChecker(RoleService service, Identity identity) {
+        this.service = service;
+        this.identity = identity;
+    }
+
+    @Override
+    public Reason checkRequest(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException {
+        int templateId = FrameChecks.readTemplateId(buffer, offset, length);
+        return switch (templateId) {
+            case NewOrderDecoder.TEMPLATE_ID -> {
+                FrameChecks.wrapMessage(newOrder, buffer, offset, length);
+                int accountOffset = newOrder.offset() + NewOrderDecoder.accountEncodingOffset();
+                yield hasValidEnums(newOrder)
+                        ? checkAccount(buffer, accountOffset)
+                        : refuseRequest(buffer, accountOffset, Reason.INVALID_FIELD);
+            }
+            case CancelOrderDecoder.TEMPLATE_ID -> {
+                FrameChecks.wrapMessage(cancel, buffer, offset, length);
+                yield checkAccount(buffer, cancel.offset() + CancelOrderDecoder.accountEncodingOffset());
+            }
+            case ReplaceOrderDecoder.TEMPLATE_ID -> {
+                FrameChecks.wrapMessage(replace, buffer, offset, length);
+                yield checkAccount(buffer, replace.offset() + ReplaceOrderDecoder.accountEncodingOffset());
+            }
+            case MassCancelDecoder.TEMPLATE_ID ->
+                checkMassCancel(buffer, FrameChecks.wrapMessage(massCancel, buffer, offset, length));
+            default ->
+                throw ProtocolViolationException.createUnexpected(
+                        "templateId " + templateId + " is not a request to a gateway");
+        };
+    }
+
+    private Reason checkAccount(UnsafeBuffer buffer, int accountOffset) {
+        int account = buffer.getInt(accountOffset, LITTLE_ENDIAN);
+        ReferenceData referenceData = service.getReferenceData();
+        boolean isOwnAccount = account >= 0
+                && account < referenceData.getAccountCount()
+                && referenceData.getAccountGateway(account) == service.getGroup()
+                && identity.canTrade(referenceData.getAccountMember(account));
+        return isOwnAccount ? Reason.NONE : refuseRequest(buffer, accountOffset, Reason.UNKNOWN_ACCOUNT);
+    }
+
+    private Reason checkMassCancel(UnsafeBuffer buffer, MassCancelDecoder request) {
+        int memberOffset = request.offset() + MassCancelDecoder.memberEncodingOffset();
+        if (request.sideRaw() > Side.SELL.value() && request.sideRaw() != Side.NULL_VAL.value()) {
+            return refuseRequest(buffer, memberOffset, Reason.INVALID_FIELD);
+        }
+        boolean isOwnMember = request.member() >= 0 && identity.canTrade(request.member());
+        return isOwnMember ? Reason.NONE : refuseRequest(buffer, memberOffset, Reason.UNKNOWN_MEMBER);
+    }
+
+    private static Reason refuseRequest(UnsafeBuffer buffer, int ownerOffset, Reason reason) {
+        buffer.putInt(ownerOffset, SKIPPED_OWNER, LITTLE_ENDIAN);
+        return reason;
+    }
+
+    private static boolean hasValidEnums(NewOrderDecoder order) {
+        return order.sideRaw() <= Side.SELL.value()
+                && order.effectRaw() <= Effect.AUTO.value()
+                && order.timeInForceRaw() <= TimeInForce.IOC.value();
+    }
+}

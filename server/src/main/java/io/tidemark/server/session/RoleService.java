@@ -1,0 +1,95 @@
+package io.tidemark.server.session;
+
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.server.config.Tuning;
+import io.tidemark.server.loop.Worker;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A node's replica of a gateway, an engine or a ledger shard, as its clients see it. Event-loop thread only. */
+public abstract sealed class RoleService permits GatewayService, EngineService, LedgerService {
+    private final int group;
+    private final Role role;
+    private final Tuning tuning;
+    private final AdmissionControl admissionControl;
+    private final List<BatchIntake> intakes = new ArrayList<>();
+
+    RoleService(ServiceContext context) {
+        group = context.getGroup();
+        role = context.layout().getRole(group);
+        tuning = context.tuning();
+        admissionControl = new AdmissionControl(tuning);
+    }
+
+    /** Opens the replica. A gateway regenerates old events on {@code archiveWorker}. */
+    public static RoleService open(ServiceContext context, Worker archiveWorker) {
+        return switch (context.layout().getRole(context.getGroup())) {
+            case GATEWAY -> new GatewayService(context, archiveWorker);
+            case ENGINE -> new EngineService(context);
+            case LEDGER -> new LedgerService(context);
+        };
+    }
+
+    public abstract Replica<?> getReplica();
+
+    public abstract ReferenceData getReferenceData();
+
+    public abstract GroupView getView();
+
+    /** Returns whether the replica has caught up with a leader and its group can accept requests. */
+    public boolean isReady() {
+        Replica<?> replica = getReplica();
+        return !replica.isRecovering()
+                && replica.getLeaderReplica() != ReplicatedLog.NO_LEADER
+                && replica.getAppliedIndex() > 0;
+    }
+
+    public final int getGroup() {
+        return group;
+    }
+
+    public final Role getRole() {
+        return role;
+    }
+
+    public final AdmissionControl getAdmissionControl() {
+        return admissionControl;
+    }
+
+    final Tuning getTuning() {
+        return tuning;
+    }
+
+    final void addIntake(BatchIntake intake) {
+        intakes.add(intake);
+    }
+
+    final void removeIntake(BatchIntake intake) {
+        intakes.remove(intake);
+    }
+
+    /** Sends the result of the request that is being applied to its client, if that has a session here. */
+    final void routeRequestResult(long requestId, Reason reason) {
+        for (int i = 0; i < intakes.size(); i++) {
+            intakes.get(i).offerResult(requestId, reason);
+        }
+    }
+
+    /** Returns the position of the next account event, which is 0 except at a gateway. */
+    long getEventPosition() {
+        return 0;
+    }
+
+    /** Submits the node's own commands that are waiting for the log, and returns whether it submitted any. */
+    boolean submitDeferredCommands() {
+        return false;
+    }
+
+    /** Starts a session on the leader, and sends {@code SessionOpened}. */
+    abstract Session openSession(Client client);
+}

@@ -1,0 +1,45 @@
+package io.tidemark.server.session;
+
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.replication.NodeEnvironment;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.Outbox;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaConfig;
+import io.tidemark.replication.StateMachine;
+import io.tidemark.server.config.Tuning;
+import java.util.function.Function;
+
+/** What a node's state machine and its replica are built from, in a real process or a simulated one. */
+public record ServiceContext(
+        GroupLayout layout,
+        Exchange exchange,
+        OpeningAllocation opening,
+        AllocationPolicy policy,
+        Tuning tuning,
+        ReplicaConfig replicaConfig,
+        NodeEnvironment environment) {
+
+    int getGroup() {
+        return NodeIds.getGroup(replicaConfig.node());
+    }
+
+    /** Returns the node's gateway, engine or shard number. */
+    int getIndexInRole() {
+        return layout.getIndexInRole(getGroup());
+    }
+
+    /** Opens the log, and the channels to every group of another role. */
+    <S extends StateMachine> Replica<S> openReplica(Function<Outbox, S> stateMachineFactory) {
+        Replica<S> replica = new Replica<>(replicaConfig, stateMachineFactory, environment);
+        for (int group = 0; group < layout.getGroupCount(); group++) {
+            if (layout.getRole(group) != layout.getRole(getGroup())) {
+                replica.openChannel(group);
+            }
+        }
+        return replica;
+    }
+}

@@ -1,0 +1,17 @@
+package io.tidemark.server.session;
+
+import static io.tidemark.server.session.FrameChecks.checkRange;
+
+import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.wire.OpenSessionDecoder;
+
+/** The validated fields of an {@code OpenSession}. */
+record SessionOptions(long clientId, long resumePosition, boolean isDropCopy, boolean cancelsOnDisconnect) {
+    static SessionOptions parse(OpenSessionDecoder message) throws ProtocolViolationException {
+        return new SessionOptions(
+                checkRange("clientId", message.clientId(), 1, SessionProtocol.MAX_CLIENT_ID),
+                checkRange("resumePosition", message.resumePosition(), SessionProtocol.LATEST_POSITION, Long.MAX_VALUE),
+                checkRange("dropCopy", message.dropCopyRaw(), 0, 1) == 1,
+                checkRange("cancelOnDisconnect", message.cancelOnDisconnectRaw(), 0, 1) == 1);
+    }
+}

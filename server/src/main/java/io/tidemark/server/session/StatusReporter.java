@@ -1,0 +1,65 @@
+package io.tidemark.server.session;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.wire.NodeStatusEncoder;
+import io.tidemark.replication.Replica;
+import java.util.Map;
+
+/** Sends {@code NodeStatus}, and detects the changes of which every client is told at once. */
+final class StatusReporter {
+    private static final Counters NO_COUNTERS = new Counters(Map.of(), Map.of());
+
+    private final RoleService service;
+    private final NodeStatusEncoder status = new NodeStatusEncoder();
+    private final long pid = ProcessHandle.current().pid();
+    private long term;
+    private int leaderReplica;
+    private boolean isLeader;
+    private boolean isReady;
+
+    StatusReporter(RoleService service) {
+        this.service = service;
+        detectChange();
+    }
+
+    /** Returns whether the leadership or the readiness differs from that at the previous call. */
+    boolean detectChange() {
+        Replica<?> replica = service.getReplica();
+        boolean wasReady = isReady;
+        isReady = service.isReady();
+        boolean hasChanged = isReady != wasReady
+                || term != replica.getTerm()
+                || leaderReplica != replica.getLeaderReplica()
+                || isLeader != replica.isLeader();
+        term = replica.getTerm();
+        leaderReplica = replica.getLeaderReplica();
+        isLeader = replica.isLeader();
+        return hasChanged;
+    }
+
+    void sendStatus(ClientOutput output, Identity identity) {
+        Replica<?> replica = service.getReplica();
+        Counters counters =
+                identity.isMember() ? NO_COUNTERS : service.getView().getCounters();
+        long sliceHitCount = counters.getValue(Counters.SLICE_HITS);
+        output.sendReply(output.beginReply(status)
+                .term(replica.getTerm())
+                .appliedIndex(replica.getAppliedIndex())
+                .pid(pid)
+                .leaderReplica(replica.getLeaderReplica())
+                .isLeader(Messages.toFlag(replica.isLeader()))
+                .isReady(Messages.toFlag(service.isReady()))
+                .channelBacklogBytes(identity.isMember() ? 0 : replica.getChannelBacklogBytes())
+                .eventPosition(identity.isMember() ? 0 : service.getEventPosition())
+                .creditCheckCount(sliceHitCount + counters.getValue(Counters.SLICE_MISSES))
+                .sliceHitCount(sliceHitCount)
+                .ledgerRequestCount(counters.getValue(Counters.LEDGER_REQUESTS)));
+    }
+
+    @Override
+    public String toString() {
+        String leader = leaderReplica < 0 ? "no leader" : "replica " + (char) ('a' + leaderReplica) + " leads";
+        return "term " + term + ": " + (isLeader ? "this node leads" : leader) + (isReady ? ", ready" : ", not ready");
+    }
+}
