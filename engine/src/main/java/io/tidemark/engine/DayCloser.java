@@ -6,7 +6,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The engine's part in the daily settlement. After the close it expires each gateway's orders until that gateway has
@@ -34,11 +33,7 @@ final class DayCloser {
     /** Expires all orders and marks the contracts at their settlement prices, which are already in the reference data. */
     void closeDay(int tradingDay) {
         closedDay = tradingDay;
-        List<Order> liveOrders = IntStream.range(0, closedDaysByGateway.length)
-                .mapToObj(orders::listOrders)
-                .flatMap(List::stream)
-                .toList();
-        matcher.cancelAll(liveOrders, Reason.EXPIRED);
+        matcher.cancelAll(orders.selectOrders(order -> true), Reason.EXPIRED);
         List<Contract> contracts = matcher.getReferenceData().getContracts();
         for (int contract = 0; contract < contracts.size(); contract++) {
             if (contracts.get(contract).engine() == engine) {

@@ -26,6 +26,7 @@ import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FenceDecoder;
+import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -227,6 +228,10 @@ public final class Engine implements StateMachine, GroupView.EngineView {
                 settings.applyReferenceChange(buffer, offset);
                 matcher.setReferenceData(settings.getReferenceData());
             }
+            case KillSwitchDecoder.TEMPLATE_ID -> {
+                settings.applyKillSwitch(buffer, offset);
+                matcher.cancelAll(orders.selectOrders(order -> settings.isBlocked(order.account)), Reason.KILL_SWITCH);
+            }
             case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
             case SetMarkDecoder.TEMPLATE_ID -> {
                 SetMarkDecoder mark = Messages.wrapDecoder(setMarkDecoder, buffer, offset);
@@ -264,6 +269,8 @@ public final class Engine implements StateMachine, GroupView.EngineView {
             matcher.end(order, Reason.GATEWAY_FENCED);
         } else if (dayCloser.isBehind(gateway)) {
             matcher.end(order, Reason.EXPIRED);
+        } else if (settings.isBlocked(order.account)) {
+            matcher.end(order, Reason.KILL_SWITCH);
         } else {
             matcher.place(order);
         }
@@ -292,9 +299,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         }
         firstUnfencedEpoch[gateway] = epoch + 1;
         reporter.reportFence(gateway, epoch);
-        List<Order> fencedOrders = orders.listOrders(gateway).stream()
-                .filter(order -> order.epoch <= epoch)
-                .toList();
+        List<Order> fencedOrders = orders.selectOrders(order -> order.gateway == gateway && order.epoch <= epoch);
         matcher.cancelAll(fencedOrders, Reason.GATEWAY_FENCED);
         reporter.sendBarriers(gateway, epoch);
     }

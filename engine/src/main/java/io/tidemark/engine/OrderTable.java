@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +40,11 @@ final class OrderTable {
         unusedOrders.push(order);
     }
 
-    /** Returns the gateway's orders by ascending key, which does not depend on the table's history. */
-    List<Order> listOrders(int gateway) {
-        return ordersByGateway.get(gateway).values().stream()
-                .sorted(Comparator.comparingLong(order -> order.key))
+    /** Returns the orders that pass {@code filter} by gateway and key, which does not depend on the table's history. */
+    List<Order> selectOrders(Predicate<Order> filter) {
+        return ordersByGateway.stream()
+                .flatMap(orders ->
+                        orders.values().stream().filter(filter).sorted(Comparator.comparingLong(order -> order.key)))
                 .toList();
     }
 

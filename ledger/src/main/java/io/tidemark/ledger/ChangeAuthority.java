@@ -1,23 +1,34 @@
 package io.tidemark.ledger;
 
 import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
+import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Shard 0's part in operators' commands: it validates each once, records it and rolls it out to the other groups. */
 final class ChangeAuthority {
     /** Per kind of plan, so that stalled reference changes never keep a kill switch from being accepted. */
     static final int MAX_ROLLOUT_COUNT = 1_000;
+
+    private static final long PROBE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Engines stop matching until a settlement is complete, so it starts only after its probe has been answered. */
+    private record ProbedSettlement(long probeNumber, long deadlineNs, Command command) {}
 
     private final Shard shard;
     private final CommandPlanner planner;
@@ -26,6 +37,7 @@ final class ChangeAuthority {
     private final Leases leases;
     private final Map<Long, Rollout> rolloutsByNumber = new TreeMap<>();
     private long changeCount;
+    private @Nullable ProbedSettlement probedSettlement;
 
     ChangeAuthority(Shard shard, CommandPlanner planner, ChangeReceiver receiver, ChangeLog changeLog, Leases leases) {
         this.shard = shard;
@@ -42,17 +54,15 @@ final class ChangeAuthority {
             return;
         }
         String description = CommandDescriptions.describeCommand(request.command());
-        ChangePlan plan;
-        try {
-            plan = planner.createPlan(request.command());
-            checkConflicts(plan.kind());
-        } catch (InvalidInputException error) {
-            changeLog.addCommand(
-                    actor, request, description, Change.Status.REJECTED, String.valueOf(error.getMessage()));
-            return;
+        changeLog.addCommand(actor, request, description);
+        ChangePlan plan = planOrReject(request.key(), request.command());
+        if (plan != null && plan.kind() == ChangePlan.Kind.SETTLEMENT) {
+            startRollout(request.key(), planner.createProbe());
+            probedSettlement =
+                    new ProbedSettlement(changeCount, shard.getNowNs() + PROBE_TIMEOUT_NS, request.command());
+        } else if (plan != null) {
+            startRollout(request.key(), plan);
         }
-        changeLog.addCommand(actor, request, description, Change.Status.IN_PROGRESS, "");
-        startRollout(new Rollout(++changeCount, request.key(), plan));
     }
 
     void onAck(int group, ChangeAckDecoder ack) {
@@ -64,6 +74,9 @@ final class ChangeAuthority {
     }
 
     void advanceRollouts() {
+        if (probedSettlement != null) {
+            checkProbe(probedSettlement);
+        }
         int precedingStageCount = Integer.MAX_VALUE;
         for (Iterator<Rollout> rollouts = rolloutsByNumber.values().iterator(); rollouts.hasNext(); ) {
             Rollout rollout = rollouts.next();
@@ -72,7 +85,7 @@ final class ChangeAuthority {
                 precedingStageCount = rollout.getStartedStageCount();
             }
             if (rollout.isComplete(shard.layout, leases)) {
-                changeLog.completeCommand(rollout.key, rollout.describeOutcome(shard.layout));
+                changeLog.finishCommand(rollout.key, Change.Status.COMPLETED, rollout.describeOutcome(shard.layout));
                 rollouts.remove();
             }
         }
@@ -90,38 +103,82 @@ final class ChangeAuthority {
                 .orElseThrow();
     }
 
+    long getNextDeadlineNs() {
+        return probedSettlement == null ? StateMachine.NO_DEADLINE : probedSettlement.deadlineNs();
+    }
+
     int getRolloutCount() {
         return rolloutsByNumber.size();
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(changeCount);
+        output.writeBoolean(probedSettlement != null);
+        if (probedSettlement != null) {
+            Snapshots.writeLongs(output, probedSettlement.probeNumber(), probedSettlement.deadlineNs());
+            Snapshots.writeBytes(output, AdminJson.write(probedSettlement.command()));
+        }
         Snapshots.writeEach(output, rolloutsByNumber.values(), rollout -> rollout.writeSnapshot(output));
     }
 
     void readSnapshot(DataInput input) throws IOException {
         changeCount = input.readLong();
+        if (input.readBoolean()) {
+            probedSettlement = new ProbedSettlement(
+                    input.readLong(), input.readLong(), AdminJson.read(Snapshots.readBytes(input), Command.class));
+        }
         Snapshots.readEach(input, () -> {
             Rollout rollout = Rollout.readSnapshot(input);
             rolloutsByNumber.put(rollout.changeNumber, rollout);
         });
     }
 
+    private @Nullable ChangePlan planOrReject(String key, Command command) {
+        try {
+            ChangePlan plan = planner.createPlan(command);
+            checkConflicts(plan.kind());
+            return plan;
+        } catch (InvalidInputException error) {
+            changeLog.finishCommand(key, Change.Status.REJECTED, String.valueOf(error.getMessage()));
+            return null;
+        }
+    }
+
+    private void checkProbe(ProbedSettlement settlement) {
+        Rollout probe = Objects.requireNonNull(rolloutsByNumber.get(settlement.probeNumber()));
+        boolean isAnswered = probe.isComplete(shard.layout, leases);
+        if (!isAnswered && shard.getNowNs() < settlement.deadlineNs()) {
+            return;
+        }
+        probedSettlement = null;
+        rolloutsByNumber.remove(probe.changeNumber);
+        if (!isAnswered) {
+            changeLog.finishCommand(
+                    probe.key, Change.Status.REJECTED, "timed out " + probe.describeProgress(shard.layout));
+            return;
+        }
+        ChangePlan plan = planOrReject(probe.key, settlement.command());
+        if (plan != null) {
+            startRollout(probe.key, plan);
+        }
+    }
+
     /** This shard applies the change at once, so that the next command is validated against its result. */
-    private void startRollout(Rollout rollout) {
+    private void startRollout(String key, ChangePlan plan) {
+        Rollout rollout = new Rollout(++changeCount, key, plan);
         rolloutsByNumber.put(rollout.changeNumber, rollout);
         rollout.advanceStage(shard, 1);
-        if (rollout.plan.kind() != ChangePlan.Kind.MARK) {
-            rollout.plan.messages().forEach(message -> receiver.onMessage(new UnsafeBuffer(message), 0));
+        if (plan.kind() != ChangePlan.Kind.MARK) {
+            plan.messages().forEach(message -> receiver.onMessage(new UnsafeBuffer(message), 0));
         }
-        if (rollout.plan.kind().isOrdered()) {
+        if (plan.stages().get(0).get(shard.layout.getShardGroup(shard.index))) {
             receiver.onChangeEnd(rollout.changeNumber);
         }
     }
 
     private void checkConflicts(ChangePlan.Kind kind) {
-        if ((kind == ChangePlan.Kind.SETTLEMENT || kind == ChangePlan.Kind.MARK)
-                && countRollouts(ChangePlan.Kind.SETTLEMENT) > 0) {
+        boolean isSettling = probedSettlement != null || countRollouts(ChangePlan.Kind.SETTLEMENT) > 0;
+        if (isSettling && (kind == ChangePlan.Kind.SETTLEMENT || kind == ChangePlan.Kind.MARK)) {
             throw new InvalidInputException("a settlement is in progress");
         }
         if (countRollouts(kind) == MAX_ROLLOUT_COUNT) {

@@ -56,9 +56,8 @@ final class ChangeLog {
         }
     }
 
-    void addCommand(
-            String actor, LedgerRequest.Submit request, String description, Change.Status status, String detail) {
-        long timeUs = addChange(actor, request.key(), description, status, detail);
+    void addCommand(String actor, LedgerRequest.Submit request, String description) {
+        long timeUs = addChange(actor, request.key(), description, Change.Status.IN_PROGRESS, "");
         commandsByKey.put(request.key(), new CommandRecord(timeUs, computeChecksum(request.command())));
         if (commandsByKey.size() > MAX_RECORD_COUNT) {
             Iterator<CommandRecord> oldestFirst = commandsByKey.values().iterator();
@@ -67,10 +66,10 @@ final class ChangeLog {
         }
     }
 
-    void completeCommand(String key, String detail) {
+    void finishCommand(String key, Change.Status status, String detail) {
         Change change = findCommand(key);
         if (change != null) {
-            changesByTime.put(change.timeUs(), change.withStatus(Change.Status.COMPLETED, detail));
+            changesByTime.put(change.timeUs(), change.withStatus(status, detail));
         }
     }
 

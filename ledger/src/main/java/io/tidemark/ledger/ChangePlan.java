@@ -19,7 +19,9 @@ record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) {
         REFERENCE,
         /** Likewise, and gateways start the next day only when every shard has settled. */
         SETTLEMENT,
-        /** Goes straight to the gateways, and overtakes other changes. */
+        /** Precedes a settlement and changes nothing. It shows that all engines and shards are reachable. */
+        PROBE,
+        /** Goes straight to gateways and engines, so it overtakes other changes and binds an unreachable gateway too. */
         KILL_SWITCH,
         /** Goes straight to the contract's engine. */
         MARK;

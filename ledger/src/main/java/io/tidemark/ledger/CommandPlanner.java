@@ -66,6 +66,10 @@ final class CommandPlanner {
         return planSettlement((Command.Settle) command);
     }
 
+    ChangePlan createProbe() {
+        return new ChangePlan(ChangePlan.Kind.PROBE, List.of(), List.of(selectGroups(Role.ENGINE, Role.LEDGER)));
+    }
+
     private ChangePlan planMark(Command.SetMark command) {
         int index = shard.getReferenceData().requireContract(command.contract());
         Contract contract = shard.getReferenceData().getContract(index);
@@ -107,17 +111,11 @@ final class CommandPlanner {
                         .party(party)
                         .partyType(PartyType.valueOf(command.scope().name()))
                         .engaged(Messages.toFlag(command.engaged())));
-        return new ChangePlan(ChangePlan.Kind.KILL_SWITCH, List.of(message), List.of(selectGroups(Role.GATEWAY)));
+        return new ChangePlan(
+                ChangePlan.Kind.KILL_SWITCH, List.of(message), List.of(selectGroups(Role.GATEWAY, Role.ENGINE)));
     }
 
     private ChangePlan planSettlement(Command.Settle command) {
-        // Engines stop matching until every engine and shard has done its part.
-        for (int group = shard.layout.gatewayCount(); group < shard.layout.getGroupCount(); group++) {
-            if (!shard.outbox.isResponsive(group)) {
-                throw new InvalidInputException(
-                        shard.layout.getGroupName(group) + " is unreachable; restore it and settle with a new key");
-            }
-        }
         List<ReferenceUpdate.DailyPrices> prices = completePrices(command.prices());
         shard.getReferenceData().apply(new ReferenceUpdate.SetDailyPrices(prices));
         List<byte[]> messages = new ArrayList<>();
@@ -166,9 +164,9 @@ final class CommandPlanner {
         return List.of(selectGroups(Role.LEDGER), selectGroups(Role.ENGINE), selectGroups(Role.GATEWAY));
     }
 
-    private BitSet selectGroups(Role role) {
+    private BitSet selectGroups(Role... roles) {
         BitSet groups = new BitSet();
-        shard.layout.listGroups(role).forEach(groups::set);
+        Stream.of(roles).flatMapToInt(shard.layout::listGroups).forEach(groups::set);
         return groups;
     }
 

@@ -164,7 +164,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public long getNextDeadlineNs() {
         long timerNs = Math.min(
-                leases.getNextDeadlineNs(), Math.min(transfers.getNextDeadlineNs(), monitor.getNextDeadlineNs()));
+                Math.min(leases.getNextDeadlineNs(), authority.getNextDeadlineNs()),
+                Math.min(transfers.getNextDeadlineNs(), monitor.getNextDeadlineNs()));
         return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
     }
 

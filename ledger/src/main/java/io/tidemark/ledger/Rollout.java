@@ -69,7 +69,7 @@ final class Rollout {
         return startedStageCount;
     }
 
-    /** A lost gateway is not awaited: it has no live orders and no credit, and the change waits in its channel. */
+    /** A lost gateway is not awaited: the change waits in its channel, and the outcome says so. */
     boolean isComplete(GroupLayout layout, Leases leases) {
         return startedStageCount == plan.stages().size()
                 && incompleteGroups.stream()

@@ -52,6 +52,9 @@ public final class ExchangeSettings {
 
     /** Returns whether a kill switch of the account, its member or its group is engaged. Does not allocate. */
     public boolean isBlocked(int account) {
+        if (blockedAccounts.isEmpty() && blockedMembers.isEmpty() && blockedGroups.isEmpty()) {
+            return false;
+        }
         int group = referenceData.getAccountGroup(account);
         return blockedAccounts.get(account)
                 || blockedMembers.get(referenceData.getAccountMember(account))

@@ -9,7 +9,7 @@ package io.tidemark.protocol.admin;
  */
 public record Change(long timeUs, String actor, String key, String description, Status status, String detail) {
     public enum Status {
-        /** Committed and irrevocable, but not yet in force everywhere. */
+        /** Committed, but not yet in force everywhere. */
         IN_PROGRESS,
         COMPLETED,
         /** Nothing was changed. */

@@ -1,0 +1,100 @@
+package io.tidemark.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.LedgerFunds;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class LostGatewayTest {
+    private static final int LOST_GATEWAY = 1;
+
+    private final TestExchange exchange = TestExchange.createDefault();
+    private final TestCluster cluster = exchange.cluster;
+    private final int shardGroup = cluster.layout.getShardGroup(0);
+
+    @Test
+    void creditCountsAsSpentUntilTheFenceAndThenExactlyTheUnspentAmountReturns() {
+        long orderId = exchange.placeBuyOrder("S1", 6, "100");
+        cluster.isolateGroup(LOST_GATEWAY);
+        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 2, "100");
+        cluster.runFor(Duration.ofSeconds(7));
+
+        assertThat(getAmountInDoubt()).isGreaterThanOrEqualTo(400_00);
+        assertThat(exchange.getStatus(exchange.placeBuyOrder("S0", 8, "60"))).startsWith("rejected");
+
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(getAmountInDoubt()).isZero();
+        assertThat(exchange.getStatus(exchange.placeBuyOrder("S0", 8, "60"))).isEqualTo("accepted");
+
+        cluster.healChannels();
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        assertThat(exchange.getStatus(orderId)).isEqualTo("cancelled gateway_fenced");
+        assertThat(exchange.getStatus(exchange.placeBuyOrder("S1", 1, "60"))).isEqualTo("rejected insufficient_funds");
+    }
+
+    @Test
+    void reclaimWaitsForEveryEnginesBarrier() {
+        cluster.isolateGroup(LOST_GATEWAY);
+        cluster.cutChannel(cluster.layout.getEngineGroup(1), shardGroup);
+
+        cluster.runFor(Duration.ofMinutes(5));
+
+        assertThat(exchange.getCounter(0, LedgerCounter.FENCES_TOTAL)).isOne();
+        assertThat(exchange.getCounter(0, LedgerCounter.RECLAIMS_TOTAL)).isZero();
+        assertThat(exchange.getCounter(1, LedgerCounter.RECLAIMS_TOTAL)).isOne();
+    }
+
+    @Test
+    void shardThatStillHeardTheGatewayWaitsForItsOwnLeaseToEnd() {
+        cluster.cutChannel(LOST_GATEWAY, cluster.layout.getShardGroup(1));
+        cluster.runFor(Duration.ofSeconds(9));
+        cluster.isolateGroup(LOST_GATEWAY);
+
+        cluster.runFor(Duration.ofMillis(4_900));
+        assertThat(exchange.getCounter(1, LedgerCounter.RECLAIMS_TOTAL)).isOne();
+        assertThat(exchange.getCounter(0, LedgerCounter.RECLAIMS_TOTAL)).isZero();
+
+        cluster.runFor(Duration.ofMillis(200));
+        assertThat(exchange.getCounter(0, LedgerCounter.RECLAIMS_TOTAL)).isOne();
+    }
+
+    @Test
+    void gatewayThatCannotHearOneShardIsFencedOnce() {
+        cluster.cutChannel(shardGroup, LOST_GATEWAY);
+
+        cluster.runFor(Duration.ofMinutes(5));
+
+        assertThat(cluster.getGateway(LOST_GATEWAY).getEpoch()).isOne();
+        assertThat(exchange.getStatus(exchange.placeBuyOrder("S0", 10, "60"))).isEqualTo("accepted");
+    }
+
+    @Test
+    void shardDoesNotCountItsOwnPauseAsSilence() {
+        cluster.pauseFor(Duration.ofMinutes(1));
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(exchange.getCounter(0, LedgerCounter.FENCES_TOTAL)).isZero();
+    }
+
+    @Test
+    void gatewayHasLongerToReturnAfterTheWholeClusterRestarts() {
+        cluster.isolateGroup(LOST_GATEWAY);
+        cluster.pauseFor(Duration.ofHours(1));
+        cluster.layout.listGroups(Role.LEDGER).forEach(cluster::changeLeader);
+
+        cluster.runFor(Duration.ofSeconds(119));
+        assertThat(exchange.getCounter(0, LedgerCounter.RECLAIMS_TOTAL)).isZero();
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(exchange.getCounter(0, LedgerCounter.RECLAIMS_TOTAL)).isOne();
+    }
+
+    private long getAmountInDoubt() {
+        return exchange.getFunds("SMALL").loans().stream()
+                .mapToLong(LedgerFunds.Loan::inDoubt)
+                .sum();
+    }
+}

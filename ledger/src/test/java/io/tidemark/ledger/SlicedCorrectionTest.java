@@ -1,0 +1,90 @@
+package io.tidemark.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.LimitScope;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.admin.LedgerFunds;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Member WIDE has so many accounts that its revaluation takes several entries. Its net position is zero. */
+class SlicedCorrectionTest {
+    private static final int ACCOUNT_COUNT = Corrector.URGENT_SLICE_COST + 2;
+    private static final int WIDE = 2;
+    private static final String LAST_ACCOUNT = "W" + (ACCOUNT_COUNT - 1);
+    private static final long EQUITY = ACCOUNT_COUNT * 100_00L + 1_000_00;
+    private static final Exchange OPENING = createExchange();
+
+    private final TestExchange exchange = new TestExchange(OPENING);
+    private final TestCluster cluster = exchange.cluster;
+
+    @Test
+    void halfFinishedPassChangesNoFigureAndKeepsTheFillsThatArriveDuringIt() {
+        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 2, "93");
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        exchange.sendMark("X1", "93");
+        exchange.sendOrder("W0", "X1", Side.BUY, Effect.OPEN, 1, "93");
+        exchange.sendOrder(LAST_ACCOUNT, "X1", Side.BUY, Effect.CLOSE, 1, "93");
+
+        cluster.runStep();
+        assertThat(exchange.getCounter(0, LedgerCounter.RECOMPUTED_ACCOUNTS_TOTAL))
+                .isBetween(1L, ACCOUNT_COUNT / 2L);
+        assertThat(exchange.getFunds("WIDE"))
+                .returns(EQUITY, LedgerFunds::markedEquity)
+                .returns(ACCOUNT_COUNT * 100_00L, LedgerFunds::requirement);
+        cluster.restoreSecondReplicas();
+        cluster.runStep();
+        assertThat(exchange.getCounter(0, LedgerCounter.FILL_REPORTS_TOTAL)).isPositive();
+        assertThat(exchange.getCounter(0, LedgerCounter.RECOMPUTED_ACCOUNTS_TOTAL))
+                .isLessThan(ACCOUNT_COUNT);
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        cluster.restoreSecondReplicas();
+
+        assertThat(exchange.getCounter(0, LedgerCounter.RECOMPUTED_ACCOUNTS_TOTAL))
+                .isEqualTo(ACCOUNT_COUNT);
+        assertThat(exchange.getCounter(0, LedgerCounter.MARGIN_CALLS_TOTAL)).isZero();
+        assertThat(exchange.getFunds("WIDE").requirement())
+                .isEqualTo(PlainModel.computeFigures(OPENING, exchange, WIDE).requirement());
+    }
+
+    @Test
+    void fillAboveAStaleMarkCausesNoMarginCallAndTheNextPassFollowsWithinTheCycle() {
+        exchange.sendMark("X1", "99");
+        cluster.runFor(Duration.ofMillis(10));
+        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 10, "100");
+        long orderId = exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 10, "100");
+        cluster.runFor(Duration.ofMillis(30));
+
+        assertThat(exchange.getStatus(orderId)).isEqualTo("filled");
+        assertThat(exchange.getFunds("WIDE").requirement())
+                .as("before the periodic pass")
+                .isEqualTo(ACCOUNT_COUNT * 99_00L);
+        assertThat(exchange.getFunds("SMALL").marginCall()).isZero();
+        assertThat(exchange.getCounter(0, LedgerCounter.MARGIN_CALLS_TOTAL)).isZero();
+
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(exchange.getFunds("WIDE").requirement()).isEqualTo(ACCOUNT_COUNT * 100_00L);
+    }
+
+    /** The first half of the accounts is long one lot of X1, and the second half is short one. */
+    private static Exchange createExchange() {
+        ReferenceDataBuilder builder = TestExchange.createReferenceData().addMember("WIDE", Money.format(EQUITY));
+        builder.setLimit(LimitScope.MEMBER, "WIDE", "X", ACCOUNT_COUNT);
+        IntStream.range(0, ACCOUNT_COUNT).forEach(index -> builder.addAccount("W" + index, "WIDE", 0, ""));
+        ReferenceData data = builder.build();
+        CarriedPositions.Builder positions = CarriedPositions.builder(data);
+        for (int index = 0; index < ACCOUNT_COUNT; index++) {
+            int longLots = index < ACCOUNT_COUNT / 2 ? 1 : 0;
+            positions.add("W" + index, "X1", longLots, 1 - longLots);
+        }
+        return new Exchange(data, positions.build());
+    }
+}
