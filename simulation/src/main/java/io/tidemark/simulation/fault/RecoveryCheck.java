@@ -153,7 +153,7 @@ final class RecoveryCheck {
         checkEqual(
                 subject + "one cent too much",
                 transferFunds(TransferType.WITHDRAW, member, available + 1),
-                Reason.INSUFFICIENT_FUNDS);
+                exchange.getLedgerFunds(member).marginCall() > 0 ? Reason.MARGIN_CALL : Reason.INSUFFICIENT_FUNDS);
         if (available > 0) {
             checkEqual(
                     subject + "all available funds",

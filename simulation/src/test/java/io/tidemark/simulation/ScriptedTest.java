@@ -1,0 +1,147 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.protocol.wire.TransferType;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A cluster of three gateways, two engines and two shards. One lot's margin in dollars equals its price, and the
+ * settlement price is 100. The member under test has $1,000 and an account on each gateway.
+ */
+abstract class ScriptedTest {
+    static final int MEMBER = 0;
+    /** Accounts 0 to 2 belong to {@link #MEMBER}. These belong to a member with ample funds and a limit of 50 lots. */
+    static final int COUNTERPARTY = 3;
+
+    static final int COUNTERPARTY_ON_GATEWAY_0 = 4;
+    /** Accounts 5 to 7, one on each gateway, span two members and form a group with a limit of 20 lots. */
+    static final int FIRST_GROUP_ACCOUNT = 5;
+
+    final SimulatedExchange exchange = new SimulatedExchange(createExchange(), SimulationConfig.withSeed(41)).start();
+    private long lastId;
+
+    private static Exchange createExchange() {
+        return new Exchange(ReferenceData.builder()
+                .addProduct("P", "0.1", "0", 50, 20)
+                .addContract("C0", "P", 0, "10", "0.01", "100", "50", "150", "0", 1)
+                .addContract("C1", "P", 1, "10", "0.01", "100", "50", "150", "0", 1)
+                .addMember("M0", "1000")
+                .addMember("M1", "1000000")
+                .addMember("M2", "1000000")
+                .addAccount("A0", "M0", 0, "")
+                .addAccount("A1", "M0", 1, "")
+                .addAccount("A2", "M0", 2, "")
+                .addAccount("A3", "M1", 2, "")
+                .addAccount("A4", "M1", 0, "")
+                .addAccount("A5", "M1", 0, "G")
+                .addAccount("A6", "M2", 1, "G")
+                .addAccount("A7", "M2", 2, "G")
+                .build());
+    }
+
+    Request.NewOrder createOrder(int account, int contract, Side side, Effect effect, long quantity, String price) {
+        return new Request.NewOrder(
+                account, ++lastId, contract, side, effect, quantity, Prices.parse(price), TimeInForce.DAY);
+    }
+
+    Request.NewOrder createBuy(int account, long quantity, String price) {
+        return createOrder(account, 0, Side.BUY, Effect.OPEN, quantity, price);
+    }
+
+    Request.NewOrder createSell(int account, long quantity, String price) {
+        return createOrder(account, 0, Side.SELL, Effect.OPEN, quantity, price);
+    }
+
+    Request.NewOrder createClosingSell(int account, long quantity, String price) {
+        return createOrder(account, 0, Side.SELL, Effect.CLOSE, quantity, price);
+    }
+
+    Request.NewOrder createImmediateBuy(int account, long quantity, long price) {
+        return new Request.NewOrder(account, ++lastId, 0, Side.BUY, Effect.OPEN, quantity, price, TimeInForce.IOC);
+    }
+
+    static Request createCancel(Request.NewOrder order) {
+        return new Request.Cancel(order.account(), order.orderId());
+    }
+
+    static Request createReplace(Request.NewOrder order, long quantity, String price) {
+        return new Request.Replace(order.account(), order.orderId(), quantity, Prices.parse(price));
+    }
+
+    static Request createMark(String price) {
+        return new Request.SetMark(0, Prices.parse(price));
+    }
+
+    Request createDeposit(String amount) {
+        return new Request.Transfer(TransferType.DEPOSIT, MEMBER, ++lastId, Money.parse(amount));
+    }
+
+    Request createWithdrawal(String amount) {
+        return new Request.Transfer(TransferType.WITHDRAW, MEMBER, ++lastId, Money.parse(amount));
+    }
+
+    Request createCommand(Command command) {
+        return new Request.OperatorCommand("change-" + ++lastId, command);
+    }
+
+    /** Sends the requests one at a time, and waits for all effects of each. */
+    void assertSucceeds(Request... requests) {
+        for (Request request : requests) {
+            assertAnswer(request, Reason.NONE);
+            exchange.waitUntilQuiescent();
+        }
+    }
+
+    void assertAnswer(Request request, Reason expected) {
+        assertThat(exchange.executeRequest(request)).as("answer to %s", request).isEqualTo(expected);
+    }
+
+    void assertFunds(String frozen, String collected) {
+        assertThat(exchange.getFrozenFunds(MEMBER)).as("frozen").isEqualTo(Money.parse(frozen));
+        assertThat(exchange.getLedgerFunds(MEMBER).collected()).as("collected").isEqualTo(Money.parse(collected));
+    }
+
+    /** Proves from outside that exactly {@code amount} is available, by withdrawing it. */
+    void assertWithdrawable(String amount) {
+        assertAnswer(createWithdrawal(amount), Reason.NONE);
+        assertAnswer(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
+    }
+
+    /** Returns the order's events in a form such as {@code "cancelled 3 cancel_requested"}. */
+    List<String> describeEvents(Request.NewOrder order) {
+        return exchange.getEvents().stream()
+                .filter(event -> event.orderId() == order.orderId())
+                .map(event -> Codes.getCode(event.type()) + " " + event.quantity()
+                        + (event.reason() == Reason.NONE ? "" : " " + Codes.getCode(event.reason())))
+                .toList();
+    }
+
+    void runForMs(long durationMs) {
+        exchange.runFor(Duration.ofMillis(durationMs));
+    }
+
+    void healFaults() {
+        exchange.getCluster().healFaults();
+        exchange.waitUntilQuiescent();
+    }
+
+    int getEngineGroup(int engine) {
+        return exchange.getLayout().getEngineGroup(engine);
+    }
+
+    int getMemberShardGroup() {
+        return exchange.getLayout().getShardGroup(exchange.getLayout().getOwnerShard(MEMBER));
+    }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.simulation;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.replication.simulated.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransferTest extends ScriptedTest {
+    @Test
+    void depositIsUsableAtGatewaysThatHaveJustRejected() {
+        assertSucceeds(createBuy(0, 10, "100"));
+        for (int gateway = 0; gateway < 3; gateway++) {
+            assertAnswer(createBuy(gateway, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+        }
+
+        exchange.sendRequest(createDeposit("300"));
+        runForMs(10);
+        assertSucceeds(createBuy(0, 1, "100"), createBuy(1, 1, "100"), createBuy(2, 1, "100"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400, 600, 2000})
+    void depositAppliesOnceAndIsUsableWithinOneSecondAcrossLedgerFailover(int powerLossDelayUs) {
+        assertSucceeds(createBuy(0, 10, "100"));
+        assertAnswer(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+
+        exchange.sendRequest(createDeposit("100"));
+        exchange.runFor(Duration.ofNanos(MICROSECONDS.toNanos(powerLossDelayUs)));
+        exchange.getCluster().findLeader(getMemberShardGroup()).orElseThrow().losePower();
+        runForMs(950);
+        assertAnswer(createBuy(1, 1, "100"), Reason.NONE);
+        assertAnswer(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+    }
+
+    @Test
+    void retriedWithdrawalAppliesOnce() {
+        Request withdrawal = createWithdrawal("300");
+        exchange.sendRequest(withdrawal);
+        runForMs(1);
+        exchange.getCluster().findLeader(getMemberShardGroup()).orElseThrow().crashProcess();
+        assertSucceeds(withdrawal, withdrawal);
+
+        assertWithdrawable("700");
+    }
+
+    @Test
+    void withdrawalCannotTakeFrozenMargin() {
+        assertSucceeds(createBuy(1, 4, "100"));
+
+        assertAnswer(createWithdrawal("600.01"), Reason.INSUFFICIENT_FUNDS);
+        assertWithdrawable("600");
+    }
+
+    @Test
+    void withdrawalAndOrderNeverBothGetSameMoney() {
+        List<Call> calls =
+                List.of(exchange.sendRequest(createWithdrawal("600")), exchange.sendRequest(createBuy(0, 6, "100")));
+        exchange.waitUntilQuiescent();
+
+        assertThat(calls).extracting(Call::getReason).containsExactlyInAnyOrder(Reason.NONE, Reason.INSUFFICIENT_FUNDS);
+    }
+
+    @Test
+    void withdrawalWaitsForUnreachableGatewayEvenIfPoolCoversIt() {
+        exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+        Call withdrawal = exchange.sendRequest(createWithdrawal("1"));
+        runForMs(5000);
+        assertThat(withdrawal.isAnswered()).isFalse();
+
+        healFaults();
+        assertThat(withdrawal.getReason()).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    void withdrawalTimesOutWhileEngineIsUnreachable() {
+        exchange.getCluster().getGroupNodes(getEngineGroup(1)).forEach(SimulatedNode::losePower);
+        assertAnswer(createWithdrawal("1"), Reason.CREDIT_UNAVAILABLE);
+
+        healFaults();
+        assertWithdrawable("1000");
+    }
+}

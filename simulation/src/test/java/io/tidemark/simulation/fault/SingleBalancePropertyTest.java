@@ -1,0 +1,65 @@
+package io.tidemark.simulation.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.admin.LedgerFunds;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.simulation.Request;
+import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulationConfig;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Without contention or faults, escrow is invisible: the cluster answers as one balance per member would. */
+class SingleBalancePropertyTest {
+    private static final Duration CORRECTION_CYCLE = Duration.ofMillis(2250);
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seedCount", 10));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void clusterAnswersAsModelDoes(long seed) {
+        var random = new SplittableRandom(seed);
+        Exchange openingBooks = RandomExchange.createExchange(random);
+        var workload = new RandomWorkload(random, openingBooks.referenceData());
+        var model = new SingleBalanceModel(openingBooks);
+        var exchange = new SimulatedExchange(openingBooks, SimulationConfig.withSeed(seed)).start();
+
+        for (int step = 0; step < 200; step++) {
+            Request request = workload.drawRequest();
+            String context = "seed " + seed + ", step " + step + ", " + request;
+            int eventCount = exchange.getEvents().size();
+            Reason answer = exchange.executeRequest(request);
+            assertThat(answer).as(context).isEqualTo(model.predictAnswer(request));
+
+            exchange.runFor(CORRECTION_CYCLE);
+            if (answer == Reason.NONE) {
+                model.applySuccess(request);
+            }
+            exchange.getEvents().stream().skip(eventCount).forEach(model::applyEvent);
+            for (int member = 0; member < openingBooks.referenceData().getMemberCount(); member++) {
+                assertFundsEqual(exchange, model, member, context + ", member " + member);
+            }
+        }
+    }
+
+    private static void assertFundsEqual(
+            SimulatedExchange exchange, SingleBalanceModel model, int member, String context) {
+        LedgerFunds funds = exchange.getLedgerFunds(member);
+        assertThat(funds.markedEquity()).as("%s: marked equity", context).isEqualTo(model.computeMarkedEquity(member));
+        assertThat(funds.requirement()).as("%s: requirement", context).isEqualTo(model.computeRequirement(member));
+        assertThat(exchange.getAvailableFunds(member))
+                .as("%s: available", context)
+                .isEqualTo(model.computeAvailable(member));
+        assertThat(exchange.getFrozenFunds(member))
+                .as("%s: frozen", context)
+                .isEqualTo(model.computeFrozen(member))
+                .isLessThanOrEqualTo(Math.max(0, funds.markedEquity() - funds.requirement()));
+    }
+}
