@@ -13,11 +13,14 @@ final class CommitTimer {
     private long lastIndex;
     private long meanLatencyNs;
     private long deviationNs;
+    private long syncedIndex;
+    private long meanSyncLatencyNs;
 
     /** Creates a timer for the entries from {@code firstIndex} on. */
     CommitTimer(long firstIndex, int pipelineDepth) {
         this.firstIndex = firstIndex;
         lastIndex = firstIndex - 1;
+        syncedIndex = lastIndex;
         appendTimesNs = new long[BitUtil.findNextPositivePowerOfTwo(2 * pipelineDepth)];
     }
 
@@ -32,6 +35,19 @@ final class CommitTimer {
         deviationNs += (Math.abs(errorNs) - deviationNs) / DEVIATION_SMOOTHING;
     }
 
+    /** Notes that the leader's own log is synced up to {@code index}. */
+    void recordSync(long index, long nowNs) {
+        if (index > syncedIndex && hasAppendTime(index)) {
+            syncedIndex = index;
+            meanSyncLatencyNs += (nowNs - appendTimesNs[toSlot(index)] - meanSyncLatencyNs) / MEAN_SMOOTHING;
+        }
+    }
+
+    /** Returns whether a sync takes more than half of the time of a commit. */
+    boolean isDiskBound() {
+        return 2 * meanSyncLatencyNs > meanLatencyNs;
+    }
+
     long getMeanLatencyNs() {
         return meanLatencyNs;
     }
@@ -41,12 +57,16 @@ final class CommitTimer {
         if (index > lastIndex) {
             return Long.MAX_VALUE;
         }
-        if (index < firstIndex || lastIndex - index >= appendTimesNs.length) {
+        if (!hasAppendTime(index)) {
             return Long.MIN_VALUE;
         }
         return appendTimesNs[toSlot(index)]
                 + meanLatencyNs
                 + Math.max(meanLatencyNs / 2, OVERDUE_DEVIATION_COUNT * deviationNs);
+    }
+
+    private boolean hasAppendTime(long index) {
+        return index >= firstIndex && lastIndex - index < appendTimesNs.length;
     }
 
     private int toSlot(long index) {

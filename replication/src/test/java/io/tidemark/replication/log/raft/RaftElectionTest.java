@@ -63,7 +63,8 @@ class RaftElectionTest {
     void entriesOfEarlierTermCommitOnlyWithEntryOfCurrentTerm() {
         Replica<HashChainMachine> leader = group.getLeader().getReplica();
         long commitIndex = leader.getCounters().commitIndex();
-        int uncommittedCount = 4;
+        int uncommittedCount = 5;
+        network.setLatency(50_000, 0);
         network.isolateNode(1);
         network.isolateNode(2);
         group.runLoad(uncommittedCount, Replica.MAX_COMMAND_LENGTH);
