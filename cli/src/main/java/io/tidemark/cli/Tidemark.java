@@ -21,6 +21,9 @@ import picocli.CommandLine.ScopeType;
             GenerateCommand.class,
             SimulateCommand.class,
             NodeCommand.class,
+            ClusterCommand.class,
+            ReplayCommand.class,
+            MergeCommand.class,
             HelpCommand.class,
         })
 public final class Tidemark {

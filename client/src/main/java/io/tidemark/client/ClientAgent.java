@@ -37,7 +37,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private static final long POLL_TIMEOUT_MS = 50;
 
     private final PendingRequests<OrderEvent> orderRequests = new PendingRequests<>();
-    private final PendingRequests<Reason> operatorRequests = new PendingRequests<>();
+    private final PendingRequests<Reason> commands = new PendingRequests<>();
     private final PendingRequests<byte[]> adminCalls = new PendingRequests<>();
     private final Map<Integer, Long> eventPositions = new ConcurrentHashMap<>();
     private final Set<Integer> unopenedGateways = new HashSet<>();
@@ -85,8 +85,8 @@ final class ClientAgent implements CoreListener, AdminCaller {
         return submitRequest(orderRequests.createRequest(gateway, requestTimeout, sender));
     }
 
-    CompletableFuture<Reason> submitOperatorRequest(int group, Duration extraTimeout, PendingRequests.Sender sender) {
-        return submitRequest(operatorRequests.createRequest(group, requestTimeout.plus(extraTimeout), sender));
+    CompletableFuture<Reason> submitCommand(int group, Duration extraTimeout, PendingRequests.Sender sender) {
+        return submitRequest(commands.createRequest(group, requestTimeout.plus(extraTimeout), sender));
     }
 
     @Override
@@ -126,7 +126,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onRequestResult(int group, long requestId, Reason reason) {
-        operatorRequests.removeRequest(requestId).ifPresent(answer -> answer.complete(reason));
+        commands.removeRequest(requestId).ifPresent(answer -> answer.complete(reason));
         orderRequests
                 .removeRequest(requestId)
                 .ifPresent(answer -> answer.completeExceptionally(
@@ -135,7 +135,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onTransferResult(long requestId, Reason reason) {
-        operatorRequests.removeRequest(requestId).ifPresent(answer -> answer.complete(reason));
+        commands.removeRequest(requestId).ifPresent(answer -> answer.complete(reason));
     }
 
     @Override
@@ -188,7 +188,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 if (nowNs - nextExpiryNs >= 0) {
                     nextExpiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(POLL_TIMEOUT_MS);
                     orderRequests.expireRequests(nowNs, core, (group, requestId) -> {});
-                    operatorRequests.expireRequests(nowNs, core, (group, requestId) -> {});
+                    commands.expireRequests(nowNs, core, (group, requestId) -> {});
                     adminCalls.expireRequests(nowNs, core, core::abandonAdminCall);
                 }
             }
@@ -210,7 +210,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
         Throwable cause = failure;
         failSubmissions();
         var unknown = new OutcomeUnknownException(describeClosure(), cause);
-        List.of(orderRequests, operatorRequests, adminCalls).forEach(requests -> requests.failAll(unknown));
+        List.of(orderRequests, commands, adminCalls).forEach(requests -> requests.failAll(unknown));
         sessionsOpened.countDown();
         if (cause == null) {
             termination.complete(null);

@@ -5,8 +5,11 @@ import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.client.desk.MemberQueries;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -82,6 +85,20 @@ public final class MemberClient implements AutoCloseable {
     /** Returns the blocking queries for the member's own funds, positions, live orders and statements. */
     public MemberQueries getQueries() {
         return new MemberQueries(agent);
+    }
+
+    /** Cancels the account's live orders. The future gives {@code NONE} once that has begun; each order's event follows. */
+    public CompletableFuture<Reason> cancelAllOrders(String accountName) {
+        Directory.Account account = resolveTradingAccount(accountName);
+        return agent.submitCommand(
+                account.gateway(),
+                Duration.ZERO,
+                core -> core.sendMassCancel(
+                        account.gateway(),
+                        account.member().index(),
+                        account.index(),
+                        /* contract= */ -1,
+                        Side.NULL_VAL));
     }
 
     /** Returns the contracts and the member's accounts, as last loaded. */

@@ -50,7 +50,7 @@ public final class OperatorClient implements AdminCaller, AutoCloseable {
         int member = directory.resolveMember(memberName).index();
         int group = getLayout().getShardGroup(getLayout().getOwnerShard(member));
         Duration extraTimeout = type == TransferType.WITHDRAW ? RECALL_TIMEOUT : Duration.ZERO;
-        return agent.submitOperatorRequest(
+        return agent.submitCommand(
                 group, extraTimeout, core -> core.sendTransfer(group, type, member, transferId, amountCents));
     }
 
@@ -58,8 +58,7 @@ public final class OperatorClient implements AdminCaller, AutoCloseable {
         Directory.Contract contract = directory.resolveContract(contractName);
         int group = getLayout().getEngineGroup(contract.engine());
         long wirePrice = WireDecimals.encodePrice(price);
-        return agent.submitOperatorRequest(
-                group, Duration.ZERO, core -> core.sendMark(group, contract.index(), wirePrice));
+        return agent.submitCommand(group, Duration.ZERO, core -> core.sendMark(group, contract.index(), wirePrice));
     }
 
     @Override

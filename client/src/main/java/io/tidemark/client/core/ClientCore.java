@@ -7,6 +7,7 @@ import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
 import io.tidemark.protocol.wire.SetMarkEncoder;
@@ -44,6 +45,7 @@ public final class ClientCore implements Closeable {
     private final NewOrderEncoder newOrder = new NewOrderEncoder();
     private final CancelOrderEncoder cancelOrder = new CancelOrderEncoder();
     private final ReplaceOrderEncoder replaceOrder = new ReplaceOrderEncoder();
+    private final MassCancelEncoder massCancel = new MassCancelEncoder();
     private final SetMarkEncoder setMark = new SetMarkEncoder();
     private final IntFunction<ClientConfig> configByGroup;
     private final SessionOptions options;
@@ -127,6 +129,20 @@ public final class ClientCore implements Closeable {
                     .quantity(quantity)
                     .price(price)
                     .account(account);
+        }
+        return requestId;
+    }
+
+    /** {@code account} and {@code contract} are -1, and {@code side} is {@code NULL_VAL}, to select all. */
+    public long sendMassCancel(int gateway, int member, int account, int contract, Side side) {
+        RequestQueue queue = getRequests(gateway);
+        long requestId = queue.reserveId();
+        if (requestId != QUEUE_FULL) {
+            queue.append(massCancel)
+                    .member(member)
+                    .account(account)
+                    .contract(contract)
+                    .side(side);
         }
         return requestId;
     }

@@ -16,7 +16,7 @@ public interface CoreListener {
     /** Each account's events arrive once and in sequence, across failovers. */
     void onEvent(int gateway, long requestId, AccountEventDecoder event);
 
-    /** Answers a mark, or an order request for an account that the client may not use. May repeat after a failover. */
+    /** Answers a mark, a mass cancel, or an order request for an account that the client may not use. May repeat after a failover. */
     void onRequestResult(int group, long requestId, Reason reason);
 
     /** {@code reason} is {@code NONE} if the money moved. */

@@ -58,6 +58,8 @@ public sealed class Transport implements AutoCloseable permits TlsTransport {
         try {
             channel.configureBlocking(false);
             channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+            // Otherwise a node could not listen on a port that the kernel has assigned to this connection.
+            channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
             boolean isConnected = address == null || channel.connect(address);
             SelectionKey key = channel.register(selector, isConnected ? SelectionKey.OP_READ : SelectionKey.OP_CONNECT);
             return engine == null ? new Transport(key) : new TlsTransport(key, engine);

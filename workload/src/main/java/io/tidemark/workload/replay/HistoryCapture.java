@@ -1,7 +1,7 @@
 package io.tidemark.workload.replay;
 
 import io.tidemark.client.core.Directory;
-import io.tidemark.workload.history.HistoryRow;
+import io.tidemark.workload.history.HistoryMerge;
 import io.tidemark.workload.history.HistoryWriter;
 import io.tidemark.workload.tape.Tape;
 import java.io.Closeable;
@@ -10,16 +10,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import org.agrona.CloseHelper;
 
 /** The history of one replay: a recorder for each thread, merged by time into one file afterwards. */
 final class HistoryCapture implements Closeable {
-    private record NextRow(HistoryRow row, HistoryRecorder source) {}
-
     private final List<HistoryRecorder> recorders = new ArrayList<>();
     private final Directory directory;
     private final Path spillDirectory;
@@ -45,16 +40,7 @@ final class HistoryCapture implements Closeable {
     }
 
     void writeTo(HistoryWriter writer) throws IOException {
-        Queue<NextRow> nextRows =
-                new PriorityQueue<>(Comparator.comparingLong(next -> next.row().timeUs()));
-        for (HistoryRecorder recorder : recorders) {
-            offerNextRow(nextRows, recorder);
-        }
-        while (!nextRows.isEmpty()) {
-            NextRow earliest = nextRows.remove();
-            writer.writeRow(earliest.row());
-            offerNextRow(nextRows, earliest.source());
-        }
+        HistoryMerge.mergeSources(recorders.stream().map(this::createSource).toList(), writer);
     }
 
     @Override
@@ -62,9 +48,7 @@ final class HistoryCapture implements Closeable {
         CloseHelper.closeAll(recorders);
     }
 
-    private void offerNextRow(Queue<NextRow> nextRows, HistoryRecorder recorder) throws IOException {
-        if (recorder.hasRows()) {
-            nextRows.add(new NextRow(recorder.readRow(startTimeUs, startNs), recorder));
-        }
+    private HistoryMerge.Source createSource(HistoryRecorder recorder) {
+        return () -> recorder.hasRows() ? recorder.readRow(startTimeUs, startNs) : null;
     }
 }

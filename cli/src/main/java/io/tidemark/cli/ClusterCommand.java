@@ -1,0 +1,14 @@
+package io.tidemark.cli;
+
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "cluster",
+        description = "Start, inspect and stop a cluster, or prepare one for several hosts.",
+        subcommands = {
+            ClusterStartCommand.class,
+            ClusterStatusCommand.class,
+            ClusterStopCommand.class,
+            ClusterInitCommand.class
+        })
+final class ClusterCommand {}

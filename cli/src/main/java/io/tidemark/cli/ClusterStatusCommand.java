@@ -1,0 +1,53 @@
+package io.tidemark.cli;
+
+import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.admin.AdminJson;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "status", description = "List the nodes with their state, also if some are stopped or paused.")
+final class ClusterStatusCommand implements Callable<Integer> {
+    private static final String ROW_FORMAT = "%-14s %-12s %-7s %-8s %-22s %s%n";
+
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    ClusterAccess access;
+
+    @Option(names = "--json", description = "Print a JSON array.")
+    boolean printsJson;
+
+    @Override
+    public Integer call() throws IOException {
+        List<NodeReport> nodes = new LocalCluster(access.openCluster()).listNodes();
+        PrintWriter output = spec.commandLine().getOut();
+        if (printsJson) {
+            output.println(AdminJson.writeIndented(nodes));
+            return ExitCode.OK;
+        }
+        output.printf(ROW_FORMAT, "NODE", "STATE", "LEADER", "PID", "ADDRESS", "HTTP");
+        for (NodeReport node : nodes) {
+            output.printf(
+                    ROW_FORMAT,
+                    node.node(),
+                    Codes.getCode(node.state()),
+                    node.leader() ? "yes" : "",
+                    Objects.toString(node.pid(), ""),
+                    node.address(),
+                    node.httpAddress());
+        }
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.server.config.ClusterFiles;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Writes a directory for each host of a cluster, to be copied to that host: the topology, the opening data, the node
+ * credentials, the host's own TLS key and a systemd unit for each of its nodes. No bundle holds a user's token or
+ * another host's key.
+ *
+ * @param installDirectory where the hosts have the unpacked archive
+ * @param stateDirectory where the hosts have their bundle, and the nodes their data
+ * @param user the account that runs the nodes
+ */
+public record HostBundles(Path installDirectory, Path stateDirectory, String user) {
+    public static final String HOSTS_DIRECTORY = "hosts";
+
+    private static final String SERVICE_UNIT = """
+            [Unit]
+            Description=Tidemark node %1$s
+            PartOf=tidemark.target
+            Wants=network-online.target
+            After=network-online.target
+
+            [Service]
+            User=%2$s
+            Environment="TIDEMARK_JAVA_OPTIONS=%3$s"
+            ExecStart=%4$s/tidemark node --config %5$s/%6$s --id %1$s
+            Restart=on-failure
+            RestartSec=2
+            SuccessExitStatus=143
+            LimitNOFILE=65536
+            UMask=0077
+            NoNewPrivileges=yes
+            PrivateTmp=yes
+            ProtectSystem=strict
+            ReadWritePaths=%5$s
+            """;
+
+    private static final String TARGET_UNIT = """
+            [Unit]
+            Description=The Tidemark nodes of this host
+            Wants=%s
+
+            [Install]
+            WantedBy=multi-user.target
+            """;
+
+    /** Refuses characters that a unit file would interpret. */
+    public HostBundles {
+        for (Path directory : List.of(installDirectory, stateDirectory)) {
+            if (!directory.toString().matches("/[A-Za-z0-9_./-]+")) {
+                throw new InvalidInputException("directory " + Decimals.quote(directory.toString())
+                        + " must be an absolute path of the characters A-Z a-z 0-9 _ . - /");
+            }
+        }
+        if (!user.matches("[a-z_][a-z0-9_-]{0,30}")) {
+            throw new InvalidInputException("user " + Decimals.quote(user) + " is not a valid account name");
+        }
+    }
+
+    public void writeBundles(ClusterDirectory cluster) throws IOException {
+        Map<String, List<NodeConfig>> nodesByHost = cluster.topology().nodes().stream()
+                .collect(Collectors.groupingBy(node -> node.address().host()));
+        for (Map.Entry<String, List<NodeConfig>> host : nodesByHost.entrySet()) {
+            Path bundle = cluster.path().resolve(HOSTS_DIRECTORY).resolve(host.getKey());
+            for (Path file : listHostFiles(cluster, host.getKey())) {
+                Path copy = bundle.resolve(cluster.path().relativize(file));
+                Files.createDirectories(copy.getParent());
+                Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
+            }
+            writeUnits(
+                    Files.createDirectories(bundle.resolve("systemd")),
+                    cluster.topology().layout(),
+                    host.getValue());
+        }
+    }
+
+    private static List<Path> listHostFiles(ClusterDirectory cluster, String host) {
+        Topology topology = cluster.topology();
+        List<Path> files = new ArrayList<>(
+                List.of(cluster.getTopologyFile(), topology.exchangeFile(), topology.nodeCredentialsFile()));
+        Path tlsDirectory = topology.tlsDirectory();
+        if (tlsDirectory != null) {
+            files.add(ClusterFiles.getAuthorityFile(tlsDirectory));
+            files.add(ClusterFiles.getKeyStoreFile(tlsDirectory, host));
+        }
+        return files;
+    }
+
+    private void writeUnits(Path directory, GroupLayout layout, List<NodeConfig> nodes) throws IOException {
+        List<String> unitNames = new ArrayList<>();
+        for (NodeConfig node : nodes) {
+            String unitName = "tidemark-" + node.name() + ".service";
+            String javaOptions = String.join(" ", NodeJavaOptions.listOptions(layout.getRole(node.getGroup())));
+            Files.writeString(
+                    directory.resolve(unitName),
+                    SERVICE_UNIT.formatted(
+                            node.name(),
+                            user,
+                            javaOptions,
+                            installDirectory,
+                            stateDirectory,
+                            ClusterFiles.TOPOLOGY_FILE));
+            unitNames.add(unitName);
+        }
+        Files.writeString(directory.resolve("tidemark.target"), TARGET_UNIT.formatted(String.join(" ", unitNames)));
+    }
+}

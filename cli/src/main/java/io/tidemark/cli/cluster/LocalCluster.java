@@ -1,0 +1,242 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.cli.CommandFailedException;
+import io.tidemark.client.core.NodeProbe;
+import io.tidemark.client.core.NodeStatus;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.BindException;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Starts, lists and stops the processes of a cluster. Only listing works for nodes on other hosts. */
+public final class LocalCluster {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ClusterDirectory cluster;
+    private final List<NodeProcess> nodes;
+
+    public LocalCluster(ClusterDirectory cluster) {
+        this.cluster = cluster;
+        nodes = cluster.topology().nodes().stream()
+                .map(node -> new NodeProcess(cluster, node))
+                .toList();
+    }
+
+    public List<NodeReport> listNodes() throws IOException {
+        List<Optional<NodeStatus>> statuses;
+        try (NodeProbe probe = cluster.openProbe()) {
+            statuses = probe.queryStatuses(STATUS_TIMEOUT);
+        }
+        Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
+        List<NodeReport> reports = new ArrayList<>();
+        for (NodeProcess process : nodes) {
+            Optional<NodeStatus> status = statuses.get(process.getNode().id());
+            boolean isLeader = status.isPresent()
+                    && status.get().equals(leaders.get(process.getNode().getGroup()));
+            reports.add(createReport(process, status, isLeader));
+        }
+        return reports;
+    }
+
+    /**
+     * Starts the nodes that are not running, and waits until they are ready and every group has a ready leader. If
+     * that fails and no node was running before, none is left running.
+     *
+     * @return the number of nodes started
+     */
+    public int startMissingNodes(List<String> javaOptions, Duration timeout) throws IOException, InterruptedException {
+        try (FileChannel lockFile = lockCluster()) {
+            List<NodeProcess> missingNodes = new ArrayList<>(nodes);
+            missingNodes.removeAll(findProcesses().keySet());
+            for (NodeProcess node : missingNodes) {
+                awaitFreePorts(node.getNode());
+            }
+            Map<NodeProcess, Process> started = new LinkedHashMap<>();
+            try {
+                for (NodeProcess node : missingNodes) {
+                    started.put(node, node.start(javaOptions));
+                }
+                awaitReadiness(started, timeout);
+            } catch (IOException | InterruptedException | CommandFailedException error) {
+                if (missingNodes.size() == nodes.size()) {
+                    stopProcesses(
+                            started.values().stream().map(Process::toHandle).toList());
+                }
+                throw error;
+            }
+            return started.size();
+        }
+    }
+
+    /** Returns the number of nodes that were running. */
+    public int stopNodes() throws IOException, InterruptedException {
+        try (FileChannel lockFile = lockCluster()) {
+            Collection<ProcessHandle> processes = findProcesses().values();
+            stopProcesses(processes);
+            return processes.size();
+        }
+    }
+
+    /** Excludes a concurrent start or stop until the returned channel is closed. */
+    private FileChannel lockCluster() throws IOException {
+        if (!nodes.stream().allMatch(node -> isLocal(node.getNode()))) {
+            throw new InvalidInputException(
+                    cluster.getTopologyFile() + " names other hosts; start and stop each node on its host");
+        }
+        FileChannel channel = FileChannel.open(
+                cluster.path().resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel.lock();
+        return channel;
+    }
+
+    /** Includes nodes that were started by hand, which have no pid file but report their pid. */
+    private Map<NodeProcess, ProcessHandle> findProcesses() throws IOException {
+        Map<NodeProcess, ProcessHandle> processes = new HashMap<>();
+        for (NodeProcess node : nodes) {
+            node.findProcess().ifPresent(process -> processes.put(node, process));
+        }
+        List<NodeProcess> otherNodes =
+                nodes.stream().filter(node -> !processes.containsKey(node)).toList();
+        List<Endpoint> addresses =
+                otherNodes.stream().map(node -> node.getNode().address()).toList();
+        try (var probe = new NodeProbe(cluster.createClientConfig(UserRole.OPERATOR), addresses)) {
+            Iterator<Optional<NodeStatus>> statuses =
+                    probe.queryStatuses(STATUS_TIMEOUT).iterator();
+            for (NodeProcess node : otherNodes) {
+                statuses.next()
+                        .flatMap(status -> ProcessHandle.of(status.pid()))
+                        .ifPresent(process -> processes.put(node, process));
+            }
+        }
+        return processes;
+    }
+
+    /** A process that has just been killed may still hold its ports. */
+    private static void awaitFreePorts(NodeConfig node) throws IOException, InterruptedException {
+        for (Endpoint endpoint : node.listEndpoints()) {
+            try {
+                LocalPorts.checkIsFree(endpoint);
+            } catch (BindException busy) {
+                Thread.sleep(STATUS_TIMEOUT.toMillis());
+                LocalPorts.checkIsFree(endpoint);
+            }
+        }
+    }
+
+    private void awaitReadiness(Map<NodeProcess, Process> started, Duration timeout)
+            throws IOException, InterruptedException {
+        long deadlineNs = System.nanoTime() + timeout.toNanos();
+        try (NodeProbe probe = cluster.openProbe()) {
+            while (true) {
+                for (Map.Entry<NodeProcess, Process> entry : started.entrySet()) {
+                    checkIsAlive(entry.getKey(), entry.getValue());
+                }
+                List<String> unreadyNames = listUnready(
+                        started.keySet(),
+                        probe.queryStatusesUntil(
+                                STATUS_TIMEOUT,
+                                statuses ->
+                                        listUnready(started.keySet(), statuses).isEmpty()));
+                if (unreadyNames.isEmpty()) {
+                    return;
+                }
+                if (System.nanoTime() - deadlineNs > 0) {
+                    throw new CommandFailedException("not ready after " + timeout.toSeconds() + " s: "
+                            + String.join(", ", unreadyNames) + "; see the logs in "
+                            + nodes.get(0).getLogFile().getParent());
+                }
+                Thread.sleep(POLL_INTERVAL.toMillis());
+            }
+        }
+    }
+
+    /** Names the groups without a ready leader, and in the other groups the started nodes that are not ready. */
+    private List<String> listUnready(Set<NodeProcess> started, List<Optional<NodeStatus>> statuses) {
+        Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
+        List<String> names = new ArrayList<>();
+        for (NodeProcess process : nodes) {
+            NodeConfig node = process.getNode();
+            NodeStatus leader = leaders.get(node.getGroup());
+            if (leader == null || !leader.isReady()) {
+                names.add(cluster.topology().layout().getGroupName(node.getGroup()));
+            } else if (started.contains(process)
+                    && statuses.get(node.id()).filter(NodeStatus::isReady).isEmpty()) {
+                names.add(node.name());
+            }
+        }
+        return names.stream().distinct().toList();
+    }
+
+    private static void checkIsAlive(NodeProcess node, Process process) throws IOException {
+        if (!process.isAlive()) {
+            throw new CommandFailedException("node " + node.getNode().name() + " exited with code "
+                    + process.exitValue() + "; " + node.getLogFile() + " ends with:\n" + node.readLogTail());
+        }
+    }
+
+    /** Sends SIGTERM, and then SIGKILL to a process that has not exited, such as a paused one. */
+    private static void stopProcesses(Collection<ProcessHandle> processes) throws InterruptedException {
+        processes.forEach(ProcessHandle::destroy);
+        awaitExits(processes).forEach(ProcessHandle::destroyForcibly);
+        List<ProcessHandle> remaining = awaitExits(processes);
+        if (!remaining.isEmpty()) {
+            throw new CommandFailedException("the processes " + remaining + " have not exited after SIGKILL");
+        }
+    }
+
+    /** Returns the processes that are still running after the exit timeout. */
+    private static List<ProcessHandle> awaitExits(Collection<ProcessHandle> processes) throws InterruptedException {
+        long deadlineNs = System.nanoTime() + EXIT_TIMEOUT.toNanos();
+        while (processes.stream().anyMatch(NodeProcess::isRunning) && System.nanoTime() - deadlineNs < 0) {
+            Thread.sleep(POLL_INTERVAL.toMillis());
+        }
+        return processes.stream().filter(NodeProcess::isRunning).toList();
+    }
+
+    private NodeReport createReport(NodeProcess process, Optional<NodeStatus> status, boolean isLeader)
+            throws IOException {
+        NodeConfig node = process.getNode();
+        GroupLayout layout = cluster.topology().layout();
+        Long pid;
+        NodeReport.State state;
+        if (status.isPresent()) {
+            pid = status.get().pid();
+            state = status.get().isReady() ? NodeReport.State.READY : NodeReport.State.NOT_READY;
+        } else {
+            pid = process.findProcess().map(ProcessHandle::pid).orElse(null);
+            state = pid == null && isLocal(node) ? NodeReport.State.STOPPED : NodeReport.State.UNREACHABLE;
+        }
+        return new NodeReport(
+                node.name(),
+                layout.getGroupName(node.getGroup()),
+                layout.getRole(node.getGroup()),
+                isLeader,
+                state,
+                pid,
+                node.address().toString(),
+                node.httpAddress().toString(),
+                node.fixAddress() == null ? null : node.fixAddress().toString(),
+                node.dataDirectory().toString());
+    }
+
+    private static boolean isLocal(NodeConfig node) {
+        return NodeConfig.isLoopbackHost(node.address().host());
+    }
+}

@@ -1,0 +1,102 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.cli.Tidemark;
+import io.tidemark.server.config.NodeConfig;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.agrona.SystemUtil;
+
+/** The process of one node on this machine, with its pid file and its log file. */
+public final class NodeProcess {
+    private static final int LOG_TAIL_LINE_COUNT = 5;
+
+    private final ClusterDirectory cluster;
+    private final NodeConfig node;
+
+    public NodeProcess(ClusterDirectory cluster, NodeConfig node) {
+        this.cluster = cluster;
+        this.node = node;
+    }
+
+    public NodeConfig getNode() {
+        return node;
+    }
+
+    public Path getLogFile() {
+        return cluster.path().resolve("logs").resolve(node.name() + ".log");
+    }
+
+    /** Returns the process in the pid file, unless it has exited or its pid now belongs to another program. */
+    public Optional<ProcessHandle> findProcess() throws IOException {
+        String pid = Files.exists(getPidFile()) ? Files.readString(getPidFile()).strip() : "";
+        if (!pid.matches("[0-9]{1,9}")) {
+            return Optional.empty();
+        }
+        return ProcessHandle.of(Long.parseLong(pid))
+                .filter(process -> Collections.indexOfSubList(listArguments(process), listNodeArguments()) >= 0);
+    }
+
+    /** Unlike {@link ProcessHandle#isAlive}, this is false for a process that has exited and is not reaped yet. */
+    public static boolean isRunning(ProcessHandle process) {
+        return process.isAlive() && !listArguments(process).isEmpty();
+    }
+
+    /** Starts the node in a session of its own, with none of this process's terminal or pipes. */
+    Process start(List<String> extraJavaOptions) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(SystemUtil.isLinux() ? "setsid" : "nohup");
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(NodeJavaOptions.listOptions(cluster.topology().layout().getRole(node.getGroup())));
+        // A write to the memory-mapped performance counters can stall a safepoint behind the disk's flushes.
+        command.addAll(List.of("-XX:+PerfDisableSharedMem", "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED"));
+        command.addAll(extraJavaOptions);
+        command.add(Tidemark.class.getName());
+        command.addAll(listNodeArguments());
+
+        Files.createDirectories(getLogFile().getParent());
+        Files.createDirectories(getPidFile().getParent());
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(cluster.path().toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+                .redirectErrorStream(true);
+        // Not an argument, because ProcessHandle reads only the first page of a command line.
+        builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+        Process process = builder.start();
+        Files.writeString(getPidFile(), process.pid() + "\n");
+        return process;
+    }
+
+    String readLogTail() throws IOException {
+        List<String> lines = Files.readAllLines(getLogFile(), StandardCharsets.ISO_8859_1);
+        lines.removeIf(line -> line.startsWith("\t"));
+        return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+    }
+
+    private Path getPidFile() {
+        return cluster.path().resolve("run").resolve(node.name() + ".pid");
+    }
+
+    private List<String> listNodeArguments() {
+        return List.of("node", "--config", cluster.getTopologyFile().toString(), "--id", node.name());
+    }
+
+    private static List<String> listArguments(ProcessHandle process) {
+        return process.info().arguments().map(List::of).orElse(List.of());
+    }
+
+    private static String getAbsoluteClassPath() {
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

@@ -1,0 +1,30 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.protocol.Role;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of {@code cluster status}.
+ *
+ * @param pid null if the node is not running
+ */
+public record NodeReport(
+        String node,
+        String group,
+        Role role,
+        boolean leader,
+        State state,
+        @Nullable Long pid,
+        String address,
+        String httpAddress,
+        @Nullable String fixAddress,
+        String dataDirectory) {
+    public enum State {
+        READY,
+        /** Answers, but has no leader, has not caught up or lacks a lease. */
+        NOT_READY,
+        /** Does not answer, although its process exists or is on another host. */
+        UNREACHABLE,
+        STOPPED
+    }
+}

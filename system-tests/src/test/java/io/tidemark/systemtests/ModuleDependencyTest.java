@@ -1,0 +1,95 @@
+package io.tidemark.systemtests;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.Role;
+import java.time.Instant;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ModuleDependencyTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.tidemark");
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            protocol    | protocol
+            margin      | protocol
+            escrow      | protocol margin
+            replication | protocol
+            gateway     | protocol margin escrow replication
+            engine      | protocol margin escrow replication
+            ledger      | protocol margin escrow replication
+            client      | protocol
+            server      | protocol margin escrow replication gateway engine ledger client
+            workload    | protocol margin client
+            audit       | protocol margin escrow replication gateway engine ledger client server workload
+            simulation  | protocol margin escrow replication gateway engine ledger client server workload audit
+            """)
+    void moduleDependsOnlyOnTheModulesBelowIt(String module, String allowedModules) {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages(module))
+                .should()
+                .dependOnClassesThat(resideInAPackage("io.tidemark..")
+                        .and(not(resideInAnyPackage(toPackages(module + " " + allowedModules)))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void replicationUsesNoTradingTypeOfTheProtocol() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("replication"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(toPackages("protocol.wire protocol.admin"))
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(GroupLayout.class, Role.class, Money.class, Prices.class)
+                .check(CLASSES);
+    }
+
+    @Test
+    void stateMachinesUseNoClockRandomnessThreadsOrIo() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("escrow gateway engine ledger"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(
+                        Thread.class, Executors.class, CompletableFuture.class, Random.class, ThreadLocalRandom.class)
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .check(CLASSES);
+    }
+
+    private static String[] toPackages(String modules) {
+        return Stream.of(modules.split(" "))
+                .map(module -> "io.tidemark." + module + "..")
+                .toArray(String[]::new);
+    }
+}
