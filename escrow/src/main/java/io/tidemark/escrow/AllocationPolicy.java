@@ -16,6 +16,11 @@ public interface AllocationPolicy {
     /** How long an order waits for credit before it is rejected with {@code credit_unavailable}. */
     long parkTimeoutNs();
 
+    /** Returns whether a holder asks the ledger for the credit of a parked claim. */
+    default boolean requestsOnMiss() {
+        return true;
+    }
+
     /** Returns what each of {@code holderCount} holders receives of {@code free} without having asked. */
     long getShare(long free, int holderCount);
 

@@ -302,7 +302,7 @@ public final class Holder {
         }
         // A smaller claim replaces the request in flight, which may be waiting for an unreachable holder.
         boolean isDue = slice.requestTimeNs == Slice.NO_REQUEST
-                ? requiredAmount > 0 || slice.idle < slice.lowWaterMark
+                ? (requiredAmount > 0 && policy.requestsOnMiss()) || slice.idle < slice.lowWaterMark
                 : smallestClaim < slice.requestedClaim;
         if (!isDue) {
             return;

@@ -1,0 +1,2 @@
+/** Compares allocation policies on the same tapes, in simulated time. */
+package io.tidemark.simulation.policy;
