@@ -1,0 +1,185 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.ResumePoint;
+import io.tidemark.client.core.SessionOptions;
+import io.tidemark.client.core.SessionRefusedException;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.OpenSessionDecoder;
+import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.protocol.wire.ResumeGapEncoder;
+import io.tidemark.protocol.wire.SessionOpenedEncoder;
+import io.tidemark.protocol.wire.Side;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(30)
+class MemberClientTest {
+    private static final long FIRST_POSITION = 40;
+
+    private final BlockingQueue<OrderEvent> events = new LinkedBlockingQueue<>();
+
+    @AutoClose
+    private final ScriptedGroup group = new ScriptedGroup();
+
+    private final ScriptedNode leader = group.firstLeader;
+    private MemberClient client;
+    private long clientId;
+
+    MemberClientTest() throws IOException {}
+
+    @AfterEach
+    void closeClient() {
+        CloseHelper.close(client);
+    }
+
+    @ParameterizedTest(name = "previous leader exits: {0}")
+    @ValueSource(booleans = {true, false})
+    void newLeaderGetsOnlyUnansweredRequestsAndTheResumePosition(boolean leaderExits) throws Exception {
+        connectClient(group.createConfig());
+        var first = placeAndExpectOrder(1);
+        var second = placeAndExpectOrder(2);
+        leader.sendEvent(FIRST_POSITION + 1, event -> event.requestId(clientId).sequence(1));
+        first.join();
+
+        if (leaderExits) {
+            leader.close();
+        }
+        ScriptedNode successor = group.secondLeader;
+        successor.becomeLeader(2);
+        OpenSessionDecoder open = successor.expectMessage(new OpenSessionDecoder());
+        assertThat(open.clientId()).isEqualTo(clientId);
+        assertThat(open.resumePosition()).isEqualTo(FIRST_POSITION + 1);
+        leader.sendEvent(
+                FIRST_POSITION + 2, event -> event.requestId(clientId + 1).sequence(2));
+        successor.sendMessage(new SessionOpenedEncoder(), opened -> opened.nextRequestId(clientId + 1));
+        assertThat(successor.expectMessage(new RequestBatchDecoder()).firstRequestId())
+                .isEqualTo(clientId + 1);
+        successor.sendEvent(
+                FIRST_POSITION + 2, event -> event.requestId(clientId + 1).sequence(2));
+
+        assertThat(second.join().sequence()).isEqualTo(2);
+        assertThat(events).extracting(OrderEvent::sequence).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void timeoutIsAnUnknownOutcomeAndTheLateEventStillArrives() throws Exception {
+        connectClient(group.createConfig().withRequestTimeout(Duration.ofSeconds(2)));
+        var answer = placeAndExpectOrder(1);
+
+        assertThatThrownBy(answer::join)
+                .hasCauseInstanceOf(OutcomeUnknownException.class)
+                .hasMessageContaining("gateway-0");
+
+        leader.sendEvent(
+                FIRST_POSITION + 1,
+                event -> event.requestId(clientId)
+                        .eventType(EventType.ACCEPTED)
+                        .price(5_012_250_000_000L)
+                        .amount(1_250));
+        assertThat(events.take())
+                .extracting(OrderEvent::type, OrderEvent::price, OrderEvent::amount)
+                .containsExactly(EventType.ACCEPTED, new BigDecimal("5012.25"), new BigDecimal("12.50"));
+    }
+
+    @Test
+    void fullQueueAndClosedClientReportWhetherTheRequestWasSent() throws Exception {
+        connectClient(group.createConfig().withQueueCapacity(1));
+        var sent = placeAndExpectOrder(1);
+
+        assertThatThrownBy(client.cancelOrder("A1", 1)::join).hasCauseInstanceOf(RequestNotSentException.class);
+        client.close();
+
+        assertThatThrownBy(sent::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+        assertThatThrownBy(client.cancelOrder("A1", 1)::join).hasCauseInstanceOf(RequestNotSentException.class);
+    }
+
+    @Test
+    void accountsAddedAfterTheLogonAreResolved() throws Exception {
+        connectClient(group.createConfig());
+        assertThatThrownBy(() -> client.cancelOrder("A2", 1)).hasMessage("unknown account 'A2'");
+
+        group.accountNames.add("A2");
+        var answer = client.cancelOrder("A2", 1);
+        leader.expectMessage(new RequestBatchDecoder());
+        group.accountNames.add("A3");
+        leader.sendEvent(FIRST_POSITION + 1, event -> event.account(2));
+        leader.sendEvent(FIRST_POSITION + 2, event -> event.account(1).requestId(clientId));
+
+        assertThat(answer.join().account()).isEqualTo("A2");
+        assertThat(events.take().account()).isEqualTo("A3");
+    }
+
+    @Test
+    void unhandledGapClosesTheClientAndKeepsItsResumePoint() throws Exception {
+        connectClient(group.createConfig());
+
+        leader.sendMessage(new ResumeGapEncoder(), gap -> gap.nextPosition(900));
+
+        assertThatThrownBy(client.getTermination()::join).hasMessageContaining("no longer retains");
+        assertThat(client.getResumePoint().positions()).containsExactly(Map.entry(0, FIRST_POSITION));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1.0000000001", "-9223372036.854775808", "1e999999999", "1e-999999999"})
+    void priceThatTheWireCannotHoldIsRefused(String price) throws Exception {
+        connectClient(group.createConfig());
+
+        assertThatThrownBy(() -> client.replaceOrder("A1", 1, 1, new BigDecimal(price)))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageStartingWith("price");
+    }
+
+    @Test
+    void invalidTokenFailsTheConnectionAndIsNotPrinted() {
+        ClientConfig config = group.createConfig().withTokens(List.of("other-secret"));
+
+        assertThatThrownBy(() -> MemberClient.connect(config, events::add))
+                .isInstanceOf(SessionRefusedException.class)
+                .hasMessageContaining("authentication_failed");
+        assertThat(config.toString()).doesNotContain("other-secret");
+    }
+
+    @Test
+    void resumePointOfAnotherClusterIsRefused() {
+        var options = SessionOptions.DROP_COPY.withResumePoint(new ResumePoint(ScriptedNode.CLUSTER_ID + 1, Map.of()));
+
+        assertThatThrownBy(() -> MemberClient.connect(group.createConfig(), options, events::add))
+                .hasMessageStartingWith("resumePoint belongs to cluster");
+    }
+
+    private void connectClient(ClientConfig config) throws Exception {
+        var connection = new FutureTask<>(() -> MemberClient.connect(config, events::add));
+        new Thread(connection).start();
+        clientId = leader.expectMessage(new OpenSessionDecoder()).clientId();
+        leader.sendMessage(
+                new SessionOpenedEncoder(),
+                opened -> opened.nextRequestId(clientId).nextPosition(FIRST_POSITION));
+        client = connection.get();
+    }
+
+    private CompletableFuture<OrderEvent> placeAndExpectOrder(long orderId) throws InterruptedException {
+        var answer = client.placeOrder(Order.createMarket("A1", orderId, "ESZ", Side.BUY, 1));
+        assertThat(leader.expectMessage(new RequestBatchDecoder()).firstRequestId())
+                .isEqualTo(clientId + orderId - 1);
+        return answer;
+    }
+}

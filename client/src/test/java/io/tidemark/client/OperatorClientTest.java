@@ -1,0 +1,74 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.admin.AdminJson;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.wire.AdminCallDecoder;
+import io.tidemark.protocol.wire.AdminReplyEncoder;
+import io.tidemark.protocol.wire.AdminStatus;
+import io.tidemark.protocol.wire.OpenSessionDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.SessionOpenedEncoder;
+import io.tidemark.protocol.wire.TransferDecoder;
+import io.tidemark.protocol.wire.TransferResultEncoder;
+import io.tidemark.protocol.wire.TransferType;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class OperatorClientTest {
+    @AutoClose
+    private final ScriptedGroup group = new ScriptedGroup();
+
+    @AutoClose
+    private final OperatorClient client = OperatorClient.connect(group.createConfig());
+
+    OperatorClientTest() throws IOException {}
+
+    @Test
+    void transferIsSentAgainToTheNewLeader() throws Exception {
+        var answer = client.withdrawFunds("M1", 7, new BigDecimal("12.5"));
+        assertThat(openSessionAndExpectTransfer(group.firstLeader).amount()).isEqualTo(1_250);
+
+        group.secondLeader.becomeLeader(2);
+        assertThat(openSessionAndExpectTransfer(group.secondLeader).transferId())
+                .isEqualTo(7);
+        group.secondLeader.sendMessage(
+                new TransferResultEncoder(),
+                result -> result.transferId(7)
+                        .amount(1_250)
+                        .transferType(TransferType.WITHDRAW)
+                        .reason(Reason.INSUFFICIENT_FUNDS));
+
+        assertThat(answer.join()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+    }
+
+    @Test
+    void adminCallNeedsNoSessionAndIsRetried() throws Exception {
+        ScriptedNode leader = group.firstLeader;
+        var answer = client.call(0, new AdminRequest.GetIdleLots(List.of(1L)), Duration.ofSeconds(20));
+
+        long callId = leader.expectMessage(new AdminCallDecoder()).correlationId();
+        leader.sendMessage(
+                new AdminReplyEncoder(), reply -> reply.correlationId(callId).status(AdminStatus.RETRY));
+        assertThat(leader.expectMessage(new AdminCallDecoder()).correlationId()).isEqualTo(callId);
+        byte[] body = AdminJson.write(List.of(5L));
+        leader.sendMessage(
+                new AdminReplyEncoder(),
+                reply -> reply.correlationId(callId).status(AdminStatus.OK).putBody(body, 0, body.length));
+
+        assertThat(answer.join()).containsExactly(5L);
+    }
+
+    private static TransferDecoder openSessionAndExpectTransfer(ScriptedNode leader) throws InterruptedException {
+        long clientId = leader.expectMessage(new OpenSessionDecoder()).clientId();
+        leader.sendMessage(new SessionOpenedEncoder(), opened -> opened.nextRequestId(clientId));
+        return leader.expectMessage(new TransferDecoder());
+    }
+}

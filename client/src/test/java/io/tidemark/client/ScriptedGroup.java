@@ -1,0 +1,43 @@
+package io.tidemark.client;
+
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.wire.DirectoryEncoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Three scripted nodes that serve as every group of a cluster with one member and one contract. */
+final class ScriptedGroup implements AutoCloseable {
+    final List<String> accountNames = new CopyOnWriteArrayList<>(List.of("A1"));
+    final ScriptedNode firstLeader = new ScriptedNode(this::writeDirectory);
+    final ScriptedNode secondLeader = new ScriptedNode(this::writeDirectory);
+    private final List<ScriptedNode> nodes = List.of(firstLeader, secondLeader, new ScriptedNode(this::writeDirectory));
+
+    ScriptedGroup() throws IOException {
+        firstLeader.becomeLeader(1);
+    }
+
+    ClientConfig createConfig() {
+        return ClientConfig.create(nodes.stream().map(ScriptedNode::getEndpoint).toList(), List.of(ScriptedNode.TOKEN));
+    }
+
+    @Override
+    public void close() {
+        nodes.forEach(ScriptedNode::close);
+    }
+
+    private void writeDirectory(DirectoryEncoder directory) {
+        var addresses = directory.gatewayCount(1).engineCount(1).shardCount(1).nodesCount(9);
+        for (int node = 0; node < 9; node++) {
+            Endpoint endpoint = nodes.get(node % 3).getEndpoint();
+            addresses.next().port(endpoint.port()).host(endpoint.host());
+        }
+        directory.contractsCount(1).next().tickSize(Prices.ONE).name("ESZ");
+        directory.membersCount(1).next().name("M1");
+        var accounts = directory.accountsCount(accountNames.size());
+        accountNames.forEach(
+                name -> accounts.next().account(accountNames.indexOf(name)).name(name));
+    }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.wire.CancelOrderDecoder;
+import io.tidemark.protocol.wire.CancelOrderEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class RequestQueueTest {
+    private static final long CLIENT_ID = 1_000_003;
+
+    @Property(tries = 30, seed = "11")
+    void everyRequestIsAppliedOnceAndInOrderDespiteLostBatchesAndAnswers(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        var queue = new RequestQueue(CLIENT_ID, 4_096);
+        var frame = new UnsafeBuffer(new byte[2_000]);
+        var deduplicator = new RequestDeduplicator();
+        List<Long> appliedOrderIds = new ArrayList<>();
+        RequestDeduplicator.RequestHandler handler = (requestId, buffer, offset) -> {
+            appliedOrderIds.add(Messages.wrapDecoder(new CancelOrderDecoder(), buffer, offset)
+                    .orderId());
+            if (random.nextInt(10) > 0) {
+                queue.markAnswered(requestId);
+            }
+        };
+        long orderCount = 0;
+        for (int session = 0; session < 20; session++) {
+            for (int remaining = random.nextInt(1_500); remaining > 0 && tryAppend(queue, orderCount); remaining--) {
+                orderCount++;
+            }
+            queue.rewindTo(deduplicator.getNextRequestId(CLIENT_ID));
+            int deliveredBatchCount = session == 19 ? Integer.MAX_VALUE : random.nextInt(200);
+            for (int length; (length = queue.encodeBatch(frame)) > 0; deliveredBatchCount--) {
+                if (deliveredBatchCount > 0) {
+                    deduplicator.applyBatch(frame, 0, length, handler);
+                }
+            }
+        }
+        assertThat(appliedOrderIds)
+                .isEqualTo(LongStream.range(0, orderCount).boxed().toList());
+    }
+
+    @Test
+    void appliedButUnansweredRequestDoesNotBlockAFullQueue() {
+        var queue = new RequestQueue(CLIENT_ID, 2);
+        assertThat(List.of(tryAppend(queue, 1), tryAppend(queue, 2), tryAppend(queue, 3)))
+                .containsExactly(true, true, false);
+
+        queue.markAnswered(CLIENT_ID + 1);
+
+        assertThat(List.of(tryAppend(queue, 3), tryAppend(queue, 4), tryAppend(queue, 5)))
+                .containsExactly(true, true, false);
+    }
+
+    @Test
+    void groupThatHasEvictedTheClientIsDetected() {
+        var queue = new RequestQueue(CLIENT_ID, 2);
+        tryAppend(queue, 1);
+        queue.markAnswered(CLIENT_ID);
+
+        assertThatThrownBy(() -> queue.rewindTo(CLIENT_ID)).hasMessageContaining("no longer knows client");
+    }
+
+    private static boolean tryAppend(RequestQueue queue, long orderId) {
+        if (queue.reserveId() == ClientCore.QUEUE_FULL) {
+            return false;
+        }
+        queue.append(new CancelOrderEncoder()).orderId(orderId);
+        return true;
+    }
+}
