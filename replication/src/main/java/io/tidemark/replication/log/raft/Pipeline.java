@@ -87,6 +87,7 @@ final class Pipeline {
 
     /** Commits what any two of the three replicas have synced. */
     void advanceCommitIndex(long nowNs) {
+        timer.recordSync(log.getSyncedIndex(), nowNs);
         if (standby.getCountedIndex() > primary.getCountedIndex()) {
             ReplicationStream slowerStream = primary;
             primary = standby;

@@ -61,10 +61,13 @@ class RaftElectionTest {
     /** Figure 8 of the Raft paper: an entry of an earlier term can be overwritten although two replicas have it. */
     @Test
     void entriesOfEarlierTermCommitOnlyWithEntryOfCurrentTerm() {
+        // The leader keeps several entries in flight only when the network dominates the commit latency.
+        network.setLatency(2_000_000, 0);
+        group.runLoad(100, 100);
+        group.runForMs(500);
         Replica<HashChainMachine> leader = group.getLeader().getReplica();
         long commitIndex = leader.getCounters().commitIndex();
         int uncommittedCount = 5;
-        network.setLatency(50_000, 0);
         network.isolateNode(1);
         network.isolateNode(2);
         group.runLoad(uncommittedCount, Replica.MAX_COMMAND_LENGTH);
