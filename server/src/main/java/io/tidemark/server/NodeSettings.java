@@ -77,6 +77,8 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
         LogConfig logConfig = LogConfig.builder()
                 .setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
                 .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
+                .setPipelineDepth(tuning.getInt(Setting.LOG_PIPELINE_DEPTH))
+                .setStandbyLazy(tuning.getText(Setting.LOG_STANDBY).equals("lazy"))
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
                 .setLostReplica(lostReplica)
                 .build();

@@ -12,6 +12,8 @@ public enum Setting {
     PARK_TIMEOUT_MS(100, 0, 10_000),
     ELECTION_TIMEOUT_MS(350, 10, 60_000),
     LOG_RETENTION_KIB(256 << 10, 16, 1L << 40),
+    LOG_PIPELINE_DEPTH(8, 1, 1_024),
+    LOG_STANDBY("lazy", List.of("lazy", "eager")),
     METRICS_ACCESS("open_on_loopback", List.of("open_on_loopback", "token")),
     MAX_CONNECTIONS(1_024, 1, 65_536),
     MAX_CONNECTIONS_PER_MEMBER(64, 1, 65_536),
