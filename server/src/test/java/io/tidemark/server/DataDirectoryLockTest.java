@@ -1,0 +1,37 @@
+package io.tidemark.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.base.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryLockTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void directoryOfAnotherNodeIsRefused() throws IOException {
+        new DataDirectoryLock(directory, "node a").close();
+        new DataDirectoryLock(directory, "node a").close();
+
+        assertThatThrownBy(() -> new DataDirectoryLock(directory, "node b"))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("holds the data of node a, but this is node b");
+    }
+
+    @Test
+    void damagedRecordIsReplaced() throws IOException {
+        Path file = directory.resolve(DataDirectoryLock.FILE_NAME);
+        new DataDirectoryLock(directory, "node a").close();
+        String intactRecord = Files.readString(file);
+        Files.writeString(file, intactRecord.replace("node a", "node abc"));
+
+        new DataDirectoryLock(directory, "node a").close();
+        assertThat(Files.readString(file)).isEqualTo(intactRecord);
+    }
+}

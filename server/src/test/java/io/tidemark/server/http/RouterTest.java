@@ -1,0 +1,100 @@
+package io.tidemark.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.TestPorts;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RouterTest {
+    private static final Endpoint ADDRESS = TestPorts.findFreeEndpoint();
+    private static final HttpClient CLIENT =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final Map<String, UserRole> ROLES_BY_TOKEN =
+            Map.of("member", UserRole.MEMBER, "monitor", UserRole.READ_ONLY, "admin", UserRole.OPERATOR);
+    private static HttpListener listener;
+
+    @BeforeAll
+    static void startListener() throws IOException {
+        Router router = new Router(
+                token -> Optional.ofNullable(ROLES_BY_TOKEN.get(token)).map(role -> new Principal(token, role)));
+        router.addRoute("GET", "/health", Access.PUBLIC, request -> Response.createText(200, "ok"));
+        router.addRoute(
+                "GET",
+                "/metrics",
+                Access.READ_ONLY,
+                request -> Response.createText(200, request.getPrincipal().name()));
+        router.addRoute(
+                "GET",
+                "/api/v1/members/{member}",
+                Access.AUTHENTICATED,
+                request -> Response.createText(200, request.getPathParameter("member") + request.getQueryParameters()));
+        router.addRoute("POST", "/api/v1/marks", Access.OPERATOR, request -> {
+            throw new InvalidInputException("body length " + request.readBody().length);
+        });
+        listener = new HttpListener(ADDRESS, null, router);
+    }
+
+    @AfterAll
+    static void stopListener() {
+        listener.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GET  | /health                     |         | 200 | ok
+            GET  | /metrics                    |         | 401 | Bearer TOKEN
+            GET  | /metrics                    | unknown | 401 | not valid
+            GET  | /metrics                    | member  | 403 | may not use
+            GET  | /metrics                    | monitor | 200 | monitor
+            GET  | /api/v1/members/M.1?a=b%20c | member  | 200 | M.1{a=b c}
+            GET  | /api/v1/absent              |         | 401 | Bearer TOKEN
+            GET  | /api/v1/absent              | member  | 404 | no resource
+            GET  | /api/v1/marks               | admin   | 405 | supports POST
+            POST | /api/v1/marks               | monitor | 403 | may not use
+            POST | /api/v1/marks               | admin   | 400 | {"error":"body length 0"}
+            """)
+    void requestGetsItsStatus(String method, String path, String token, int expectedStatus, String expectedText)
+            throws Exception {
+        HttpResponse<String> response = sendRequest(method, path, token, 0);
+
+        assertThat(response.statusCode()).isEqualTo(expectedStatus);
+        assertThat(response.body()).contains(expectedText);
+        assertThat(response.headers().firstValue("WWW-Authenticate").isPresent())
+                .isEqualTo(expectedStatus == 401);
+    }
+
+    @Test
+    void bodyAboveTheLimitIsRefused() throws Exception {
+        assertThat(sendRequest("POST", "/api/v1/marks", "admin", Request.MAX_BODY_LENGTH)
+                        .body())
+                .contains("body length 1000000");
+        assertThat(sendRequest("POST", "/api/v1/marks", "admin", 5 * Request.MAX_BODY_LENGTH)
+                        .statusCode())
+                .isEqualTo(413);
+    }
+
+    private static HttpResponse<String> sendRequest(String method, String path, String token, int bodyLength)
+            throws Exception {
+        var request = HttpRequest.newBuilder(URI.create("http://" + ADDRESS + path))
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(new byte[bodyLength]));
+        if (token != null) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        return CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+}

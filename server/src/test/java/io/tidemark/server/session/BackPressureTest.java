@@ -1,0 +1,73 @@
+package io.tidemark.server.session;
+
+import static io.tidemark.server.session.SimulatedServers.ALPHA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.BETA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.GATEWAY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.server.session.TestClient.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackPressureTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void floodOverManyConnectionsPutsOneWindowAheadOfAnotherMember() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of("max_shared_requests_in_flight", "200"));
+        TestClient monitor = servers.openSession(GATEWAY, "monitor");
+        TestClient beta = servers.openSession(GATEWAY, "BETA");
+        beta.sendOrders(BETA_ACCOUNT, 1);
+        List<TestClient> flooders = Stream.generate(() -> servers.openSession(GATEWAY, "ALPHA"))
+                .limit(8)
+                .toList();
+        for (int batch = 0; batch < 20; batch++) {
+            flooders.forEach(flooder -> flooder.sendOrders(ALPHA_ACCOUNT, 100));
+        }
+        int eventCountAtSend = monitor.awaitEvents(1_000).size();
+
+        beta.sendOrders(BETA_ACCOUNT, 1);
+        Event answer = beta.awaitEvents(2).get(1);
+
+        assertThat(flooders).anyMatch(TestClient::hasUnreadRequests);
+        assertThat(monitor.awaitEvents(16_002).indexOf(answer) - eventCountAtSend)
+                .isBetween(0, 200);
+    }
+
+    @Test
+    void rateLimitDelaysRequestsWithoutDroppingThemOrTheConnection() throws IOException {
+        var servers = new SimulatedServers(
+                directory, Map.of("max_requests_per_second", "100", "client_idle_timeout_ms", "2000"));
+        TestClient alpha = servers.openSession(GATEWAY, "ALPHA");
+        long startNs = servers.getTimeNs();
+        alpha.sendOrders(ALPHA_ACCOUNT, 250);
+        alpha.sendOrders(ALPHA_ACCOUNT, 1);
+
+        assertThat(alpha.awaitEvents(251)).allMatch(event -> event.type() == EventType.ACCEPTED);
+        assertThat(Duration.ofNanos(servers.getTimeNs() - startNs))
+                .isBetween(Duration.ofMillis(2_400), Duration.ofMillis(2_500));
+    }
+
+    @Test
+    void clientThatStopsReadingCannotSendAndTimesOut() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of("client_idle_timeout_ms", "2000"));
+        TestClient alpha = servers.openSession(GATEWAY, "ALPHA");
+        alpha.isReading = false;
+        alpha.sendOrders(ALPHA_ACCOUNT, 1);
+        servers.runFor(Duration.ofMillis(2_100));
+        alpha.isReading = true;
+
+        alpha.assertClosedWith(ErrorCode.IDLE_TIMEOUT, "inactive");
+        assertThat(servers.getServer(servers.awaitLeader(GATEWAY)).service().getEventPosition())
+                .isZero();
+    }
+}

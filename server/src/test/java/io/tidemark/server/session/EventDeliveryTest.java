@@ -1,0 +1,115 @@
+package io.tidemark.server.session;
+
+import static io.tidemark.server.session.SimulatedServers.ALPHA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.BETA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.GATEWAY;
+import static io.tidemark.server.session.TestFrames.encodeOpenSession;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.wire.AccountSnapshotDecoder;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.ResumeGapDecoder;
+import io.tidemark.server.session.TestClient.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EventDeliveryTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void slowClientDelaysNobodyAndMissesNothing() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of("event_ring_capacity", "256"));
+        TestClient slow = servers.openSession(GATEWAY, "ALPHA");
+        TestClient trader = servers.openSession(GATEWAY, "ALPHA", "BETA");
+        trader.sendOrders(ALPHA_ACCOUNT, 7);
+        slow.awaitEvents(7);
+        slow.isReading = false;
+        for (int round = 1; round <= 30; round++) {
+            trader.sendOrders(round % 3 == 0 ? BETA_ACCOUNT : ALPHA_ACCOUNT, 100);
+            trader.awaitEvents(7 + 100 * round);
+        }
+
+        slow.isReading = true;
+        trader.sendOrders(ALPHA_ACCOUNT, 1);
+        assertThat(slow.awaitEvents(2_008))
+                .isEqualTo(trader.awaitEvents(3_008).stream()
+                        .filter(event -> event.account() == ALPHA_ACCOUNT)
+                        .toList());
+    }
+
+    @Test
+    void manyClientsBehindTheRingEachGetEveryEvent() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of("event_ring_capacity", "1024"));
+        TestClient trader = servers.openSession(GATEWAY, "ALPHA");
+        for (int round = 1; round <= 8; round++) {
+            trader.sendOrders(ALPHA_ACCOUNT, 500);
+            trader.awaitEvents(500 * round);
+        }
+
+        // The later readers get the smallest chunks, so they need several.
+        List<TestClient> readers = Stream.generate(() -> servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA"))
+                .limit(22)
+                .toList();
+        readers.forEach(reader -> reader.send(encodeOpenSession(reader.clientId, session -> {})));
+        assertThat(readers)
+                .allSatisfy(reader -> assertThat(reader.awaitEvents(4_000)).isEqualTo(trader.events));
+    }
+
+    @Test
+    void resumeBeyondTheRetainedLogGetsANoticeAndTheState() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of("event_ring_capacity", "128", "log_retention_kib", "64"));
+        TestClient trader = servers.openSession(GATEWAY, "ALPHA");
+        int orderCount = 3_000;
+        for (int sentCount = 50; sentCount <= orderCount; sentCount += 50) {
+            trader.sendOrders(ALPHA_ACCOUNT, 50);
+            servers.runFor(Duration.ofMillis(30));
+        }
+        servers.runFor(Duration.ofSeconds(1));
+
+        TestClient late =
+                servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA").openSession(session -> session.resumePosition(3));
+        ResumeGapDecoder gap = late.awaitFrame(new ResumeGapDecoder());
+        AccountSnapshotDecoder snapshot = late.awaitFrame(new AccountSnapshotDecoder());
+        int gapEnd = (int) gap.nextPosition();
+        assertThat(gap.firstMissedPosition()).isEqualTo(3);
+        assertThat(gap.accountCount()).isEqualTo(1);
+        assertThat(snapshot.account()).isEqualTo(ALPHA_ACCOUNT);
+        assertThat(snapshot.lastSequence()).isEqualTo(gapEnd);
+        assertThat(snapshot.orders().count()).isEqualTo(gapEnd);
+        trader.sendOrders(ALPHA_ACCOUNT, 1);
+        assertThat(late.awaitEvents(orderCount + 1 - gapEnd))
+                .isEqualTo(trader.awaitEvents(orderCount + 1).subList(gapEnd, orderCount + 1));
+    }
+
+    @Test
+    void quietMemberLearnsThePositionAndANewSessionMaySkipThePast() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of());
+        TestClient quiet = servers.openSession(GATEWAY, "BETA");
+        TestClient trader = servers.openSession(GATEWAY, "ALPHA");
+        trader.sendOrders(ALPHA_ACCOUNT, 10);
+        servers.runFor(Duration.ofMillis(150));
+        TestClient latest = servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA")
+                .openSession(session -> session.resumePosition(SessionProtocol.LATEST_POSITION));
+        trader.sendOrders(ALPHA_ACCOUNT, 1);
+
+        assertThat(quiet.nextPosition).isEqualTo(10);
+        assertThat(latest.awaitEvents(1)).extracting(Event::sequence).containsExactly(11L);
+    }
+
+    @Test
+    void positionThatTheGatewayNeverReachedIsRefused() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of());
+        TestClient client = servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA");
+        client.send(encodeOpenSession(client.clientId, session -> session.resumePosition(1)));
+
+        client.assertClosedWith(ErrorCode.MALFORMED_FRAME, "resumePosition 1 is beyond");
+    }
+}

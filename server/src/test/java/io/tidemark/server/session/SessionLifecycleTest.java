@@ -1,0 +1,167 @@
+package io.tidemark.server.session;
+
+import static io.tidemark.server.session.SimulatedServers.ALPHA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.BETA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.ENGINE;
+import static io.tidemark.server.session.SimulatedServers.GATEWAY;
+import static io.tidemark.server.session.SimulatedServers.LEDGER;
+import static io.tidemark.server.session.TestFrames.HANDOVER_REQUEST;
+import static io.tidemark.server.session.TestFrames.encodeBatch;
+import static io.tidemark.server.session.TestFrames.encodeDeposit;
+import static io.tidemark.server.session.TestFrames.encodeMark;
+import static io.tidemark.server.session.TestFrames.encodeOpenSession;
+import static io.tidemark.server.session.TestFrames.encodeOrder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.wire.AdminReplyDecoder;
+import io.tidemark.protocol.wire.AdminStatus;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.NodeStatusDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RequestResultDecoder;
+import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.server.session.TestClient.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SessionLifecycleTest {
+    private SimulatedServers servers;
+    private int leader;
+
+    @BeforeEach
+    void startServers(@TempDir Path directory) throws IOException {
+        servers = new SimulatedServers(directory, Map.of("client_idle_timeout_ms", "2000"));
+        leader = servers.awaitLeader(GATEWAY);
+    }
+
+    @Test
+    void followerRedirectsWithoutClosing() {
+        TestClient client = servers.logOn((leader + 1) % 3, "ALPHA");
+        client.awaitFrame(new NodeStatusDecoder());
+        client.send(encodeOpenSession(client.clientId, session -> {}));
+        client.sendOrders(ALPHA_ACCOUNT, 1);
+
+        NodeStatusDecoder redirect = client.awaitFrame(new NodeStatusDecoder());
+        assertThat(redirect.isLeader()).isEqualTo(Flag.FALSE);
+        assertThat(redirect.leaderReplica()).isEqualTo(leader);
+        assertThat(client.connection.isClosing()).isFalse();
+    }
+
+    @Test
+    void idleSessionGetsHeartbeatsUntilItsTimeout() {
+        TestClient client = servers.openSession(GATEWAY, "ALPHA");
+        servers.runFor(Duration.ofMillis(1_050));
+
+        assertThat(client.receivedFrames)
+                .hasSize(10)
+                .allMatch(frame -> Messages.getTemplateId(frame, 0) == NodeStatusDecoder.TEMPLATE_ID);
+        client.assertClosedWith(ErrorCode.IDLE_TIMEOUT, "2000 ms");
+    }
+
+    @Test
+    void requestsSentAgainAfterAFailoverAreAppliedOnce() {
+        TestClient before = servers.openSession(GATEWAY, "ALPHA");
+        byte[][] requests = {encodeOrder(ALPHA_ACCOUNT, 1), encodeOrder(BETA_ACCOUNT, 1), encodeOrder(ALPHA_ACCOUNT, 2)
+        };
+        before.sendRequests(requests[0]);
+        before.awaitEvents(1);
+        servers.getCluster().getNetwork().isolateNode(leader);
+        before.sendRequests(requests[1], requests[2]);
+        servers.runFor(Duration.ofSeconds(1));
+
+        TestClient after = servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA")
+                .openSession(session -> session.clientId(before.clientId).resumePosition(before.nextPosition));
+        after.send(encodeBatch(before.clientId, before.clientId, requests));
+
+        assertThat(after.awaitFrame(new RequestResultDecoder()).requestId()).isEqualTo(before.clientId + 1);
+        assertThat(after.awaitEvents(1))
+                .containsExactly(new Event(ALPHA_ACCOUNT, 2, 2, EventType.ACCEPTED, Reason.NONE));
+        assertThat(before.events).hasSize(1);
+        assertThat(before.receivedFrames)
+                .as("the isolated leader sends no refusal")
+                .allMatch(frame -> Messages.getTemplateId(frame, 0) == NodeStatusDecoder.TEMPLATE_ID);
+    }
+
+    @Test
+    void handoverIsPushedToTheClientsOfEveryReplica() {
+        List<TestClient> clients = IntStream.range(0, 3)
+                .mapToObj(node -> servers.logOn(node, "ALPHA"))
+                .toList();
+        clients.forEach(client -> client.awaitFrame(new NodeStatusDecoder()));
+        servers.logOn(leader, "admin").send(HANDOVER_REQUEST);
+        servers.runFor(Duration.ofMillis(100));
+
+        int newLeader = servers.awaitLeader(GATEWAY);
+        assertThat(newLeader).isNotEqualTo(leader);
+        for (int node = 0; node < 3; node++) {
+            UnsafeBuffer lastFrame = new ArrayDeque<>(clients.get(node).receivedFrames).getLast();
+            NodeStatusDecoder status = Messages.wrapDecoder(new NodeStatusDecoder(), lastFrame, 0);
+            assertThat(status.leaderReplica()).isEqualTo(newLeader);
+            assertThat(status.isLeader()).isEqualTo(Messages.toFlag(node == newLeader));
+        }
+    }
+
+    @Test
+    void disconnectCancelsOrdersButMovingTheSessionDoesNot() {
+        TestClient dropCopy = servers.logOn(leader, "ALPHA").openSession(session -> session.dropCopy(Flag.TRUE));
+        TestClient first = servers.logOn(leader, "ALPHA").openSession(session -> session.cancelOnDisconnect(Flag.TRUE));
+        first.sendOrders(ALPHA_ACCOUNT, 1);
+        first.awaitEvents(1);
+        TestClient second = servers.logOn(leader, "ALPHA")
+                .openSession(session -> session.clientId(first.clientId).cancelOnDisconnect(Flag.TRUE));
+        first.connection.onDisconnected();
+        servers.runFor(Duration.ofMillis(200));
+        assertThat(dropCopy.events).hasSize(1);
+
+        second.connection.onDisconnected();
+        assertThat(dropCopy.awaitEvents(2).get(1))
+                .isEqualTo(new Event(ALPHA_ACCOUNT, 2, 1, EventType.CANCELLED, Reason.DISCONNECTED));
+    }
+
+    @Test
+    void markIsAnsweredToItsSenderOnly() {
+        TestClient other = servers.openSession(ENGINE, "admin");
+        TestClient sender = servers.openSession(ENGINE, "admin");
+        sender.sendRequests(encodeMark(0), encodeMark(9));
+
+        assertThat(sender.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.NONE);
+        assertThat(sender.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.UNKNOWN_CONTRACT);
+        assertThat(other.receivedFrames).isEmpty();
+    }
+
+    @Test
+    void everyRetryOfATransferIsAnswered() {
+        TestClient operator = servers.openSession(LEDGER, "admin");
+        Stream.of(encodeDeposit(1, 100), encodeDeposit(1, 100), encodeDeposit(1, 200))
+                .forEach(operator::send);
+
+        assertThat(Stream.generate(() ->
+                                operator.awaitFrame(new TransferResultDecoder()).reason())
+                        .limit(3))
+                .containsExactly(Reason.NONE, Reason.NONE, Reason.DUPLICATE_TRANSFER_ID);
+    }
+
+    @Test
+    void isolatedLeaderAnswersNoQuery() {
+        TestClient monitor = servers.logOn(leader, "monitor");
+        servers.getCluster().getNetwork().isolateNode(leader);
+        monitor.send(AdminCodec.encodeCall(1, new AdminRequest.GetCounters()));
+
+        assertThat(monitor.awaitFrame(new AdminReplyDecoder()).status()).isEqualTo(AdminStatus.RETRY);
+    }
+}

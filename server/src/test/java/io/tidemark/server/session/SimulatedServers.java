@@ -1,0 +1,156 @@
+package io.tidemark.server.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.replication.NodeEnvironment;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.simulated.SimulatedCluster;
+import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.server.NodeSettings;
+import io.tidemark.server.config.ClusterFiles;
+import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.NodeCredentials;
+import io.tidemark.server.config.Topology;
+import io.tidemark.server.config.Tuning;
+import io.tidemark.server.config.UserCredentials;
+import io.tidemark.server.loop.Worker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** The session layer of two gateways, an engine and a shard, over real replicas on a simulated clock, network and disk. */
+final class SimulatedServers {
+    static final int GATEWAY = 0;
+    static final int ENGINE = 2;
+    static final int LEDGER = 3;
+    static final int ALPHA_ACCOUNT = 0;
+    static final int BETA_ACCOUNT = 1;
+    static final int ALPHA_ACCOUNT_ON_OTHER_GATEWAY = 2;
+
+    private static final long STEP_NS = 500_000;
+    private static final Exchange EXCHANGE = new Exchange(ReferenceData.builder()
+            .addProduct("ES", "0.05", "0", 10_000_000, 10_000_000)
+            .addContract("ESH7", "ES", 0, "1", "1", "100", "50", "150", "1", 1)
+            .addMember("ALPHA", "100000000")
+            .addMember("BETA", "100000000")
+            .addAccount("A1", "ALPHA", 0, "")
+            .addAccount("B1", "BETA", 0, "")
+            .addAccount("A2", "ALPHA", 1, "")
+            .build());
+
+    record Server(RoleService service, Authenticator authenticator, ClientRegistry registry) {}
+
+    private final Topology topology;
+    private final UserCredentials credentials;
+    private final SimulatedCluster<StateMachine> cluster;
+    private final Map<Integer, Server> servers = new TreeMap<>();
+    private final List<TestClient> clients = new ArrayList<>();
+
+    SimulatedServers(Path directory, Map<String, String> settings) throws IOException {
+        Map<String, String> allSettings = new HashMap<>(settings);
+        allSettings.put("log_implementation", "raft");
+        var plan = ClusterPlan.createLocal(
+                new GroupLayout(2, 1, 1), ClusterPlan.DEFAULT_BASE_PORT, Tuning.parse(allSettings));
+        topology = ClusterFiles.generate(directory, plan, EXCHANGE);
+        credentials = UserCredentials.read(directory.resolve(ClusterFiles.USER_CREDENTIALS_FILE));
+        cluster = new SimulatedCluster<>(1, topology.layout().getGroupCount(), this::startServer);
+        cluster.startStoppedNodes();
+        runUntil(() ->
+                servers.values().stream().allMatch(server -> server.service().isReady()));
+    }
+
+    SimulatedCluster<StateMachine> getCluster() {
+        return cluster;
+    }
+
+    UserCredentials getCredentials() {
+        return credentials;
+    }
+
+    Server getServer(int node) {
+        return servers.get(node);
+    }
+
+    /** Returns the token of the member, operator or read-only user {@code name}. */
+    String getToken(String name) {
+        return Stream.of(UserRole.values())
+                .map(role -> credentials.getTokens(role).get(name))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    int awaitLeader(int group) {
+        runUntil(() -> cluster.findLeader(group).isPresent());
+        return cluster.findLeader(group).orElseThrow().getId();
+    }
+
+    TestClient connect(int node) {
+        TestClient client = new TestClient(this, servers.get(node).registry(), (clients.size() + 1L) << 32);
+        clients.add(client);
+        return client;
+    }
+
+    TestClient logOn(int node, String... names) {
+        TestClient client = connect(node);
+        client.send(TestFrames.encodeLogon(
+                SessionProtocol.VERSION, Stream.of(names).map(this::getToken).toArray(String[]::new)));
+        return client;
+    }
+
+    /** Logs on to the leader of {@code group} and opens a session from the first event. */
+    TestClient openSession(int group, String... names) {
+        return logOn(awaitLeader(group), names).openSession(session -> {});
+    }
+
+    void runFor(Duration duration) {
+        long endNs = getTimeNs() + duration.toNanos();
+        runUntil(() -> getTimeNs() >= endNs);
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        long deadlineNs = getTimeNs() + TimeUnit.SECONDS.toNanos(30);
+        while (!condition.getAsBoolean()) {
+            assertThat(getTimeNs()).as("simulated time").isLessThan(deadlineNs);
+            cluster.getNodes().forEach(SimulatedNode::wakeUp);
+            cluster.getScheduler().runFor(STEP_NS);
+            servers.values().forEach(server -> server.registry().poll(getTimeNs()));
+            clients.forEach(client -> client.poll(getTimeNs()));
+        }
+    }
+
+    long getTimeNs() {
+        return cluster.getScheduler().nanoTime();
+    }
+
+    @SuppressWarnings("unchecked") // The cluster only reads the state machine.
+    private Replica<StateMachine> startServer(int node, NodeEnvironment environment) {
+        var worker = new Worker(Runnable::run, task -> cluster.getScheduler().schedule(0, task));
+        var settings = new NodeSettings(topology, topology.nodes().get(node), LogConfig.NO_REPLICA);
+        RoleService service = RoleService.open(settings.createServiceContext(EXCHANGE, environment), worker);
+        var authenticator = new Authenticator(NodeCredentials.generate(credentials), service);
+        servers.put(
+                node,
+                new Server(
+                        service,
+                        authenticator,
+                        new ClientRegistry(topology, node, service, authenticator, worker, cluster.getScheduler())));
+        return (Replica<StateMachine>) service.getReplica();
+    }
+}

@@ -1,0 +1,134 @@
+package io.tidemark.server.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.net.FrameSink;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.EventBatchDecoder;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.OpenSessionEncoder;
+import io.tidemark.protocol.wire.ProtocolErrorDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.SessionOpenedDecoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/** Stands in for a client and its socket. It records the events that it receives, and queues all other frames. */
+final class TestClient implements FrameSink {
+    record Event(int account, long sequence, long orderId, EventType type, Reason reason) {}
+
+    final long clientId;
+    final ClientConnection connection;
+    final List<Event> events = new ArrayList<>();
+    final Queue<UnsafeBuffer> receivedFrames = new ArrayDeque<>();
+    long nextPosition;
+    boolean isReading = true;
+
+    private final SimulatedServers servers;
+    private final Queue<UnsafeBuffer> unreadRequests = new ArrayDeque<>();
+    private long sentRequestCount;
+    private long lastOrderId;
+
+    TestClient(SimulatedServers servers, ClientRegistry registry, long clientId) {
+        this.servers = servers;
+        this.clientId = clientId;
+        connection = registry.openConnection(this, "test");
+    }
+
+    void send(byte[] frame) {
+        unreadRequests.add(new UnsafeBuffer(frame.clone()));
+    }
+
+    void sendRequests(byte[]... requests) {
+        send(TestFrames.encodeBatch(clientId, clientId + sentRequestCount, requests));
+        sentRequestCount += requests.length;
+    }
+
+    void sendOrders(int account, int orderCount) {
+        sendRequests(Stream.generate(() -> TestFrames.encodeOrder(account, ++lastOrderId))
+                .limit(orderCount)
+                .toArray(byte[][]::new));
+    }
+
+    TestClient openSession(Consumer<OpenSessionEncoder> overrides) {
+        send(TestFrames.encodeOpenSession(clientId, overrides));
+        nextPosition = awaitFrame(new SessionOpenedDecoder()).nextPosition();
+        return this;
+    }
+
+    /** Discards the frames before the next one of the decoder's type. */
+    <D extends MessageDecoderFlyweight> D awaitFrame(D decoder) {
+        servers.runUntil(() -> {
+            while (!receivedFrames.isEmpty()
+                    && Messages.getTemplateId(receivedFrames.element(), 0) != decoder.sbeTemplateId()) {
+                UnsafeBuffer frame = receivedFrames.remove();
+                if (Messages.getTemplateId(frame, 0) == ProtocolErrorDecoder.TEMPLATE_ID) {
+                    throw new AssertionError(Messages.wrapDecoder(new ProtocolErrorDecoder(), frame, 0)
+                            .text());
+                }
+            }
+            return !receivedFrames.isEmpty();
+        });
+        return Messages.wrapDecoder(decoder, receivedFrames.remove(), 0);
+    }
+
+    List<Event> awaitEvents(int totalCount) {
+        servers.runUntil(() -> events.size() >= totalCount);
+        return events;
+    }
+
+    void assertClosedWith(ErrorCode expectedCode, String expectedText) {
+        ProtocolErrorDecoder error = awaitFrame(new ProtocolErrorDecoder());
+        assertThat(error.text()).contains(expectedText);
+        assertThat(error.errorCode()).isEqualTo(expectedCode);
+        assertThat(connection.isClosing()).isTrue();
+    }
+
+    boolean hasUnreadRequests() {
+        return !unreadRequests.isEmpty();
+    }
+
+    void poll(long nowNs) {
+        connection.poll(nowNs);
+        while (hasUnreadRequests()
+                && connection.onFrame(
+                        unreadRequests.element(), 0, unreadRequests.element().capacity())) {
+            unreadRequests.remove();
+        }
+    }
+
+    @Override
+    public boolean canSend() {
+        return isReading;
+    }
+
+    @Override
+    public boolean send(DirectBuffer buffer, int offset, int length) {
+        assertThat(isReading)
+                .as("the node sends only when the connection has room")
+                .isTrue();
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[length]);
+        frame.putBytes(0, buffer, offset, length);
+        if (Messages.getTemplateId(frame, 0) != EventBatchDecoder.TEMPLATE_ID) {
+            return receivedFrames.add(frame);
+        }
+        nextPosition = Messages.wrapDecoder(new EventBatchDecoder(), frame, 0).nextPosition();
+        for (int next = Messages.getFixedLength(frame, 0);
+                next < length;
+                next += Messages.getFixedLength(frame, next)) {
+            AccountEventDecoder event = Messages.wrapDecoder(new AccountEventDecoder(), frame, next);
+            events.add(
+                    new Event(event.account(), event.sequence(), event.orderId(), event.eventType(), event.reason()));
+        }
+        return true;
+    }
+}
