@@ -5,10 +5,10 @@ import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.workload.tape.Tape;
 
 /** Converts tape rows to requests. A name that the exchange does not know is invalid input. */
-final class TapeRequests {
+public final class TapeRequests {
     private TapeRequests() {}
 
-    static Request createRequest(Tape tape, int row, ReferenceData data) {
+    public static Request createRequest(Tape tape, int row, ReferenceData data) {
         return switch (tape.getAction(row)) {
             case NEW ->
                 new Request.NewOrder(
