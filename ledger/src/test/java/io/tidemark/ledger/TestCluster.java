@@ -49,6 +49,10 @@ final class TestCluster {
         final Queue<byte[]> messages = new ArrayDeque<>();
         boolean isCut;
         long unacknowledgedSinceNs = Long.MAX_VALUE;
+
+        boolean isResponsive(long nowNs) {
+            return nowNs - unacknowledgedSinceNs < UNRESPONSIVE_AFTER_NS;
+        }
     }
 
     final GroupLayout layout;
@@ -201,8 +205,14 @@ final class TestCluster {
                         input.add(machine -> machine.onMessage(source, new UnsafeBuffer(message), 0, message.length));
                     }
                     channel.messages.clear();
-                    if (!channels[target][source].isCut) {
-                        channel.unacknowledgedSinceNs = Long.MAX_VALUE;
+                    Channel acknowledged = channels[target][source];
+                    if (acknowledged.messages.isEmpty()) {
+                        if (!acknowledged.isResponsive(nowNs)) {
+                            // Responsiveness is replicated state, so the acknowledgement that restores it is part of an
+                            // entry.
+                            input.add(machine -> {});
+                        }
+                        acknowledged.unacknowledgedSinceNs = Long.MAX_VALUE;
                     }
                 });
         return input;
@@ -247,7 +257,7 @@ final class TestCluster {
 
         @Override
         public boolean isResponsive(int group) {
-            return nowNs - channels[source][group].unacknowledgedSinceNs < UNRESPONSIVE_AFTER_NS;
+            return channels[source][group].isResponsive(nowNs);
         }
 
         @Override
