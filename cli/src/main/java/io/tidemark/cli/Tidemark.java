@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             ClusterCommand.class,
             ReplayCommand.class,
+            MembersCommand.class,
             MergeCommand.class,
             HelpCommand.class,
         })
