@@ -22,7 +22,6 @@ import picocli.CommandLine.Spec;
         description = "Checks the escrow protocol exhaustively. Exits with 1 on an unexpected result.")
 public final class ModelCheck implements Callable<Integer> {
     @Spec
-    @SuppressWarnings("NullAway.Init")
     private CommandSpec spec;
 
     @Parameters(

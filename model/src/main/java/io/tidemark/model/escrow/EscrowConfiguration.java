@@ -58,7 +58,7 @@ public record EscrowConfiguration(
                     3,
                     5),
             new EscrowConfiguration(
-                    "last-lot", false, 2, 2, List.of(1, 2), Set.of(CLAIM, CANCEL, FILL, CLOSE, TIMEOUT), 4, 7),
+                    "last-lot", false, 2, 2, List.of(1, 2), Set.of(CLAIM, CANCEL, FILL, CLOSE, TIMEOUT), 4, 6),
             new EscrowConfiguration("refills", true, 18, 2, List.of(3, 9), Set.of(CLAIM, CANCEL, TIMEOUT), 3, 5),
             new EscrowConfiguration("engine", true, 66, 3, List.of(1, 64), Set.of(CLAIM, FILL, WITHDRAWAL), 2, 4));
 

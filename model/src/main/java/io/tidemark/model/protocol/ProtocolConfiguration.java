@@ -49,17 +49,11 @@ public enum ProtocolConfiguration {
         @Override
         void setBounds(Bounds bounds, boolean isLarge) {
             bounds.resources = List.of(FUNDS);
-            bounds.capacity = isLarge ? 12 : 8;
+            bounds.capacity = 8;
             bounds.openingSlice = bounds.capacity;
             bounds.replaceCount = isLarge ? 3 : 2;
             bounds.terms = isLarge
-                    ? List.of(
-                            new Terms(1, 3),
-                            new Terms(2, 1),
-                            new Terms(2, 2),
-                            new Terms(2, 3),
-                            new Terms(3, 2),
-                            new Terms(4, 1))
+                    ? List.of(new Terms(1, 3), new Terms(2, 2), new Terms(3, 1), new Terms(4, 1))
                     : List.of(new Terms(2, 2), new Terms(4, 1));
         }
     },

@@ -23,8 +23,7 @@ enum ProtocolRule {
     DROP_RECLAIMED_RETURN(FENCE, NO_DOUBLE_SPENDING),
     /** A shard grants nothing to a fenced epoch. */
     STOP_GRANTS_AT_FENCE(FENCE, CONSERVATION),
-    /** A shard sends {@code EpochFenced} before it grants to an epoch that the gateway may not have reached. */
-    ANNOUNCE_EPOCH_BEFORE_GRANT(FENCE, CONSERVATION),
+
     /** A loss, a withdrawal or a lower limit is recorded only out of free credit. */
     REDUCE_FROM_POOL_ONLY(FENCE, WITHIN_CAPACITY),
     /** An engine cancels the resting orders of a fenced epoch. */

@@ -82,7 +82,7 @@ final class ShardModel {
     }
 
     private boolean isKnown(int epoch) {
-        return epoch <= Math.max(firstLiveEpoch.get(), gatewayEpoch.get());
+        return epoch <= gatewayEpoch.get();
     }
 
     private boolean isLive(int epoch) {
@@ -145,6 +145,8 @@ final class ShardModel {
         if (isLive(epoch)) {
             leaseTicksByEpoch[epoch].set(context.bounds.leaseTicks);
             toGateway.send(new LeaseGrant(epoch));
+        } else {
+            toGateway.send(new EpochFenced(epoch));
         }
     }
 
@@ -155,12 +157,7 @@ final class ShardModel {
     }
 
     private void endEpoch(int epoch) {
-        if (isLive(epoch)) {
-            firstLiveEpoch.set(epoch + 1);
-            if (context.hasRule(ProtocolRule.ANNOUNCE_EPOCH_BEFORE_GRANT)) {
-                toGateway.send(new EpochFenced(epoch));
-            }
-        }
+        firstLiveEpoch.set(Math.max(firstLiveEpoch.get(), epoch + 1));
     }
 
     private boolean canReclaimEpoch() {
