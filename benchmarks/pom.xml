@@ -10,11 +10,50 @@
   <artifactId>tidemark-benchmarks</artifactId>
   <description>JMH benchmarks, load runs and the reference systems</description>
 
+  <properties>
+    <tool.mainClass>io.tidemark.benchmarks.Benchmarks</tool.mainClass>
+  </properties>
+
   <dependencies>
+    <!-- Unlike aeron-all, this artifact embeds no Agrona that could shadow ours. -->
+    <dependency>
+      <groupId>io.aeron</groupId>
+      <artifactId>aeron-cluster</artifactId>
+      <version>1.47.4</version>
+    </dependency>
     <dependency>
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Aeron's archive fails on our Agrona, so the peer's members run on the version that Aeron was built with. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>copy-peer-agrona</id>
+            <phase>process-resources</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.agrona</groupId>
+                  <artifactId>agrona</artifactId>
+                  <version>2.0.1</version>
+                  <destFileName>peer-agrona.jar</destFileName>
+                </artifactItem>
+              </artifactItems>
+              <outputDirectory>${project.build.directory}</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -15,9 +15,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -51,54 +48,19 @@ final class ReplayCommand implements Callable<Integer> {
     @Nullable
     Path reportFile;
 
-    @Option(names = "--speed", paramLabel = "X", description = "Play X times as fast.")
-    double speed = 1;
-
-    @Option(names = "--threads", paramLabel = "N", description = "Sending threads; 0 derives the number from the rate.")
-    int threadCount;
-
-    @Option(
-            names = "--send-interval-us",
-            paramLabel = "N",
-            description = "Send at most every N microseconds, for fewer packets. The wait counts as latency.")
-    int sendIntervalUs;
-
-    @Option(
-            names = "--timeout",
-            paramLabel = "SECONDS",
-            description = "How long to wait for a further answer after the last row.")
-    int timeoutSeconds = ReplayOptions.DEFAULT_ANSWER_TIMEOUT_SECONDS;
-
-    @Option(names = "--partitions", paramLabel = "N", description = "Divide the groups among N replay processes.")
-    int partitionCount = 1;
-
-    @Option(names = "--partition", paramLabel = "INDEX", description = "Which of them this process is, from 0.")
-    int partitionIndex;
-
-    @Option(
-            names = "--start-time",
-            paramLabel = "TIME",
-            description = "When the tape starts, such as 2030-01-31T14:30:00Z. Default: when ready")
-    @Nullable
-    Instant startTime;
+    @Mixin
+    ReplaySchedule schedule;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        var options = new ReplayOptions(
-                speed,
-                threadCount,
-                Duration.of(sendIntervalUs, ChronoUnit.MICROS),
-                Duration.ofSeconds(timeoutSeconds),
-                startTime,
-                partitionIndex,
-                partitionCount);
+        ReplayOptions options = schedule.createOptions();
         ClusterDirectory cluster = access.openCluster();
         Tape tape = TapeReader.read(tapeFile);
         ClusterReplay replay = cluster.connectReplay();
         OutputFiles.prepareFiles(List.of(tapeFile), historyFile, reportFile);
         ReplayReport report = replay.playTape(tape, options, historyFile, Replay.ProgressListener.NONE);
         if (reportFile != null) {
-            Files.writeString(reportFile, report.formatJson(partitionCount > 1));
+            Files.writeString(reportFile, report.formatJson(options.partitionCount() > 1));
         }
         printSummary(spec.commandLine().getOut(), report);
         return ExitCode.OK;

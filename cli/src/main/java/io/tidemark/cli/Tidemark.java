@@ -36,8 +36,13 @@ public final class Tidemark {
 
     /** Creates the parser. Commands print to its {@code getOut()} and {@code getErr()}, which tests replace. */
     public static CommandLine createCommandLine() {
+        return createCommandLine(new Tidemark());
+    }
+
+    /** Creates a parser for {@code command} that reports errors as the tidemark command does. */
+    public static CommandLine createCommandLine(Object command) {
         ErrorReporter errorReporter = new ErrorReporter();
-        return new CommandLine(new Tidemark())
+        return new CommandLine(command)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(errorReporter)

@@ -1,0 +1,35 @@
+package io.tidemark.benchmarks;
+
+import io.tidemark.benchmarks.floor.FloorCommand;
+import io.tidemark.benchmarks.peer.PeerCommand;
+import io.tidemark.cli.Tidemark;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code benchmarks/run}. Each benchmark is a subcommand. */
+@Command(
+        name = "benchmarks/run",
+        description = "Benchmarks, and the reference systems that Tidemark is compared with.",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        usageHelpWidth = 100,
+        subcommands = {
+            FloorCommand.class,
+            PeerCommand.class,
+            HelpCommand.class,
+        })
+public final class Benchmarks {
+    private Benchmarks() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return Tidemark.createCommandLine(new Benchmarks());
+    }
+}
