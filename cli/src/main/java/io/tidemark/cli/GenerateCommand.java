@@ -72,6 +72,14 @@ final class GenerateCommand implements Callable<Integer> {
     Integer utilizationPercent;
 
     @Option(
+            names = "--limit-room",
+            paramLabel = "ORDERS",
+            description =
+                    "Position limits are twice their peak use plus this many large orders per gateway (default: 16).")
+    @Nullable
+    Integer limitRoomOrders;
+
+    @Option(
             names = "--quote-lifetime-ms",
             paramLabel = "N",
             description = "Mean time until the market maker cancels an order.")
@@ -96,6 +104,7 @@ final class GenerateCommand implements Callable<Integer> {
         Optional.ofNullable(memberCount).ifPresent(builder::memberCount);
         Optional.ofNullable(accountCount).ifPresent(builder::accountCount);
         Optional.ofNullable(utilizationPercent).ifPresent(builder::utilizationPercent);
+        Optional.ofNullable(limitRoomOrders).ifPresent(builder::limitRoomOrders);
         Optional.ofNullable(quoteLifetimeMs).map(Duration::ofMillis).ifPresent(builder::quoteLifetime);
         Optional.ofNullable(firstOrderId).ifPresent(builder::firstOrderId);
 

@@ -30,8 +30,12 @@ public interface AllocationPolicy {
     /** Returns the most that a holder may keep idle after a refill to {@code level}. It is at least {@code level}. */
     long getAllowance(long level, long claimSize);
 
-    /** Returns the idle amount below which a holder asks for a refill. */
-    long getLowWaterMark(long allowance);
+    /**
+     * Returns the idle amount below which a holder asks for a refill.
+     *
+     * @param expectedDemand what the slice is expected to need until a refill can arrive
+     */
+    long getLowWaterMark(long allowance, long expectedDemand);
 
     /** Returns whether the pool is so low that the holders' allowances are cut. */
     boolean isReserveLow(long free, long allowanceTotal);

@@ -1,5 +1,7 @@
 package io.tidemark.escrow;
 
+import io.tidemark.margin.MarginMath;
+
 /**
  * The production policy. Half of the free credit is spread evenly, so that a quiet holder absorbs the start of a burst.
  * The other half is a reserve, from which a busy holder draws in proportion to its demand. The alternatives and their
@@ -13,18 +15,18 @@ public record DemandWeightedPolicy(long parkTimeoutNs) implements AllocationPoli
 
     @Override
     public long getRefillLevel(long free, int holderCount, long desiredIdle) {
-        return Math.max(getShare(free, holderCount), Math.min(desiredIdle, free / 4));
+        return Math.max(getShare(free, holderCount), Math.min(desiredIdle, free / 3));
     }
 
     /** Leaves room for a few orders even at level 0, so that a requote reuses the margin of the cancelled order. */
     @Override
     public long getAllowance(long level, long claimSize) {
-        return Math.max(SaturatingMath.multiply(level, 2), SaturatingMath.multiply(claimSize, 4));
+        return MarginMath.multiplySaturated(Math.max(level, claimSize), 4);
     }
 
     @Override
-    public long getLowWaterMark(long allowance) {
-        return allowance / 4;
+    public long getLowWaterMark(long allowance, long expectedDemand) {
+        return Math.max(allowance / 8, expectedDemand);
     }
 
     @Override

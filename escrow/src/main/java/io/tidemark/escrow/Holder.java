@@ -1,6 +1,7 @@
 package io.tidemark.escrow;
 
 import io.tidemark.escrow.ParkedClaims.Claim;
+import io.tidemark.margin.MarginMath;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
@@ -33,8 +34,11 @@ import org.agrona.collections.Long2ObjectHashMap;
 public final class Holder {
     private static final long DEMAND_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
-    /** The desired idle amount lasts about this many refill times at the recent net demand. */
-    private static final int REFILL_TIMES_COVERED = 4;
+    /** Demand is forecast over the measured refill time plus this many windows. */
+    private static final int SAFETY_WINDOW_COUNT = 4;
+
+    /** A refill is sized as this multiple of the forecast. */
+    private static final int REFILL_DEMAND_FACTOR = 4;
 
     private static final int INITIAL_TABLE_CAPACITY = 1 << 12;
 
@@ -59,6 +63,7 @@ public final class Holder {
     private long meanRefillTimeNs;
     private long nowNs;
     private long demandWindow;
+    private int forecastWindowCount;
 
     public Holder(
             int group,
@@ -78,6 +83,7 @@ public final class Holder {
     public void beginEntry(long nowNs) {
         this.nowNs = nowNs;
         demandWindow = nowNs / DEMAND_WINDOW_NS;
+        forecastWindowCount = SAFETY_WINDOW_COUNT + (int) (meanRefillTimeNs / DEMAND_WINDOW_NS);
     }
 
     /** Returns the slice of {@code resource}, deriving its opening amount on first use. */
@@ -93,7 +99,7 @@ public final class Holder {
             return false;
         }
         slice.take(amount, demandWindow);
-        if (slice.idle < slice.lowWaterMark) {
+        if (needsRefill(slice)) {
             markDirty(slice);
         }
         return true;
@@ -110,6 +116,20 @@ public final class Holder {
         parkedClaims.add(new Claim(claimId, slice, amount, deadlineNs));
         markDirty(slice);
         return ClaimResult.PENDING;
+    }
+
+    /**
+     * Announces a claim that is queued behind a parked one. Without this, a busy account would discover its empty slices
+     * one round trip after another.
+     */
+    public void anticipate(Slice slice, long amount) {
+        slice.addDemand(amount, demandWindow);
+        if (slice.netDemand > slice.idle && slice.denialThreshold == Slice.NO_DENIAL) {
+            slice.refillCeiling = Long.MAX_VALUE;
+        }
+        if (needsRefill(slice)) {
+            markDirty(slice);
+        }
     }
 
     /** Withdraws a pending claim. The listener is not called for it. */
@@ -245,8 +265,7 @@ public final class Holder {
             completeRequest(slice);
         }
         grantParkedClaims(slice);
-        // After a short grant the next early request waits until half of the rest is used, which bounds their number.
-        slice.lowWaterMark = Math.min(policy.getLowWaterMark(slice.allowance), slice.idle / 2);
+        slice.refillCeiling = slice.idle - slice.idle / 3;
         markDirty(slice);
     }
 
@@ -302,24 +321,32 @@ public final class Holder {
         }
         // A smaller claim replaces the request in flight, which may be waiting for an unreachable holder.
         boolean isDue = slice.requestTimeNs == Slice.NO_REQUEST
-                ? (requiredAmount > 0 && policy.requestsOnMiss()) || slice.idle < slice.lowWaterMark
+                ? (requiredAmount > 0 && policy.requestsOnMiss()) || needsRefill(slice)
                 : smallestClaim < slice.requestedClaim;
         if (!isDue) {
             return;
         }
-        long demand = SaturatingMath.add(slice.getNetDemand(demandWindow), requiredAmount);
-        int windowsPerRefill = 1 + (int) (meanRefillTimeNs / DEMAND_WINDOW_NS);
+        long demand = SaturatingMath.add(getExpectedDemand(slice), requiredAmount);
         writer.begin(requestEncoder)
                 .resource(slice.resource)
                 .requiredAmount(requiredAmount)
-                .smallestClaim(claims.isEmpty() ? slice.lastClaim : smallestClaim)
-                .desiredIdle(SaturatingMath.multiply(demand, REFILL_TIMES_COVERED * windowsPerRefill))
+                .smallestClaim(claims.isEmpty() ? slice.peakClaim : smallestClaim)
+                .desiredIdle(MarginMath.multiplySaturated(demand, REFILL_DEMAND_FACTOR))
                 .idleAmount(slice.idle)
                 .epoch(epoch);
         writer.send(getShardGroup(slice), requestEncoder);
         slice.requestTimeNs = nowNs;
         slice.requestedClaim = smallestClaim;
         requestCount++;
+    }
+
+    private boolean needsRefill(Slice slice) {
+        return slice.idle < slice.refillCeiling
+                && slice.idle < policy.getLowWaterMark(slice.allowance, getExpectedDemand(slice));
+    }
+
+    private long getExpectedDemand(Slice slice) {
+        return slice.getExpectedDemand(demandWindow, forecastWindowCount);
     }
 
     private void completeRequest(Slice slice) {
@@ -341,7 +368,7 @@ public final class Holder {
         Slice slice = new Slice(resource);
         slice.idle = getOpeningAmount(resource);
         slice.allowance = policy.getAllowance(slice.idle, 0);
-        slice.lowWaterMark = policy.getLowWaterMark(slice.allowance);
+        slice.refillCeiling = slice.idle - slice.idle / 8;
         addSlice(slice);
         return slice;
     }

@@ -22,6 +22,7 @@ final class Loan {
     /** The most that can be idle at the holder. It exceeds the allowance until the holder has answered a cut. */
     long idleLimit;
 
+    long busyUntilNs;
     long returnedTotal;
     long denialThreshold = NO_DENIAL;
     int allocationNumber;
@@ -58,6 +59,7 @@ final class Loan {
         output.writeBoolean(hasProtocolState);
         if (hasProtocolState) {
             output.writeLong(idleLimit);
+            output.writeLong(busyUntilNs);
             output.writeLong(returnedTotal);
             output.writeLong(denialThreshold);
             output.writeInt(allocationNumber);
@@ -74,6 +76,7 @@ final class Loan {
         loan.idleLimit = loan.allowance;
         if (input.readBoolean()) {
             loan.idleLimit = input.readLong();
+            loan.busyUntilNs = input.readLong();
             loan.returnedTotal = input.readLong();
             loan.denialThreshold = input.readLong();
             loan.allocationNumber = input.readInt();

@@ -16,6 +16,9 @@ final class Rebalancer {
     /** How long the next step waits for the answers to a cut, when some holder gives none. */
     private static final long CUT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** How long after a grant its holder is exempt from cuts, though not from sweeps. */
+    private static final long BUSY_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** How long slices stay empty after a sweep that ended in a denial, which limits the rate of sweeps. */
     private static final long EXHAUSTED_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -88,9 +91,11 @@ final class Rebalancer {
             return !keepsWaiting;
         }
         long required = Math.min(request.requiredAmount(), grantable);
-        long level = policy.getRefillLevel(grantable - required, countGateways(pool), request.desiredIdle());
+        long spare = grantable - required + request.idleAmount();
+        long level = policy.getRefillLevel(spare, countGateways(pool), request.desiredIdle());
         long amount = required + Math.max(0, level - request.idleAmount());
         pool.claimSize = request.smallestClaim();
+        loan.busyUntilNs = nowNs + BUSY_DURATION_NS;
         if (nowNs < pool.exhaustedUntilNs) {
             // The holder uses what it can at once. The rest counts as available until it answers.
             loan.idleLimit = SaturatingMath.add(loan.idleLimit, amount);
@@ -138,16 +143,20 @@ final class Rebalancer {
         }
     }
 
+    /** Cuts the largest allowances among the holders that have stopped asking, where unused credit collects. */
     private void protectReserve(Pool pool, long nowNs) {
         long allowanceTotal = 0;
+        long reducedAllowance = policy.getAllowance(0, pool.claimSize);
         for (Loan loan : pool.loans) {
             allowanceTotal = SaturatingMath.add(allowanceTotal, loan.allowance);
+            if (nowNs >= loan.busyUntilNs) {
+                reducedAllowance = Math.max(reducedAllowance, loan.allowance / CUT_FACTOR);
+            }
         }
         if (policy.isReserveLow(pool.getGrantable(), allowanceTotal)) {
-            long minAllowance = policy.getAllowance(0, pool.claimSize);
             for (Loan loan : pool.loans) {
-                if (loan.allowance / 2 > minAllowance && !loan.isCutUnanswered()) {
-                    cutAllowance(pool, loan, Math.max(minAllowance, loan.allowance / CUT_FACTOR), nowNs);
+                if (loan.allowance / 2 > reducedAllowance && nowNs >= loan.busyUntilNs) {
+                    cutAllowance(pool, loan, reducedAllowance, nowNs);
                 }
             }
         }

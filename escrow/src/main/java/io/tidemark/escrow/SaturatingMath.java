@@ -8,8 +8,4 @@ final class SaturatingMath {
         long sum = first + second;
         return sum < 0 ? Long.MAX_VALUE : sum;
     }
-
-    static long multiply(long value, int factor) {
-        return value > Long.MAX_VALUE / factor ? Long.MAX_VALUE : value * factor;
-    }
 }

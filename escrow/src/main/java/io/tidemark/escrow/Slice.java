@@ -1,5 +1,6 @@
 package io.tidemark.escrow;
 
+import io.tidemark.margin.MarginMath;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -11,9 +12,14 @@ public final class Slice {
 
     // The order path touches only the first six fields, which the JVM lays out in this order.
     long idle;
-    long lowWaterMark;
+
+    /** An early request needs less idle than this. It falls with each short grant, which bounds their number. */
+    long refillCeiling;
+
     long allowance;
-    long lastClaim;
+
+    /** The largest recent claim. */
+    long peakClaim;
 
     /** Claims less releases, never below 0, and halved in each demand window. */
     long netDemand;
@@ -53,8 +59,12 @@ public final class Slice {
 
     void take(long amount, long currentWindow) {
         idle -= amount;
-        lastClaim = amount;
-        netDemand = getNetDemand(currentWindow) + amount;
+        peakClaim = Math.max(amount, peakClaim - (peakClaim >> 4));
+        addDemand(amount, currentWindow);
+    }
+
+    void addDemand(long amount, long currentWindow) {
+        netDemand = SaturatingMath.add(getNetDemand(currentWindow), amount);
         demandWindow = currentWindow;
     }
 
@@ -62,18 +72,25 @@ public final class Slice {
         return netDemand >> Math.min(currentWindow - demandWindow, Long.SIZE - 1);
     }
 
+    /** Returns what the slice needs during {@code windowCount} demand windows. One large claim is not a trend. */
+    long getExpectedDemand(long currentWindow, int windowCount) {
+        long trend = Math.max(0, getNetDemand(currentWindow) - peakClaim);
+        return SaturatingMath.add(MarginMath.multiplySaturated(trend, windowCount), peakClaim);
+    }
+
     /** Returns down to half of the allowance, so that the next releases cause no further message. */
     void enforceAllowance() {
         if (idle > allowance) {
             returning += idle - allowance / 2;
             idle = allowance / 2;
+            refillCeiling = Math.min(refillCeiling, idle);
         }
     }
 
     /** Forgets all credit and protocol state, as at the start of an epoch. */
     void reset() {
         idle = 0;
-        lowWaterMark = 0;
+        refillCeiling = 0;
         allowance = 0;
         returning = 0;
         returnedTotal = 0;
@@ -87,9 +104,9 @@ public final class Slice {
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(resource);
         output.writeLong(idle);
-        output.writeLong(lowWaterMark);
+        output.writeLong(refillCeiling);
         output.writeLong(allowance);
-        output.writeLong(lastClaim);
+        output.writeLong(peakClaim);
         output.writeLong(netDemand);
         output.writeLong(demandWindow);
         output.writeLong(returnedTotal);
@@ -102,9 +119,9 @@ public final class Slice {
     static Slice readSnapshot(DataInput input) throws IOException {
         Slice slice = new Slice(input.readLong());
         slice.idle = input.readLong();
-        slice.lowWaterMark = input.readLong();
+        slice.refillCeiling = input.readLong();
         slice.allowance = input.readLong();
-        slice.lastClaim = input.readLong();
+        slice.peakClaim = input.readLong();
         slice.netDemand = input.readLong();
         slice.demandWindow = input.readLong();
         slice.returnedTotal = input.readLong();

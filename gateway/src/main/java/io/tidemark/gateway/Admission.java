@@ -57,6 +57,17 @@ final class Admission {
         return true;
     }
 
+    /** Prepares the credit for a request that is queued behind another one. It decides nothing. */
+    void anticipate(Request request, AccountState account) {
+        if (!request.isReplace && request.isOpening && validateNewOrder(request, account) == Reason.NONE) {
+            long freezePrice = contracts.selectFreezePrice(request.contract, request.price);
+            long cents = MarginMath.multiplySaturated(
+                    request.quantity, contracts.computeLotMargin(request.contract, freezePrice));
+            credit.anticipate(
+                    account, contracts.getContract(request.contract), request.isBuy, (int) request.quantity, cents);
+        }
+    }
+
     void reject(Request request, AccountState account, Reason reason) {
         credit.abandon(request.pins, account);
         if (request.isReplace) {

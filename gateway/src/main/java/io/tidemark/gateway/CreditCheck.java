@@ -74,6 +74,16 @@ final class CreditCheck {
         return outcome;
     }
 
+    /** Announces the credit that a queued order will claim, so that its slices are refilled while it waits. */
+    void anticipate(AccountState account, Contract contract, boolean isLong, int lots, long cents) {
+        long weightedLots = (long) lots * contract.weight();
+        holder.anticipate(account.member.limits.getSlice(contract.product(), isLong), weightedLots);
+        if (account.groupLimits != null) {
+            holder.anticipate(account.groupLimits.getSlice(contract.product(), isLong), weightedLots);
+        }
+        holder.anticipate(account.member.getFundsSlice(), cents);
+    }
+
     /** Takes {@code cents} if that is possible without waiting. */
     boolean tryAcquireFunds(AccountState account, long cents) {
         return leases.areHeld(account)

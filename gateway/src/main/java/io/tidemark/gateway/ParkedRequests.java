@@ -62,6 +62,9 @@ final class ParkedRequests {
             admission.reject(request, account, Reason.OVERLOADED);
             return true;
         }
+        if (account.queue != null) {
+            admission.anticipate(request, account);
+        }
         enqueue(request, account);
         scheduleLeaseTimeout(account);
         return false;

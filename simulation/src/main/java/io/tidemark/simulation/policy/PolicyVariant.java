@@ -47,8 +47,8 @@ public enum PolicyVariant {
         }
 
         @Override
-        public long getLowWaterMark(long allowance) {
-            return includes(EARLY_REFILL) ? production.getLowWaterMark(allowance) : 0;
+        public long getLowWaterMark(long allowance, long expectedDemand) {
+            return includes(EARLY_REFILL) ? production.getLowWaterMark(allowance, 0) : 0;
         }
 
         @Override

@@ -14,6 +14,10 @@ final class Funding {
     private static final int LIMIT_HEADROOM_FACTOR = 2;
     private static final long LIMIT_GRANULARITY = 1_000;
 
+    // In weighted lots.
+    private static final long LARGEST_ORDINARY_ORDER = 200;
+    private static final long LARGEST_QUOTE = 500;
+
     private Funding() {}
 
     /** Returns the reference data of {@code exchange} with final equities and limits. */
@@ -27,14 +31,27 @@ final class Funding {
             builder.setEquity(population.getMember(member).name(), Math.max(equityCents, openingRequirements[member]));
         }
         String marketMaker = population.getMember(Population.MARKET_MAKER).name();
+        long roomOrders = (long) pattern.options.limitRoomOrders() * pattern.options.gatewayCount();
         for (int product = 0; product < population.getProductCount(); product++) {
             String name = population.getProduct(product).name();
-            long memberLimit =
-                    chooseLimit(usage, LimitScope.MEMBER, IntStream.range(1, population.getMemberCount()), product);
-            long groupLimit =
-                    chooseLimit(usage, LimitScope.GROUP, IntStream.range(0, population.getGroupCount()), product);
-            long marketMakerLimit =
-                    chooseLimit(usage, LimitScope.MEMBER, IntStream.of(Population.MARKET_MAKER), product);
+            long memberLimit = chooseLimit(
+                    usage,
+                    LimitScope.MEMBER,
+                    IntStream.range(1, population.getMemberCount()),
+                    product,
+                    roomOrders * LARGEST_ORDINARY_ORDER);
+            long groupLimit = chooseLimit(
+                    usage,
+                    LimitScope.GROUP,
+                    IntStream.range(0, population.getGroupCount()),
+                    product,
+                    roomOrders * LARGEST_ORDINARY_ORDER);
+            long marketMakerLimit = chooseLimit(
+                    usage,
+                    LimitScope.MEMBER,
+                    IntStream.of(Population.MARKET_MAKER),
+                    product,
+                    roomOrders * LARGEST_QUOTE);
             new ReferenceUpdate.SetDefaultLimit(LimitScope.MEMBER, name, memberLimit).applyTo(builder);
             new ReferenceUpdate.SetDefaultLimit(LimitScope.GROUP, name, groupLimit).applyTo(builder);
             builder.setLimit(LimitScope.MEMBER, marketMaker, name, marketMakerLimit);
@@ -42,10 +59,10 @@ final class Funding {
         return builder.build();
     }
 
-    private static long chooseLimit(Usage usage, LimitScope scope, IntStream owners, int product) {
+    private static long chooseLimit(Usage usage, LimitScope scope, IntStream owners, int product, long roomLots) {
         long peakLots = owners.mapToLong(owner -> usage.getPeakLots(scope, owner, product))
                 .max()
                 .orElse(0);
-        return (peakLots * LIMIT_HEADROOM_FACTOR / LIMIT_GRANULARITY + 1) * LIMIT_GRANULARITY;
+        return ((peakLots * LIMIT_HEADROOM_FACTOR + roomLots) / LIMIT_GRANULARITY + 1) * LIMIT_GRANULARITY;
     }
 }

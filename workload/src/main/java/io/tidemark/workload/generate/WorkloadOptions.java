@@ -8,6 +8,7 @@ import java.time.Duration;
  *
  * @param ordersPerSecond the mean rate of new orders; cancels, replaces and a scenario's scripted rows come on top
  * @param utilizationPercent the market maker's peak use of funds, as a share of its equity
+ * @param limitRoomOrders position limits are twice their peak use plus this many of the largest orders per gateway
  * @param quoteLifetime the mean time from one of the market maker's orders to its cancel
  * @param firstOrderId the first order id of each account and the first transfer id
  */
@@ -22,6 +23,7 @@ public record WorkloadOptions(
         int ordersPerSecond,
         Duration duration,
         int utilizationPercent,
+        int limitRoomOrders,
         Duration quoteLifetime,
         long firstOrderId) {
     private static final long MAX_ORDER_COUNT = 500_000_000;
@@ -41,6 +43,7 @@ public record WorkloadOptions(
                 "duration in ms", duration.toMillis(), 100, Duration.ofDays(1).toMillis());
         Bounds.checkRange("rate * duration", ordersPerSecond * duration.toMillis() / 1_000, 1, MAX_ORDER_COUNT);
         Bounds.checkRange("utilization", utilizationPercent, 1, 200);
+        Bounds.checkRange("limit room", limitRoomOrders, 0, 1_000_000);
         Bounds.checkRange("quote lifetime in ms", quoteLifetime.toMillis(), 1, 60_000);
         Bounds.checkRange("first order id", firstOrderId, 1, Long.MAX_VALUE / 2);
     }
@@ -74,6 +77,7 @@ public record WorkloadOptions(
         private int ordersPerSecond;
         private Duration duration;
         private int utilizationPercent = 70;
+        private int limitRoomOrders = 16;
         private Duration quoteLifetime;
         private long firstOrderId = 1;
 
@@ -129,6 +133,11 @@ public record WorkloadOptions(
             return this;
         }
 
+        public Builder limitRoomOrders(int value) {
+            limitRoomOrders = value;
+            return this;
+        }
+
         public Builder quoteLifetime(Duration value) {
             quoteLifetime = value;
             return this;
@@ -152,6 +161,7 @@ public record WorkloadOptions(
                     ordersPerSecond,
                     duration,
                     utilizationPercent,
+                    limitRoomOrders,
                     quoteLifetime,
                     firstOrderId);
         }
