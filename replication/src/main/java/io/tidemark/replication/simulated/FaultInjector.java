@@ -5,11 +5,14 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.replication.NodeIds;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Injects random, overlapping faults into a cluster. The only restriction is the system's fault model: at most one
@@ -20,6 +23,7 @@ public final class FaultInjector {
     private final RandomGenerator random;
     private final Consumer<String> trace;
     private final Map<Integer, SimulatedNode<?>> damagedNodeByGroup = new HashMap<>();
+    private final List<Runnable> activeBlocks = new ArrayList<>();
     private boolean isStopped;
 
     /** {@code trace} receives a description of each fault. */
@@ -62,8 +66,12 @@ public final class FaultInjector {
             case CRASH -> node.crashProcess();
             case POWER_LOSS -> node.losePower();
             case PAUSE -> node.pauseProcess();
-            case ISOLATION -> cluster.getNetwork().isolateNode(node.getId());
-            case ONE_WAY_PARTITION -> blockRandomLinks(node.getId());
+            case ISOLATION -> {
+                return startPartition(List.of(() -> cluster.getNetwork().isolateNode(node.getId())));
+            }
+            case ONE_WAY_PARTITION -> {
+                return startPartition(drawNodePartition(node.getId()));
+            }
             case BROKEN_CONNECTIONS -> breakRandomConnections(node.getId());
             case CLOCK_JUMP -> node.shiftClocks(durationNs, random.nextLong(-HOURS.toMicros(1), HOURS.toMicros(1)));
             case HANDOVER -> startHandover(node);
@@ -72,7 +80,9 @@ public final class FaultInjector {
             case FULL_DISK -> disk.setCapacity(disk.getUsedBytes());
             case GROUP_POWER_LOSS -> group.forEach(SimulatedNode::losePower);
             case GROUP_PAUSE -> group.forEach(SimulatedNode::pauseProcess);
-            case GROUP_PARTITION -> partitionGroup(NodeIds.getGroup(node.getId()));
+            case GROUP_PARTITION -> {
+                return startPartition(drawGroupPartition(NodeIds.getGroup(node.getId())));
+            }
             case WIPED_DISK -> damageDisk(node, disk::wipe);
             case FLIPPED_BIT -> damageDisk(node, disk::flipRandomBit);
             case TRUNCATED_FILE -> damageDisk(node, disk::truncateRandomFile);
@@ -84,39 +94,46 @@ public final class FaultInjector {
                 };
             }
         }
-        return switch (fault) {
-            case ISOLATION, ONE_WAY_PARTITION, GROUP_PARTITION -> cluster.getNetwork()::healPartitions;
-            case GROUP_POWER_LOSS, GROUP_PAUSE -> () -> group.forEach(FaultInjector::repairNode);
-            default -> () -> repairNode(node);
+        boolean affectsGroup = fault == Fault.GROUP_POWER_LOSS || fault == Fault.GROUP_PAUSE;
+        return affectsGroup ? () -> group.forEach(FaultInjector::repairNode) : () -> repairNode(node);
+    }
+
+    /** Runs {@code blocks}, and returns the action that undoes them and leaves the other partitions in place. */
+    private Runnable startPartition(List<Runnable> blocks) {
+        activeBlocks.addAll(blocks);
+        blocks.forEach(Runnable::run);
+        return () -> {
+            activeBlocks.removeAll(blocks);
+            cluster.getNetwork().healPartitions();
+            activeBlocks.forEach(Runnable::run);
         };
     }
 
-    private void blockRandomLinks(int node) {
-        for (int otherNode = 0; otherNode < cluster.getNodes().size(); otherNode++) {
-            switch (random.nextInt(3)) {
-                case 0 -> cluster.getNetwork().blockLink(node, otherNode);
-                case 1 -> cluster.getNetwork().blockLink(otherNode, node);
-                default -> {}
-            }
-        }
+    private List<Runnable> drawNodePartition(int node) {
+        SimulatedNetwork network = cluster.getNetwork();
+        return cluster.getNodes().stream()
+                .map(SimulatedNode::getId)
+                .flatMap(other ->
+                        Stream.<Runnable>of(() -> network.blockLink(node, other), () -> network.blockLink(other, node)))
+                .filter(block -> random.nextInt(3) == 0)
+                .toList();
+    }
+
+    private List<Runnable> drawGroupPartition(int group) {
+        boolean isTotal = random.nextBoolean();
+        return IntStream.range(0, cluster.getGroupCount())
+                .filter(other -> other != group)
+                .boxed()
+                .flatMap(other -> Stream.<Runnable>of(
+                        () -> cluster.blockGroupLink(group, other), () -> cluster.blockGroupLink(other, group)))
+                .filter(block -> isTotal || random.nextBoolean())
+                .toList();
     }
 
     private void breakRandomConnections(int node) {
         for (int otherNode = 0; otherNode < cluster.getNodes().size(); otherNode++) {
             if (random.nextBoolean()) {
                 cluster.getNetwork().breakConnection(node, otherNode);
-            }
-        }
-    }
-
-    private void partitionGroup(int group) {
-        boolean isTotal = random.nextBoolean();
-        for (int otherGroup = 0; otherGroup < cluster.getGroupCount(); otherGroup++) {
-            if (otherGroup != group && (isTotal || random.nextBoolean())) {
-                cluster.blockGroupLink(group, otherGroup);
-            }
-            if (otherGroup != group && (isTotal || random.nextBoolean())) {
-                cluster.blockGroupLink(otherGroup, group);
             }
         }
     }

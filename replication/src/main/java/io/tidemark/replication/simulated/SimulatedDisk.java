@@ -13,6 +13,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -41,6 +42,7 @@ public final class SimulatedDisk implements Disk {
     private boolean isNextSyncFailing;
     private long remainingOperationCount = Long.MAX_VALUE;
     private long crashCount;
+    private boolean wasDamaged;
     private long syncCount;
     private @Nullable IOException failure;
 
@@ -78,6 +80,21 @@ public final class SimulatedDisk implements Disk {
         return syncCount;
     }
 
+    /** Returns whether some file would still contain {@code bytes} after a power loss. */
+    public boolean hasSynced(byte[] bytes) {
+        return durableFiles.values().stream().anyMatch(file -> file.hasSynced(bytes));
+    }
+
+    /** Like {@link #hasSynced}, but searches only what the latest sync of each file covered. */
+    public boolean hasSyncedRecently(byte[] bytes) {
+        return durableFiles.values().stream().anyMatch(file -> file.hasSyncedRecently(bytes));
+    }
+
+    /** Returns whether a fault has ever destroyed synced data. */
+    public boolean wasDamaged() {
+        return wasDamaged;
+    }
+
     public long getUsedBytes() {
         return files.values().stream().mapToLong(SimulatedFile::getSize).sum();
     }
@@ -110,6 +127,7 @@ public final class SimulatedDisk implements Disk {
 
     /** Ends the process and deletes all files. */
     public void wipe() {
+        wasDamaged = true;
         crashProcess();
         replaceFiles(Map.of());
     }
@@ -120,6 +138,7 @@ public final class SimulatedDisk implements Disk {
 
     /** Ends the process and rolls the directory back to {@code backup}. */
     public void restoreBackup(Backup backup) {
+        wasDamaged = true;
         crashProcess();
         replaceFiles(copyFiles(backup.files));
     }
@@ -130,6 +149,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     public void flipBit(String name, int position) {
+        wasDamaged = true;
         Objects.requireNonNull(files.get(name), name).flipBit(position, random.nextInt(Byte.SIZE));
     }
 
@@ -253,6 +273,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     private void damageRandomFile(Consumer<SimulatedFile> damage) {
+        wasDamaged = true;
         List<SimulatedFile> candidates =
                 files.values().stream().filter(file -> file.getSize() > 0).toList();
         if (!candidates.isEmpty()) {

@@ -14,6 +14,8 @@ final class SimulatedFile {
     private byte[] durableBytes = new byte[0];
     private int size;
     private int durableSize;
+    private int lastSyncStart;
+    private int lastSyncEnd;
 
     int getSize() {
         return size;
@@ -41,7 +43,29 @@ final class SimulatedFile {
         size = Math.max(size, end);
     }
 
+    /** Returns whether the medium holds {@code bytes} anywhere in this file. */
+    boolean hasSynced(byte[] bytes) {
+        return containsBytes(bytes, 0, durableSize);
+    }
+
+    /** Like {@link #hasSynced}, but searches only the range that the latest sync covered. */
+    boolean hasSyncedRecently(byte[] bytes) {
+        return containsBytes(bytes, lastSyncStart, Math.min(lastSyncEnd, durableSize));
+    }
+
+    private boolean containsBytes(byte[] bytes, int start, int end) {
+        for (int position = start; position + bytes.length <= end; position++) {
+            if (durableBytes[position] == bytes[0]
+                    && Arrays.equals(durableBytes, position, position + bytes.length, bytes, 0, bytes.length)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void sync() {
+        lastSyncStart = Math.max(0, dirtySectors.nextSetBit(0)) * SECTOR_LENGTH;
+        lastSyncEnd = dirtySectors.length() * SECTOR_LENGTH;
         dirtySectors.stream().forEach(sector -> copySector(sector, cachedBytes, durableBytes));
         dirtySectors.clear();
         durableSize = size;

@@ -47,7 +47,8 @@ public final class FaultSimulation {
         random = new SplittableRandom(seed);
         openingBooks = RandomExchange.createExchange(random.split());
         exchange = new SimulatedExchange(openingBooks, drawConfig(log));
-        workload = new RandomWorkload(random.split(), openingBooks.referenceData());
+        workload = new RandomWorkload(random.split(), exchange);
+        exchange.addCommitListener(new DurabilityCheck(exchange.getCluster()));
         if (random.nextBoolean()) {
             workload.enableOperatorCommands();
         }
@@ -69,7 +70,12 @@ public final class FaultSimulation {
         exchange.start();
         int maxFaultsPerPhase = faults.isEmpty() ? 0 : random.nextInt(1, 5);
         for (int phase = 0; phase < PHASE_COUNT; phase++) {
-            runPhase(random.nextInt(maxFaultsPerPhase + 1));
+            if (random.nextInt(PHASE_COUNT) == 0) {
+                loseGateway();
+            }
+            runPhase(
+                    drawDurationNs(Duration.ofMillis(1), Duration.ofSeconds(15)),
+                    random.nextInt(maxFaultsPerPhase + 1));
         }
         traceEvent("ending all faults");
         injector.healFaults();
@@ -78,10 +84,24 @@ public final class FaultSimulation {
         return counts;
     }
 
+    /** Brings a gateway back at about the time of its fence, which independent faults rarely do. */
+    private void loseGateway() {
+        long durationNs = drawDurationNs(Duration.ofSeconds(8), Duration.ofSeconds(13));
+        Fault fault = List.of(Fault.GROUP_PARTITION, Fault.GROUP_PAUSE, Fault.GROUP_POWER_LOSS)
+                .get(random.nextInt(3));
+        int gateway = random.nextInt(exchange.getLayout().gatewayCount());
+        long burstNs = MILLISECONDS.toNanos(20);
+        exchange.getCluster()
+                .getScheduler()
+                .schedule(burstNs / 2, () -> injector.injectFault(fault, gateway, durationNs));
+        addCount("faults", 1);
+        runPhase(burstNs, 0);
+        runPhase(durationNs, faults.isEmpty() ? 0 : random.nextInt(4));
+    }
+
     /** Sends requests at one rate, from a burst within a single commit to a trickle that outlasts a lease. */
-    private void runPhase(int faultCount) {
+    private void runPhase(long durationNs, int faultCount) {
         int requestCount = random.nextInt(1, 120);
-        long durationNs = drawDurationNs(Duration.ofMillis(1), Duration.ofSeconds(15));
         Scheduler scheduler = exchange.getCluster().getScheduler();
         int preferredGroup = random.nextInt(exchange.getLayout().getGroupCount());
         for (int index = 0; index < faultCount; index++) {
@@ -91,8 +111,7 @@ public final class FaultSimulation {
             scheduler.schedule(random.nextLong(durationNs), () -> injectFault(group));
         }
         for (int index = 0; index < requestCount; index++) {
-            scheduler.schedule(
-                    random.nextLong(durationNs), () -> calls.add(exchange.sendRequest(workload.drawRequest())));
+            scheduler.schedule(random.nextLong(durationNs), () -> calls.add(workload.sendRequest()));
         }
         scheduler.runFor(durationNs);
     }

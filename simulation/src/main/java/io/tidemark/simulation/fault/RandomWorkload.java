@@ -6,10 +6,13 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.simulation.Call;
 import io.tidemark.simulation.Request;
+import io.tidemark.simulation.SimulatedExchange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +29,9 @@ final class RandomWorkload {
     private final RandomGenerator random;
     private final ReferenceData data;
     private final List<Supplier<Request>> weightedGenerators = new ArrayList<>();
-    private final List<Request.NewOrder> orders = new ArrayList<>();
+    private final SimulatedExchange exchange;
+    private final List<Call> recentOrders = new ArrayList<>();
+    private final List<Call> accountAdditions = new ArrayList<>();
     private final int maxQuantity;
     private final int priceRangeTicks;
     private final int recentOrderCount;
@@ -34,9 +39,10 @@ final class RandomWorkload {
     private final double immediateProbability;
     private long lastId;
 
-    RandomWorkload(RandomGenerator random, ReferenceData data) {
+    RandomWorkload(RandomGenerator random, SimulatedExchange exchange) {
         this.random = random;
-        this.data = data;
+        this.exchange = exchange;
+        data = exchange.getReferenceData();
         maxQuantity = 1 << random.nextInt(5);
         priceRangeTicks = 1 << random.nextInt(7);
         recentOrderCount = 1 << random.nextInt(7);
@@ -54,12 +60,24 @@ final class RandomWorkload {
         addGenerator(1, () -> new Request.OperatorCommand("change-" + ++lastId, drawCommand()));
     }
 
-    Request drawRequest() {
-        return orders.isEmpty()
+    Call sendRequest() {
+        recentOrders.removeIf(call -> call.isAnswered() && call.getReason() != Reason.NONE);
+        Request request = recentOrders.isEmpty()
                 ? drawOrder()
                 : weightedGenerators
                         .get(random.nextInt(weightedGenerators.size()))
                         .get();
+        Call call = exchange.sendRequest(request);
+        if (request instanceof Request.NewOrder) {
+            recentOrders.add(call);
+            if (recentOrders.size() > recentOrderCount) {
+                recentOrders.remove(random.nextInt(recentOrderCount));
+            }
+        } else if (request instanceof Request.OperatorCommand change
+                && change.command() instanceof Command.AddAccounts) {
+            accountAdditions.add(call);
+        }
+        return call;
     }
 
     private void addGenerator(int weight, Supplier<Request> generator) {
@@ -74,8 +92,10 @@ final class RandomWorkload {
         int contract = random.nextInt(data.getContractCount());
         Effect closingEffect = random.nextBoolean() ? Effect.CLOSE : Effect.AUTO;
         boolean isImmediate = random.nextDouble() < immediateProbability;
-        var order = new Request.NewOrder(
-                random.nextInt(data.getAccountCount()),
+        int addedAccountCount =
+                (int) accountAdditions.stream().filter(Call::isAnswered).count();
+        return new Request.NewOrder(
+                random.nextInt(data.getAccountCount() + addedAccountCount),
                 ++lastId,
                 contract,
                 random.nextBoolean() ? Side.BUY : Side.SELL,
@@ -83,12 +103,13 @@ final class RandomWorkload {
                 drawQuantity(),
                 isImmediate && random.nextBoolean() ? Messages.NO_PRICE : drawPrice(contract, priceRangeTicks),
                 isImmediate ? TimeInForce.IOC : TimeInForce.DAY);
-        orders.add(order);
-        return order;
     }
 
     private Request drawCancel() {
         Request.NewOrder order = drawRecentOrder();
+        if (random.nextInt(4) > 0) {
+            recentOrders.removeIf(call -> call.getRequest().equals(order));
+        }
         return new Request.Cancel(order.account(), order.orderId());
     }
 
@@ -118,19 +139,25 @@ final class RandomWorkload {
         int account = random.nextInt(data.getAccountCount());
         int group = data.getAccountGroup(account);
         Scope scope = group != ReferenceData.NO_GROUP && random.nextBoolean() ? Scope.GROUP : Scope.MEMBER;
-        String owner = scope == Scope.GROUP
-                ? data.getGroupName(group)
-                : data.getMember(data.getAccountMember(account)).name();
-        return switch (random.nextInt(8)) {
+        String member = data.getMember(data.getAccountMember(account)).name();
+        String owner = scope == Scope.GROUP ? data.getGroupName(group) : member;
+        return switch (random.nextInt(9)) {
             case 0 -> new Command.Settle(List.of());
             case 1, 2 -> new Command.SetKillSwitch(scope, owner, random.nextInt(4) == 0);
             case 3, 4 -> new Command.SetMarginRate(product, random.nextInt(500, 4000));
+            case 5 ->
+                new Command.AddAccounts(List.of(new Command.NewAccount(
+                        "added-" + lastId,
+                        member,
+                        random.nextInt(data.getGatewayCount()),
+                        random.nextBoolean() ? "G" + random.nextInt(3) : null)));
             default -> new Command.SetPositionLimit(scope, owner, product, random.nextInt(100));
         };
     }
 
     private Request.NewOrder drawRecentOrder() {
-        return orders.get(orders.size() - 1 - random.nextInt(Math.min(recentOrderCount, orders.size())));
+        return (Request.NewOrder)
+                recentOrders.get(random.nextInt(recentOrders.size())).getRequest();
     }
 
     private long drawQuantity() {

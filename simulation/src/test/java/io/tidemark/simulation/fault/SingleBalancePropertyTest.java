@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.simulation.Call;
 import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
 import io.tidemark.simulation.SimulationConfig;
@@ -27,15 +28,17 @@ class SingleBalancePropertyTest {
     void clusterAnswersAsModelDoes(long seed) {
         var random = new SplittableRandom(seed);
         Exchange openingBooks = RandomExchange.createExchange(random);
-        var workload = new RandomWorkload(random, openingBooks.referenceData());
         var model = new SingleBalanceModel(openingBooks);
         var exchange = new SimulatedExchange(openingBooks, SimulationConfig.withSeed(seed)).start();
+        var workload = new RandomWorkload(random, exchange);
 
         for (int step = 0; step < 200; step++) {
-            Request request = workload.drawRequest();
+            Call call = workload.sendRequest();
+            Request request = call.getRequest();
             String context = "seed " + seed + ", step " + step + ", " + request;
             int eventCount = exchange.getEvents().size();
-            Reason answer = exchange.executeRequest(request);
+            exchange.waitUntil(context, call::isAnswered);
+            Reason answer = call.getReason();
             assertThat(answer).as(context).isEqualTo(model.predictAnswer(request));
 
             exchange.runFor(CORRECTION_CYCLE);

@@ -1,0 +1,44 @@
+package io.tidemark.simulation.fault;
+
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.simulated.SimulatedCluster;
+import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.simulation.CommitListener;
+import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
+
+/** Requires an entry's bytes to be synced on two disks at the instant at which a replica first acts on it. */
+final class DurabilityCheck implements CommitListener {
+    private static final int MAJORITY = 2;
+
+    private final SimulatedCluster<?> cluster;
+
+    DurabilityCheck(SimulatedCluster<?> cluster) {
+        this.cluster = cluster;
+    }
+
+    @Override
+    public void onCommit(int group, DirectBuffer buffer, int offset, int length) {
+        byte[] entry = new byte[length];
+        buffer.getBytes(offset, entry);
+        // The second search reads whole disks, so it runs only when the first is inconclusive.
+        if (countCopies(group, node -> node.getDisk().hasSyncedRecently(entry)) < MAJORITY) {
+            long copyCount = countCopies(
+                    group, node -> mayHaveLostCopy(node) || node.getDisk().hasSynced(entry));
+            Invariant.check(copyCount >= MAJORITY, "an entry is synced on a majority before it is applied", copyCount);
+        }
+    }
+
+    private long countCopies(int group, Predicate<SimulatedNode<?>> hasCopy) {
+        return cluster.getGroupNodes(group).stream()
+                .filter(hasCopy)
+                .limit(MAJORITY)
+                .count();
+    }
+
+    /** An acknowledgement may still be in flight when its sender's disk is damaged. */
+    private static boolean mayHaveLostCopy(SimulatedNode<?> node) {
+        return node.getDisk().wasDamaged()
+                && (!node.isRunning() || node.getReplica().isRecovering());
+    }
+}
