@@ -1,6 +1,7 @@
 package io.tidemark.workload.replay;
 
 import static io.tidemark.workload.history.HistoryRow.ABSENT;
+import static io.tidemark.workload.history.HistoryRow.keepIf;
 
 import io.tidemark.client.core.Directory;
 import io.tidemark.protocol.wire.AccountEventDecoder;
@@ -101,7 +102,7 @@ final class HistoryRecorder implements Closeable {
         Reason reason = kind == SENT ? Reason.NONE : Reason.get(readEnumValue());
         HistoryType type =
                 kind == SENT ? HistoryType.fromAction(action) : HistoryType.fromAnswer(action, reason != Reason.NONE);
-        return convertRequest(row, type, reason, timeUs, scheduledUs);
+        return HistoryRow.fromTape(tape, row, type, reason, timeUs, scheduledUs, this::findMemberName);
     }
 
     @Override
@@ -139,33 +140,6 @@ final class HistoryRecorder implements Closeable {
                 /* freezePrice= */ spool.readLong());
     }
 
-    private HistoryRow convertRequest(int row, HistoryType type, Reason reason, long timeUs, long scheduledUs) {
-        Action action = tape.getAction(row);
-        boolean isNew = action == Action.NEW;
-        boolean isMark = action == Action.MARK;
-        boolean isTransfer = action == Action.DEPOSIT || action == Action.WITHDRAW;
-        boolean hasQuantity = isNew || action == Action.REPLACE;
-        String account = isMark || isTransfer ? "" : tape.getAccountNames().getName(tape.getAccount(row));
-        return new HistoryRow(
-                timeUs,
-                type,
-                account,
-                isTransfer ? tape.getMemberNames().getName(tape.getMember(row)) : findMemberName(account),
-                /* sequence= */ ABSENT,
-                keepIf(!isMark, tape.getOrderId(row)),
-                /* tradeId= */ ABSENT,
-                isNew || isMark ? tape.getContractNames().getName(tape.getContract(row)) : "",
-                isNew ? tape.getSide(row) : Side.NULL_VAL,
-                isNew && type.isSent() ? tape.getEffect(row) : Effect.NULL_VAL,
-                keepIf(hasQuantity, tape.getQuantity(row)),
-                keepIf(hasQuantity || isMark, tape.getPrice(row)),
-                keepIf(isTransfer, tape.getAmountCents(row)),
-                reason,
-                isNew ? tape.getTimeInForce(row) : TimeInForce.NULL_VAL,
-                scheduledUs,
-                /* freezePrice= */ ABSENT);
-    }
-
     private String findMemberName(String accountName) {
         Directory.Account account = directory.findAccount(accountName);
         return account == null ? "" : account.member().name();
@@ -184,9 +158,5 @@ final class HistoryRecorder implements Closeable {
 
     private short readEnumValue() throws IOException {
         return (short) spool.readLong();
-    }
-
-    private static long keepIf(boolean isPresent, long value) {
-        return isPresent ? value : ABSENT;
     }
 }
