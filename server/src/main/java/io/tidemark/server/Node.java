@@ -66,6 +66,9 @@ public final class Node implements AutoCloseable {
                     .formatted(config.name(), topology.clusterId(), openingDigest);
             addResource(new DataDirectoryLock(config.dataDirectory(), owner));
             AdminJson.warmUp(topology.layout().getRole(config.getGroup()));
+            if (tlsContext != null) {
+                TlsWarmUp.runHandshake(tlsContext);
+            }
             loop = addResource(new EventLoop());
             network = createNetwork(credentials, openingDigest);
             service = openService();

@@ -10,6 +10,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * TLS over a non-blocking socket. The public-key steps of a handshake take milliseconds, so they run on a background
@@ -35,20 +36,21 @@ final class TlsTransport extends Transport {
     private final ByteBuffer encryptedOutput;
 
     private volatile boolean isTaskRunning;
+    private @Nullable SSLException startFailure;
+    private boolean hasStarted;
 
     /** Set from the start of a handshake task until the first read after its end. The engine is not used meanwhile. */
     private boolean isAwaitingTask;
 
     private boolean hasBufferedInput;
 
-    TlsTransport(SelectionKey key, SSLEngine engine) throws SSLException {
+    TlsTransport(SelectionKey key, SSLEngine engine) {
         super(key);
         this.engine = engine;
         engine.setEnabledProtocols(new String[] {Tls.PROTOCOL});
         maxRecordLength = engine.getSession().getPacketBufferSize();
         encryptedInput = ByteBuffer.allocate(RECORDS_PER_BUFFER * maxRecordLength);
         encryptedOutput = ByteBuffer.allocate(RECORDS_PER_BUFFER * maxRecordLength);
-        engine.beginHandshake();
     }
 
     @Override
@@ -113,6 +115,14 @@ final class TlsTransport extends Transport {
 
     /** Runs the handshake steps that need no input. Returns false if the engine waits for a task or a full socket. */
     private boolean advanceHandshake() throws IOException {
+        if (!hasStarted) {
+            hasStarted = true;
+            startTask(this::beginHandshake);
+            return false;
+        }
+        if (startFailure != null) {
+            throw startFailure;
+        }
         while (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
             if (encryptedOutput.remaining() < maxRecordLength && !writeRecords()) {
                 return false;
@@ -123,12 +133,24 @@ final class TlsTransport extends Transport {
         if (engine.getHandshakeStatus() != HandshakeStatus.NEED_TASK) {
             return true;
         }
-        Runnable task = engine.getDelegatedTask();
+        startTask(engine.getDelegatedTask());
+        return false;
+    }
+
+    /** Runs as a task, because a client generates its key shares here. */
+    private void beginHandshake() {
+        try {
+            engine.beginHandshake();
+        } catch (SSLException e) {
+            startFailure = e;
+        }
+    }
+
+    private void startTask(Runnable task) {
         isAwaitingTask = true;
         isTaskRunning = true;
         key.interestOps(0);
         HANDSHAKE_EXECUTOR.execute(() -> runTask(task));
-        return false;
     }
 
     private void runTask(Runnable task) {
