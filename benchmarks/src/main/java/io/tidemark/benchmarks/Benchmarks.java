@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks;
 
+import io.tidemark.benchmarks.channels.ChannelsCommand;
 import io.tidemark.benchmarks.floor.FloorCommand;
 import io.tidemark.benchmarks.peer.PeerCommand;
 import io.tidemark.cli.Tidemark;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             FloorCommand.class,
             PeerCommand.class,
+            ChannelsCommand.class,
             HelpCommand.class,
         })
 public final class Benchmarks {

@@ -16,7 +16,7 @@ final class SequenceCluster {
     final SimulatedCluster<SequenceMachine> simulation;
 
     SequenceCluster(UnaryOperator<ReplicaConfig> configure) {
-        this(1, LogImplementation.MICRORAFT, configure);
+        this(1, LogImplementation.RAFT, configure);
     }
 
     SequenceCluster(long seed, LogImplementation implementation, UnaryOperator<ReplicaConfig> configure) {

@@ -1,7 +1,6 @@
 package io.tidemark.replication;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import io.tidemark.protocol.base.Invariant;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -18,6 +17,7 @@ final class SequenceMachine implements StateMachine {
     final long[] receivedCounts = new long[GROUP_COUNT];
     long historyHash;
     long expiredTimerCount;
+    private final UnsafeBuffer message = new UnsafeBuffer(new byte[Outbox.MAX_MESSAGE_LENGTH]);
     private long logTimeNs;
     private long deadlineNs = NO_DEADLINE;
 
@@ -42,7 +42,7 @@ final class SequenceMachine implements StateMachine {
 
     @Override
     public void beginEntry(long entryTimeNs, long wallTimeUs) {
-        assertThat(entryTimeNs).isGreaterThanOrEqualTo(logTimeNs);
+        Invariant.check(entryTimeNs >= logTimeNs, "log time does not decrease", entryTimeNs, logTimeNs);
         logTimeNs = entryTimeNs;
         addToHistory(entryTimeNs ^ wallTimeUs);
     }
@@ -60,16 +60,17 @@ final class SequenceMachine implements StateMachine {
             return;
         }
         addToHistory(outbox.isResponsive(group) ? 1 : 0);
-        var message = new UnsafeBuffer(new byte[buffer.getInt(offset + 8)]);
+        int messageLength = buffer.getInt(offset + 8);
         for (int index = 0; index < buffer.getInt(offset + 4); index++) {
-            message.putLong(message.capacity() - Long.BYTES, sentCounts[group]++);
-            outbox.send(group, message, 0, message.capacity());
+            message.putLong(messageLength - Long.BYTES, sentCounts[group]++);
+            outbox.send(group, message, 0, messageLength);
         }
     }
 
     @Override
     public void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
-        assertThat(buffer.getLong(offset + length - Long.BYTES)).isEqualTo(receivedCounts[sourceGroup]++);
+        long sequence = buffer.getLong(offset + length - Long.BYTES);
+        Invariant.check(sequence == receivedCounts[sourceGroup]++, "messages arrive once and in order", sequence);
         addToHistory(sourceGroup);
     }
 

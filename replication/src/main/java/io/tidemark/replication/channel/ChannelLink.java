@@ -48,10 +48,12 @@ final class ChannelLink {
         sendPacket(node, ChannelPacket.PROBE, 0);
     }
 
-    /** Makes the network reconnect to the peer's leader even if nothing new is to be sent. */
+    /** Makes the network reconnect to the peer's leader, or to all its nodes while messages wait for a leader. */
     void onDisconnected(int node) {
         if (peerLeader != null && peerLeader.node() == node) {
             pendingFlags |= ChannelPacket.PROBE;
+        } else if (peerLeader == null && sender.hasUnacknowledgedMessages()) {
+            sendPacket(node, ChannelPacket.PROBE, 0);
         }
     }
 

@@ -34,6 +34,10 @@ final class ChannelSender {
         return nextPosition;
     }
 
+    boolean hasUnacknowledgedMessages() {
+        return ackPosition < backlog.getEndPosition();
+    }
+
     void onAck(long position) {
         // If this leader has been deposed, the peer may acknowledge bytes that only the successor has produced.
         ackPosition = Math.max(ackPosition, Math.min(position, backlog.getEndPosition()));
