@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             ReplayCommand.class,
             MembersCommand.class,
             MergeCommand.class,
+            AuditCommand.class,
             HelpCommand.class,
         })
 public final class Tidemark {

@@ -178,6 +178,10 @@ public final class Lender {
         }
     }
 
+    public int getFirstUnfencedEpoch(int holder) {
+        return firstUnfencedEpoch[holder];
+    }
+
     /** Is true for epoch 0, which has the derived slices. */
     public boolean hasLent(int holder, int epoch) {
         return lastLentEpoch[holder] >= epoch;

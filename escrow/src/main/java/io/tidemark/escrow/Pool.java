@@ -105,6 +105,15 @@ public final class Pool {
         return loan == null ? 0 : loan.outstanding;
     }
 
+    /** The amount that one epoch of one holder has outstanding. */
+    public record LoanBalance(int holder, int epoch, long outstanding) {}
+
+    public List<LoanBalance> listLoans() {
+        return loans.stream()
+                .map(loan -> new LoanBalance(loan.holder, loan.epoch, loan.outstanding))
+                .toList();
+    }
+
     /** Returns whether {@code holder} has nothing idle, so that its outstanding amount is frozen or in transit. */
     public boolean isSwept(int holder) {
         return loans.stream().allMatch(loan -> loan.holder != holder || loan.getRecoverable() == 0);

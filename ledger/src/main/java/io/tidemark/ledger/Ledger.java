@@ -4,6 +4,7 @@ import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.GroupLayout;
@@ -216,6 +217,28 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     /** Returns the pool of a resource that this shard owns, for checks of conservation. Changes no state. */
     public Pool peekPool(long resource) {
         return shard.lender.peekPool(resource);
+    }
+
+    public int getFirstUnfencedEpoch(int gateway) {
+        return shard.lender.getFirstUnfencedEpoch(gateway);
+    }
+
+    public int getTradingDay() {
+        return settlement.getTradingDay();
+    }
+
+    public long getMark(int contract) {
+        return marks.getPrice(contract);
+    }
+
+    /** Returns the positions of the accounts whose members this shard owns, for reads only. */
+    public PositionStore getPositions() {
+        return members.getAccountPositions();
+    }
+
+    /** Returns the cash of a member that this shard owns. */
+    public long getCash(int member) {
+        return members.getMember(member).getCash();
     }
 
     /** Returns the pools that have been used. */

@@ -1,5 +1,6 @@
 package io.tidemark.margin;
 
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.base.InvalidInputException;
@@ -62,6 +63,13 @@ public record Contract(
     /** Returns the price at which a market order freezes: the daily limit that is larger in absolute value. */
     public long getMarketFreezePrice() {
         return MarginMath.selectFreezePrice(upperLimit, lowerLimit);
+    }
+
+    /** Returns the price at which an order freezes. {@code limitPrice} is {@code NO_PRICE} for a market order. */
+    public long selectFreezePrice(long limitPrice, long mark) {
+        return limitPrice == Messages.NO_PRICE
+                ? getMarketFreezePrice()
+                : MarginMath.selectFreezePrice(limitPrice, mark);
     }
 
     long computeTickValue() {

@@ -7,7 +7,6 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.workload.tape.Tape;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
@@ -80,9 +79,9 @@ final class Usage {
 
     /** Freezes the open lots of an opening order at its current price. */
     void freezeOrder(ModelOrder order) {
-        long freezePrice = order.price == Tape.MARKET_PRICE
-                ? referenceData.getContract(order.contract).getMarketFreezePrice()
-                : MarginMath.selectFreezePrice(order.price, calculator.getMark(order.contract));
+        long freezePrice = referenceData
+                .getContract(order.contract)
+                .selectFreezePrice(order.price, calculator.getMark(order.contract));
         order.lotFreezeCents = referenceData.computeLotMargin(order.contract, freezePrice);
         addFrozenLots(order, order.openLots);
         recordPeak(referenceData.getAccountMember(order.account));

@@ -22,6 +22,7 @@ public final class CommittedLogReader {
     private final Snapshot snapshot;
     private final Iterator<Segment> remainingSegments;
     private long commitIndex;
+    private long lastStoredIndex;
     private long lastReadIndex;
     private boolean isSegmentOpen;
 
@@ -46,6 +47,31 @@ public final class CommittedLogReader {
     /** Returns the index at which reading ends. */
     public long getCommitIndex() {
         return commitIndex;
+    }
+
+    /** Returns the index of the last entry that the replica holds, whether or not it knows it to be committed. */
+    public long getLastStoredIndex() {
+        return Math.max(lastStoredIndex, commitIndex);
+    }
+
+    /** Returns the index of the newest snapshot file, or 0 if there is none. */
+    public long findLatestSnapshotIndex() throws IOException {
+        long latestIndex = 0;
+        for (long index : SnapshotFile.FILE_NAMES.listNumbers(disk)) {
+            latestIndex = Math.max(latestIndex, index);
+        }
+        return latestIndex;
+    }
+
+    /** Passes the snapshot at {@code index} to {@code reader}, unless it is damaged or has been deleted. */
+    public void loadSnapshotIfIntact(long index, Snapshot.StateReader reader) throws IOException {
+        try (DiskFile file = disk.openReadOnlyFile(SnapshotFile.FILE_NAMES.formatName(index))) {
+            if (SnapshotFile.isIntact(file)) {
+                SnapshotFile.readState(file, SnapshotFile.readHeader(file).orElseThrow(), reader);
+            }
+        } catch (NoSuchFileException e) {
+            // A running replica has replaced it.
+        }
     }
 
     /** Passes the state at {@link #getSnapshotIndex} to {@code reader}. Does nothing if that index is 0. */
@@ -105,6 +131,7 @@ public final class CommittedLogReader {
         for (int i = segments.size() - 1; i >= 0 && tryOpenSegment(segments.get(i)); i--) {
             while (scanner.nextRecord()) {
                 commitIndex = Math.max(commitIndex, getEntry().getCommitIndex());
+                lastStoredIndex = Math.max(lastStoredIndex, getEntry().getIndex());
             }
             if (i + 1 < segments.size() && !scanner.isContinuedBy(segments.get(i + 1))) {
                 break;

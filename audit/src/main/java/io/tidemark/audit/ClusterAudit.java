@@ -1,0 +1,115 @@
+package io.tidemark.audit;
+
+import io.tidemark.audit.history.FalseRejectCounter;
+import io.tidemark.audit.history.FalseRejectReport;
+import io.tidemark.audit.history.HistoryChecker;
+import io.tidemark.audit.history.HistoryPipeline;
+import io.tidemark.audit.log.ClusterChecker;
+import io.tidemark.audit.log.LogAudit;
+import io.tidemark.audit.promise.Tasks;
+import io.tidemark.audit.promise.Violation;
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.FileDisk;
+import io.tidemark.server.config.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the logs of a running or stopped cluster, and optionally a client history, against every promise. */
+public final class ClusterAudit {
+    /** A log shows that an entry is committed only in a later record, which an idle leader writes after 200 ms. */
+    private static final long COMMIT_VISIBILITY_DELAY_MS = 500;
+
+    private final ClusterChecker logs;
+    private final HistoryChecker history;
+    private final FalseRejectCounter falseRejects;
+    private final List<String> notes = new ArrayList<>();
+
+    private ClusterAudit(Exchange exchange, GroupLayout layout, AllocationPolicy policy) {
+        logs = new ClusterChecker(exchange, layout, policy);
+        history = new HistoryChecker(exchange.referenceData());
+        falseRejects = new FalseRejectCounter(exchange);
+    }
+
+    /** Audits the nodes of {@code topology}, whose directories must be readable here, or throws a {@link Violation}. */
+    public static AuditReport run(Topology topology, @Nullable Path historyFile)
+            throws IOException, InterruptedException {
+        Thread.sleep(COMMIT_VISIBILITY_DELAY_MS);
+        IntFunction<Optional<Disk>> disks =
+                node -> Optional.of(topology.nodes().get(node).dataDirectory())
+                        .filter(Files::isDirectory)
+                        .map(ClusterAudit::openDisk);
+        return run(
+                Exchange.readBinaryFile(topology.exchangeFile()),
+                topology.layout(),
+                topology.tuning().createAllocationPolicy(),
+                disks,
+                historyFile);
+    }
+
+    /** Like {@link #run(Topology, Path)}, for disks of any kind. {@code disks} is indexed by node id. */
+    public static AuditReport run(
+            Exchange exchange,
+            GroupLayout layout,
+            AllocationPolicy policy,
+            IntFunction<Optional<Disk>> disks,
+            @Nullable Path historyFile) {
+        return new ClusterAudit(exchange, layout, policy).checkAll(disks, historyFile);
+    }
+
+    private AuditReport checkAll(IntFunction<Optional<Disk>> disks, @Nullable Path historyFile) {
+        CompletableFuture<Void> historyTask = historyFile == null
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(() -> readHistory(historyFile));
+        LogAudit.Coverage coverage = LogAudit.run(logs, disks);
+        notes.addAll(coverage.notes());
+        if (logs.getRestoredGroupCount() > 0) {
+            notes.add(logs.getRestoredGroupCount()
+                    + " groups have trimmed their logs and were checked from their oldest snapshot");
+        }
+        if (!logs.isQuiescent()) {
+            notes.add("messages were in transit, so loans and positions were not compared across groups");
+        }
+        Tasks.awaitResult(historyTask);
+        Optional<FalseRejectReport> falseRejectReport =
+                historyFile == null ? Optional.empty() : compareHistoryWithLogs();
+        return new AuditReport(
+                logs.getLayout().getGroupCount(), coverage.entryCount(), logs.getActivity(), falseRejectReport, notes);
+    }
+
+    private void readHistory(Path file) {
+        try {
+            HistoryPipeline.readFile(file, List.of(history, falseRejects));
+        } catch (Violation violation) {
+            throw violation.withLocation(file.toString());
+        }
+    }
+
+    private Optional<FalseRejectReport> compareHistoryWithLogs() {
+        history.checkAgainstLogs(logs);
+        if (history.getUnansweredCount() > 0) {
+            notes.add(history.getUnansweredCount() + " requests in the history have no answer");
+        }
+        boolean explainsLogs = history.getActivity().includes(logs.getActivity()) && !logs.isReferenceDataChanged();
+        Optional<FalseRejectReport> report = explainsLogs ? falseRejects.finish() : Optional.empty();
+        if (report.isEmpty()) {
+            notes.add(
+                    "the logs contain requests or operator changes that the history lacks, so false rejects and deposit latency were not judged");
+        }
+        report.ifPresent(FalseRejectReport::checkDeposits);
+        return report;
+    }
+
+    private static Disk openDisk(Path directory) {
+        return new FileDisk(directory, () -> {});
+    }
+}

@@ -1,0 +1,293 @@
+package io.tidemark.audit.history;
+
+import io.tidemark.audit.history.IdealExchange.Order;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.workload.history.HistoryRow;
+import io.tidemark.workload.history.HistoryType;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts false rejects from the exchange files and a client history alone, whatever reason the cluster gave.
+ *
+ * <p>It replays the history on an {@link IdealExchange}, where each request that succeeded takes effect at the moment it
+ * was sent. Margin that the cluster released late is therefore available here. A sent row can be applied only once its
+ * answer is known, so rows wait in a queue until every request before them is answered.
+ *
+ * <p>The history must be in time order, start with the cluster and include all of its clients. Not thread-safe.
+ */
+public final class FalseRejectCounter implements Consumer<HistoryRow> {
+    @SuppressWarnings("UnnecessaryLambda") // It is used as a value.
+    private static final Runnable NO_EFFECT = () -> {};
+
+    private final ReferenceData referenceData;
+    private final IdealExchange ideal;
+    private final Queue<Step> steps = new ArrayDeque<>();
+    private final AccountOrders[] accounts;
+    private final MemberCounters[] members;
+    private boolean isHistoryPartial;
+    private @Nullable HistoryRow firstUnusableDepositReject;
+
+    /** A row, and its effect on the ideal exchange, which is null until a sent row is answered. */
+    private static final class Step {
+        final HistoryRow row;
+
+        @Nullable
+        Runnable effect;
+
+        Step(HistoryRow row) {
+            this.row = row;
+        }
+    }
+
+    /** An accepted order as of the latest received row. The ideal exchange lags behind it. */
+    private static final class ReceivedOrder {
+        final Order order;
+
+        /** The step of an ioc order's request, which waits until it is known how many lots were cancelled. */
+        final @Nullable Step iocStep;
+
+        final long lotMarginCents;
+        long quantity;
+        long filledLots;
+
+        ReceivedOrder(Order order, @Nullable Step iocStep, long quantity, long lotMarginCents) {
+            this.order = order;
+            this.iocStep = iocStep;
+            this.quantity = quantity;
+            this.lotMarginCents = lotMarginCents;
+        }
+    }
+
+    private static final class AccountOrders {
+        final UnansweredRequests<Step> requests = new UnansweredRequests<>(step -> step.row);
+        final Long2ObjectHashMap<ReceivedOrder> liveOrders = new Long2ObjectHashMap<>();
+        long lastOrderId;
+        long lastSequence;
+    }
+
+    private static final class MemberCounters {
+        final UnansweredRequests<Step> transfers = new UnansweredRequests<>(step -> step.row);
+        final LongHashSet appliedTransferIds = new LongHashSet();
+        long orderCount;
+        long falseRejectCount;
+        long contendedRejectCount;
+    }
+
+    public FalseRejectCounter(Exchange exchange) {
+        referenceData = exchange.referenceData();
+        ideal = new IdealExchange(exchange);
+        accounts = Stream.generate(AccountOrders::new)
+                .limit(referenceData.getAccountCount())
+                .toArray(AccountOrders[]::new);
+        members = Stream.generate(MemberCounters::new)
+                .limit(referenceData.getMemberCount())
+                .toArray(MemberCounters[]::new);
+    }
+
+    @Override
+    public void accept(HistoryRow row) {
+        if (isHistoryPartial) {
+            return;
+        }
+        Step step = new Step(row);
+        step.effect = switch (row.type()) {
+            case MARK -> createMarkEffect(row);
+            case DEPOSIT, WITHDRAW, DEPOSITED, WITHDRAWN, DEPOSIT_REJECTED, WITHDRAW_REJECTED -> addTransferStep(step);
+            default -> addOrderStep(step);
+        };
+        steps.add(step);
+        while (!steps.isEmpty() && steps.element().effect != null) {
+            applyStep(steps.remove());
+        }
+    }
+
+    /**
+     * Ends the history. Returns nothing if it turned out to be partial: it skips events of an account, or has accounts
+     * or orders that neither the exchange files nor its sent rows explain.
+     */
+    public Optional<FalseRejectReport> finish() {
+        if (isHistoryPartial) {
+            return Optional.empty();
+        }
+        while (!steps.isEmpty()) {
+            applyStep(steps.remove());
+        }
+        Map<String, RejectCounts> countsByMember = new LinkedHashMap<>();
+        for (int member = 0; member < members.length; member++) {
+            MemberCounters counters = members[member];
+            countsByMember.put(
+                    referenceData.getMember(member).name(),
+                    new RejectCounts(counters.orderCount, counters.falseRejectCount, counters.contendedRejectCount));
+        }
+        return Optional.of(new FalseRejectReport(countsByMember, Optional.ofNullable(firstUnusableDepositReject)));
+    }
+
+    private void applyStep(Step step) {
+        ideal.setTime(step.row.timeUs());
+        Objects.requireNonNullElse(step.effect, NO_EFFECT).run();
+    }
+
+    private Runnable createMarkEffect(HistoryRow row) {
+        int contract = referenceData.findContract(row.contract());
+        boolean isValid = contract != ReferenceData.NOT_FOUND
+                && referenceData.getContract(contract).isValidMark(row.price());
+        return isValid ? () -> ideal.setOperatorMark(contract, row.price()) : NO_EFFECT;
+    }
+
+    /** A deposit counts from its acknowledgement, and a withdrawal from its request. */
+    private @Nullable Runnable addTransferStep(Step step) {
+        HistoryRow row = step.row;
+        int member = referenceData.findMember(row.member());
+        if (member == ReferenceData.NOT_FOUND || row.type() == HistoryType.DEPOSIT) {
+            return NO_EFFECT;
+        }
+        MemberCounters counters = members[member];
+        if (row.type() == HistoryType.WITHDRAW) {
+            counters.transfers.add(step);
+            return null;
+        }
+        boolean movesMoney = row.reason() == Reason.NONE && counters.appliedTransferIds.add(row.orderId());
+        long cents = row.type() == HistoryType.DEPOSITED ? row.amount() : -row.amount();
+        Runnable effect = movesMoney ? () -> ideal.addCash(member, cents) : NO_EFFECT;
+        return backdateEffect(counters.transfers.removeAnswered(row), effect);
+    }
+
+    private @Nullable Runnable addOrderStep(Step step) {
+        HistoryRow row = step.row;
+        int account = referenceData.findAccount(row.account());
+        boolean hasSequence = row.sequence() != HistoryRow.ABSENT;
+        if (account == ReferenceData.NOT_FOUND) {
+            isHistoryPartial |= hasSequence;
+            return NO_EFFECT;
+        }
+        AccountOrders orders = accounts[account];
+        if (row.type().isSent()) {
+            getCounters(account).orderCount += row.type() == HistoryType.NEW ? 1 : 0;
+            orders.requests.add(step);
+            return null;
+        }
+        isHistoryPartial |= hasSequence && row.sequence() != ++orders.lastSequence;
+        Step request = orders.requests.removeAnswered(row);
+        if (request != null) {
+            request.effect = NO_EFFECT;
+        }
+        ReceivedOrder received = orders.liveOrders.get(row.orderId());
+        if (isHistoryPartial) {
+            return NO_EFFECT;
+        } else if (row.type() == HistoryType.ACCEPTED || row.type() == HistoryType.REJECTED) {
+            isHistoryPartial = request == null;
+            return request == null ? NO_EFFECT : resolveNewOrder(account, request, row);
+        }
+        return received == null ? NO_EFFECT : resolveOrderChange(received, request, row);
+    }
+
+    private Runnable resolveNewOrder(int account, Step request, HistoryRow answer) {
+        AccountOrders orders = accounts[account];
+        int contract = referenceData.findContract(request.row.contract());
+        boolean closing = request.row.effect() == Effect.CLOSE || answer.effect() == Effect.CLOSE;
+        Order order = new Order(account, contract, request.row.side() == Side.BUY, !closing);
+        if (answer.type() == HistoryType.REJECTED) {
+            return answer.orderId() > orders.lastOrderId ? reviewRejection(order, request, answer) : NO_EFFECT;
+        }
+        long lotMarginCents = closing ? 0 : answer.amount() / answer.quantity();
+        boolean isIoc = request.row.timeInForce() == TimeInForce.IOC || request.row.price() == HistoryRow.ABSENT;
+        orders.lastOrderId = answer.orderId();
+        orders.liveOrders.put(
+                answer.orderId(), new ReceivedOrder(order, isIoc ? request : null, answer.quantity(), lotMarginCents));
+        request.effect = isIoc ? null : () -> ideal.updateOrder(order, answer.quantity(), 0, lotMarginCents);
+        return NO_EFFECT;
+    }
+
+    private Runnable resolveOrderChange(ReceivedOrder received, @Nullable Step request, HistoryRow row) {
+        Order order = received.order;
+        switch (row.type()) {
+            case REPLACED -> {
+                received.quantity = row.quantity();
+                long lotMarginCents =
+                        order.opening ? referenceData.computeLotMargin(order.contract, row.freezePrice()) : 0;
+                return backdateEffect(
+                        request, () -> ideal.updateOrder(order, row.quantity(), order.removedLots, lotMarginCents));
+            }
+            case REPLACE_REJECTED -> {
+                return request != null && request.row.quantity() > received.filledLots
+                        ? reviewRejection(order, request, row)
+                        : NO_EFFECT;
+            }
+            case FILLED -> {
+                received.filledLots += row.quantity();
+                if (received.filledLots == received.quantity) {
+                    endOrder(received, row.orderId());
+                }
+                return () -> ideal.applyFill(order, row.quantity(), row.price());
+            }
+            case CANCELLED -> {
+                endOrder(received, row.orderId());
+                getCounters(order.account).falseRejectCount += row.reason() == Reason.CREDIT_UNAVAILABLE ? 1 : 0;
+                return received.iocStep != null
+                        ? NO_EFFECT
+                        : backdateEffect(request, () -> ideal.removeLots(order, row.quantity()));
+            }
+            default -> {
+                return NO_EFFECT;
+            }
+        }
+    }
+
+    /** On the ideal exchange an ioc order holds, beyond the instant of its arrival, only the lots that fill. */
+    private void endOrder(ReceivedOrder received, long orderId) {
+        accounts[received.order.account].liveOrders.remove(orderId);
+        if (received.iocStep != null) {
+            received.iocStep.effect = () -> {
+                ideal.updateOrder(received.order, received.quantity, 0, received.lotMarginCents);
+                ideal.removeLots(received.order, received.quantity - received.filledLots);
+            };
+        }
+    }
+
+    private Runnable reviewRejection(Order order, Step request, HistoryRow rejection) {
+        if (!RejectReview.isReviewable(referenceData, order.contract, request.row, rejection)) {
+            return NO_EFFECT;
+        }
+        RejectReview review = new RejectReview(ideal, order, request.row, rejection);
+        request.effect = () -> review.start(referenceData);
+        return () -> {
+            switch (review.finish()) {
+                case FALSE -> getCounters(order.account).falseRejectCount++;
+                case DEPOSIT_UNUSABLE -> {
+                    getCounters(order.account).falseRejectCount++;
+                    firstUnusableDepositReject = Objects.requireNonNullElse(firstUnusableDepositReject, rejection);
+                }
+                case CONTENDED -> getCounters(order.account).contendedRejectCount++;
+                case JUSTIFIED -> {}
+            }
+        };
+    }
+
+    /** Moves {@code effect} to the request that caused it, if there is one, and returns what is left for the answer. */
+    private static Runnable backdateEffect(@Nullable Step request, Runnable effect) {
+        if (request == null) {
+            return effect;
+        }
+        request.effect = effect;
+        return NO_EFFECT;
+    }
+
+    private MemberCounters getCounters(int account) {
+        return members[referenceData.getAccountMember(account)];
+    }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.audit.history;
+
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.Violation;
+import io.tidemark.protocol.Codes;
+import io.tidemark.workload.history.HistoryRow;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The result of a {@link FalseRejectCounter}.
+ *
+ * @param countsByMember by name, in the order of {@code members.csv}
+ * @param unusableDepositReject the first rejection that shows that a deposit was not usable within 1 second
+ */
+public record FalseRejectReport(Map<String, RejectCounts> countsByMember, Optional<HistoryRow> unusableDepositReject) {
+    /** Throws a {@link Violation} if a deposit was not usable in time. */
+    public void checkDeposits() {
+        unusableDepositReject.ifPresent(row -> {
+            throw new Violation(
+                    Promise.DEPOSIT_USABLE,
+                    "order %d of account %s was rejected with %s, although a deposit acknowledged over 1 s before covers it"
+                            .formatted(row.orderId(), row.account(), Codes.getCode(row.reason())));
+        });
+    }
+
+    public RejectCounts getTotal() {
+        Collection<RejectCounts> counts = countsByMember.values();
+        return new RejectCounts(
+                counts.stream().mapToLong(RejectCounts::orderCount).sum(),
+                counts.stream().mapToLong(RejectCounts::falseRejectCount).sum(),
+                counts.stream().mapToLong(RejectCounts::contendedRejectCount).sum());
+    }
+}

@@ -1,0 +1,145 @@
+package io.tidemark.audit.history;
+
+import io.tidemark.audit.log.ClusterChecker;
+import io.tidemark.audit.promise.Activity;
+import io.tidemark.audit.promise.EventStream;
+import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.TransferKey;
+import io.tidemark.audit.promise.Violation;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.workload.history.HistoryRow;
+import io.tidemark.workload.history.HistoryType;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a client history row by row, without the logs. {@link #accept} throws a {@link Violation}. Not thread-safe. */
+public final class HistoryChecker implements Consumer<HistoryRow> {
+    private final ReferenceData referenceData;
+    private final Map<String, AccountHistory> accounts = new LinkedHashMap<>();
+    private final Map<String, UnansweredRequests<HistoryRow>> transfersByMember = new HashMap<>();
+    private final Map<TransferKey, Long> transferredCents = new LinkedHashMap<>();
+    private final Long2ObjectHashMap<HistoryRow> oneSidedTrades = new Long2ObjectHashMap<>();
+    private final LongHashSet completeTradeIds = new LongHashSet();
+    private long eventCount;
+    private long markCount;
+    private long unansweredCount;
+
+    private static final class AccountHistory {
+        final UnansweredRequests<HistoryRow> requests = new UnansweredRequests<>(Function.identity());
+
+        @Nullable
+        EventStream events;
+    }
+
+    public HistoryChecker(ReferenceData referenceData) {
+        this.referenceData = referenceData;
+    }
+
+    @Override
+    public void accept(HistoryRow row) {
+        switch (row.type()) {
+            case MARK -> markCount++;
+            case DEPOSIT, WITHDRAW, DEPOSITED, WITHDRAWN, DEPOSIT_REJECTED, WITHDRAW_REJECTED -> addTransferRow(row);
+            default -> addOrderRow(row);
+        }
+    }
+
+    public long getUnansweredCount() {
+        return unansweredCount;
+    }
+
+    public Activity getActivity() {
+        return new Activity(eventCount, transferredCents.size(), markCount);
+    }
+
+    /** Checks that the logs contain every event and every transfer that the clients were told of. */
+    public void checkAgainstLogs(ClusterChecker logs) {
+        accounts.forEach((name, account) -> {
+            if (account.events != null) {
+                account.events.checkAgainstLog(logs.getEventStream(name));
+            }
+        });
+        transferredCents.forEach((transfer, cents) -> {
+            if (!logs.mayHaveApplied(transfer, cents)) {
+                throw new Violation(
+                        Promise.DURABILITY,
+                        transfer + " was acknowledged, but the ledger's log does not change the cash by "
+                                + Money.format(cents));
+            }
+        });
+    }
+
+    private void addTransferRow(HistoryRow row) {
+        matchRequest(
+                transfersByMember.computeIfAbsent(
+                        row.member(), member -> new UnansweredRequests<>(Function.identity())),
+                row);
+        if (row.type() == HistoryType.DEPOSITED || row.type() == HistoryType.WITHDRAWN) {
+            long cents = row.type() == HistoryType.DEPOSITED ? row.amount() : -row.amount();
+            TransferKey transfer = new TransferKey(row.member(), row.orderId());
+            Long previousCents = transferredCents.put(transfer, cents);
+            if (previousCents != null && previousCents != cents) {
+                throw new Violation(Promise.EXACTLY_ONCE, transfer + " was acknowledged with two different amounts");
+            }
+        }
+    }
+
+    private void addOrderRow(HistoryRow row) {
+        AccountHistory account = accounts.computeIfAbsent(row.account(), name -> new AccountHistory());
+        matchRequest(account.requests, row);
+        // The client library refuses some requests itself, such as those of an unknown account, without a sequence
+        // number.
+        if (row.type().isSent() || (row.sequence() == HistoryRow.ABSENT && row.reason() != Reason.NONE)) {
+            return;
+        }
+        if (account.events == null) {
+            account.events = new EventStream(row.account(), Math.max(1, row.sequence()), row.sequence() <= 1);
+        }
+        OrderEvent event = OrderEvent.fromRow(row, ReferenceData.NOT_FOUND, referenceData.findContract(row.contract()));
+        account.events.addEvent(event);
+        eventCount++;
+        if (row.type() == HistoryType.FILLED && !tryAddTradeSide(row)) {
+            throw account.events.createViolation(
+                    Promise.EXACTLY_ONCE, event, "repeats or contradicts an earlier fill of trade " + row.tradeId());
+        }
+    }
+
+    /** An answer without a scheduled time may belong to another client of the same member. */
+    private void matchRequest(UnansweredRequests<HistoryRow> requests, HistoryRow row) {
+        if (row.type().isSent()) {
+            requests.add(row);
+            unansweredCount++;
+        } else if (requests.removeAnswered(row) != null) {
+            unansweredCount--;
+        } else if (row.scheduledUs() != HistoryRow.ABSENT
+                && (row.type() == HistoryType.ACCEPTED || row.type() == HistoryType.REPLACED)) {
+            throw new Violation(
+                    Promise.EXACTLY_ONCE,
+                    "event %d of account %s (%s, order %d) answers no unanswered request with its quantity and price"
+                            .formatted(row.sequence(), row.account(), Codes.getCode(row.type()), row.orderId()));
+        }
+    }
+
+    private boolean tryAddTradeSide(HistoryRow fill) {
+        HistoryRow other = oneSidedTrades.remove(fill.tradeId());
+        if (other == null) {
+            oneSidedTrades.put(fill.tradeId(), fill);
+            return !completeTradeIds.contains(fill.tradeId());
+        }
+        completeTradeIds.add(fill.tradeId());
+        return other.side() != fill.side()
+                && other.contract().equals(fill.contract())
+                && other.quantity() == fill.quantity()
+                && other.price() == fill.price();
+    }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.audit.history;
+
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.workload.history.HistoryRow;
+import io.tidemark.workload.history.HistoryType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The sent rows of one account that have no answer yet, each with an attachment of the caller. */
+final class UnansweredRequests<T> {
+    private final Long2ObjectHashMap<List<T>> requestsByOrderId = new Long2ObjectHashMap<>();
+    private final Function<T, HistoryRow> rowAccessor;
+
+    UnansweredRequests(Function<T, HistoryRow> rowAccessor) {
+        this.rowAccessor = rowAccessor;
+    }
+
+    void add(T request) {
+        requestsByOrderId
+                .computeIfAbsent(rowAccessor.apply(request).orderId(), (long orderId) -> new ArrayList<>(1))
+                .add(request);
+    }
+
+    /** Removes and returns the oldest request that the received row {@code answer} can answer, if there is one. */
+    @Nullable
+    T removeAnswered(HistoryRow answer) {
+        HistoryType requestType = getRequestType(answer);
+        List<T> requests = requestType == null ? null : requestsByOrderId.get(answer.orderId());
+        for (int index = 0; requests != null && index < requests.size(); index++) {
+            HistoryRow request = rowAccessor.apply(requests.get(index));
+            if (request.type() == requestType && hasSameTerms(request, answer)) {
+                if (requests.size() == 1) {
+                    requestsByOrderId.remove(answer.orderId());
+                }
+                return requests.remove(index);
+            }
+        }
+        return null;
+    }
+
+    /** Requests with one id can be answered out of order: an invalid replace overtakes one that is at the engine. */
+    private static boolean hasSameTerms(HistoryRow request, HistoryRow answer) {
+        boolean hasSameSchedule = isAbsentOrEqual(answer.scheduledUs(), request.scheduledUs());
+        return switch (request.type()) {
+            case NEW, REPLACE ->
+                hasSameSchedule
+                        && isAbsentOrEqual(answer.quantity(), request.quantity())
+                        && isAbsentOrEqual(answer.price(), request.price());
+            default -> hasSameSchedule;
+        };
+    }
+
+    private static boolean isAbsentOrEqual(long answerValue, long requestValue) {
+        return answerValue == HistoryRow.ABSENT || answerValue == requestValue;
+    }
+
+    private static @Nullable HistoryType getRequestType(HistoryRow answer) {
+        return switch (answer.type()) {
+            case ACCEPTED, REJECTED -> HistoryType.NEW;
+            case REPLACED, REPLACE_REJECTED -> HistoryType.REPLACE;
+            case CANCELLED -> answer.reason() == Reason.CANCEL_REQUESTED ? HistoryType.CANCEL : null;
+            case CANCEL_REJECTED -> HistoryType.CANCEL;
+            case DEPOSITED, DEPOSIT_REJECTED -> HistoryType.DEPOSIT;
+            case WITHDRAWN, WITHDRAW_REJECTED -> HistoryType.WITHDRAW;
+            default -> null;
+        };
+    }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.TransferKey;
+import io.tidemark.audit.promise.Violation;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.ledger.Ledger;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.wire.LoggedTransferDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.protocol.wire.TransferType;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/** Checks that a member's cash changes only by its transfers, once each, and that a withdrawal follows a recall. */
+final class CashBook {
+    private final GroupLayout layout;
+    private final Ledger ledger;
+    private final LoanBook loanBook;
+    private final Map<Integer, Long> cashByMember = new HashMap<>();
+    private final Map<TransferKey, Long> requestTimes = new HashMap<>();
+    private final Map<TransferKey, Long> appliedCents = new HashMap<>();
+    private boolean isRestored;
+
+    CashBook(GroupLayout layout, Ledger ledger, LoanBook loanBook) {
+        this.layout = layout;
+        this.ledger = ledger;
+        this.loanBook = loanBook;
+    }
+
+    long getCash(int member) {
+        return cashByMember.computeIfAbsent(
+                member, key -> ledger.getReferenceData().getMember(key).equityCents());
+    }
+
+    /** Returns the signed amount of each transfer that moved money. */
+    Map<TransferKey, Long> getAppliedCents() {
+        return appliedCents;
+    }
+
+    void addCash(int member, long cents) {
+        cashByMember.put(member, getCash(member) + cents);
+    }
+
+    /** Adopts the ledger's figure, for a member whose earlier transfers and profit are not known. */
+    void restoreCash(int member) {
+        isRestored = true;
+        cashByMember.put(member, ledger.getCash(member));
+    }
+
+    void observeRequest(LoggedTransferDecoder transfer) {
+        if (transfer.member() >= 0
+                && transfer.member() < ledger.getReferenceData().getMemberCount()) {
+            requestTimes.putIfAbsent(createKey(transfer.member(), transfer.transferId()), loanBook.advanceTime());
+        }
+    }
+
+    void observeResult(TransferResultDecoder result) {
+        if (result.reason() != Reason.NONE) {
+            return;
+        }
+        int member = result.member();
+        TransferKey key = createKey(member, result.transferId());
+        boolean isRetry = appliedCents.containsKey(key) || (isRestored && ledger.getCash(member) == getCash(member));
+        if (!isRetry) {
+            long cents = result.transferType() == TransferType.DEPOSIT ? result.amount() : -result.amount();
+            appliedCents.put(key, cents);
+            addCash(member, cents);
+            if (cents < 0) {
+                checkRecall(member, key);
+            }
+        }
+    }
+
+    void checkCash(int member) {
+        if (ledger.getCash(member) != getCash(member)) {
+            throw new Violation(
+                    Promise.EXACTLY_ONCE,
+                    "member %s has cash of %s, but its transfers and settlements give %s"
+                            .formatted(
+                                    ledger.getReferenceData().getMember(member).name(),
+                                    Money.format(ledger.getCash(member)),
+                                    Money.format(getCash(member))));
+        }
+    }
+
+    private void checkRecall(int member, TransferKey key) {
+        OptionalInt holder =
+                loanBook.findUnreclaimedHolder(ResourceIds.getFunds(member), requestTimes.getOrDefault(key, 0L));
+        if (holder.isPresent()) {
+            throw new Violation(
+                    Promise.WITHDRAWAL_AFTER_RECALL,
+                    key + " was acknowledged before " + layout.getGroupName(holder.getAsInt()) + " answered a recall");
+        }
+    }
+
+    private TransferKey createKey(int member, long transferId) {
+        return new TransferKey(ledger.getReferenceData().getMember(member).name(), transferId);
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.LeaseGrantDecoder;
+import io.tidemark.protocol.wire.LeaseRequestDecoder;
+import io.tidemark.replication.channel.MessageFrames;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * One end's record of a channel: a checksum per block of the stream. Both ends count the same stream positions, so they
+ * can be compared even if their logs start and end at different messages.
+ */
+final class ChannelDigest {
+    private static final int BLOCK_BYTES = 1024;
+
+    private final CRC32C checksum = new CRC32C();
+    private final IntArrayList blockDigests = new IntArrayList();
+    private final long startPosition;
+    private byte[] messageBytes = new byte[0];
+    private long position;
+
+    /** The end of the last message that is part of a digest. */
+    private long digestedPosition;
+
+    ChannelDigest(long startPosition) {
+        this.startPosition = startPosition;
+        position = startPosition;
+        digestedPosition = startPosition;
+    }
+
+    void addMessage(DirectBuffer buffer, int offset, int length) {
+        int blockIndex = (int) (position / BLOCK_BYTES - startPosition / BLOCK_BYTES);
+        position += MessageFrames.HEADER_LENGTH + length;
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == LeaseRequestDecoder.TEMPLATE_ID || templateId == LeaseGrantDecoder.TEMPLATE_ID) {
+            // Leases move no credit, and an idle cluster always has some in transit.
+            return;
+        }
+        if (length > messageBytes.length) {
+            messageBytes = new byte[length];
+        }
+        buffer.getBytes(offset, messageBytes, 0, length);
+        checksum.reset();
+        checksum.update(messageBytes, 0, length);
+        while (blockDigests.size() <= blockIndex) {
+            blockDigests.addInt(0);
+        }
+        blockDigests.setInt(blockIndex, 31 * blockDigests.getInt(blockIndex) + (int) checksum.getValue());
+        digestedPosition = position;
+    }
+
+    /** Returns whether both ends have seen the same messages, apart from leases. */
+    boolean isInSyncWith(ChannelDigest other) {
+        return position >= other.digestedPosition && other.position >= digestedPosition;
+    }
+
+    /** Returns the stream position of the first block that both ends have seen completely and that differs. */
+    OptionalLong findDifference(ChannelDigest other) {
+        long firstBlock = (Math.max(startPosition, other.startPosition) + BLOCK_BYTES - 1) / BLOCK_BYTES;
+        long endBlock = Math.min(position, other.position) / BLOCK_BYTES + (isInSyncWith(other) ? 1 : 0);
+        return LongStream.range(firstBlock, endBlock)
+                .filter(block -> getDigest(block) != other.getDigest(block))
+                .map(block -> block * BLOCK_BYTES)
+                .findFirst();
+    }
+
+    private int getDigest(long block) {
+        int blockIndex = (int) (block - startPosition / BLOCK_BYTES);
+        return blockIndex < blockDigests.size() ? blockDigests.getInt(blockIndex) : 0;
+    }
+}

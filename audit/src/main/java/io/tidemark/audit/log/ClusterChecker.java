@@ -1,0 +1,209 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.audit.promise.Activity;
+import io.tidemark.audit.promise.EventStream;
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.TransferKey;
+import io.tidemark.audit.promise.Violation;
+import io.tidemark.engine.EngineListener;
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.Pool;
+import io.tidemark.gateway.GatewayListener;
+import io.tidemark.ledger.LedgerListener;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
+import io.tidemark.replication.Outbox;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/**
+ * Creates a {@link GroupChecker} for each group and compares the groups with each other.
+ *
+ * <p>The promises about margin and limits concern every instant across all groups, but they follow from three local
+ * facts: a holder uses no more than it has received, a shard sends out no more than exists, and a channel delivers only
+ * what was sent. So groups may be replayed in any order or in parallel, and their logs may end at different moments.
+ */
+public final class ClusterChecker {
+    private final ClusterDefinition cluster;
+    private final GroupLayout layout;
+    private final GroupChecker[] checkers;
+
+    public ClusterChecker(Exchange exchange, GroupLayout layout, AllocationPolicy policy) {
+        this.layout = layout;
+        cluster = new ClusterDefinition(exchange, layout, policy, new OpeningAllocation(exchange, layout, policy));
+        checkers = new GroupChecker[layout.getGroupCount()];
+    }
+
+    public GroupLayout getLayout() {
+        return layout;
+    }
+
+    /** Creates the checker of {@code group}, replacing an earlier one. Different groups may use different threads. */
+    public GroupChecker createStateMachine(int group, Outbox outbox) {
+        return createStateMachine(
+                group,
+                outbox,
+                (position, member, buffer, offset, length) -> {},
+                (requestId, reason) -> {},
+                (buffer, offset, length) -> {});
+    }
+
+    /** Like {@link #createStateMachine(int, Outbox)}, and passes the output to the listener of the group's role. */
+    public GroupChecker createStateMachine(
+            int group,
+            Outbox outbox,
+            GatewayListener gatewayListener,
+            EngineListener engineListener,
+            LedgerListener ledgerListener) {
+        checkers[group] = switch (layout.getRole(group)) {
+            case GATEWAY -> new GatewayChecker(cluster, group, outbox, gatewayListener);
+            case ENGINE -> new EngineChecker(cluster, group, outbox, engineListener);
+            case LEDGER -> new LedgerChecker(cluster, group, outbox, ledgerListener);
+        };
+        return checkers[group];
+    }
+
+    /**
+     * Compares each group's state with its model and both ends of each channel. If the cluster {@link #isQuiescent}, it
+     * also compares loans and positions across groups. May be called whenever no group is within an entry.
+     */
+    public void checkFinalState() {
+        for (GroupChecker checker : checkers) {
+            try {
+                checker.checkState();
+                checkReceivedMessages(checker);
+            } catch (Violation violation) {
+                throw violation.withLocation(layout.getGroupName(checker.group));
+            }
+        }
+        if (isQuiescent()) {
+            IntStream.range(0, layout.shardCount()).mapToObj(this::getLedger).forEach(this::checkLoansAreHeld);
+            checkPositionsAgree();
+        }
+    }
+
+    /** Returns whether every message that the groups have sent, apart from leases, has been applied. */
+    public boolean isQuiescent() {
+        return Arrays.stream(checkers)
+                .allMatch(receiver -> Arrays.stream(checkers)
+                        .allMatch(sender -> sender.sentDigests[receiver.group].isInSyncWith(
+                                receiver.receivedDigests[sender.group])));
+    }
+
+    /** Returns the number of groups whose checks started at a snapshot. */
+    public long getRestoredGroupCount() {
+        return Arrays.stream(checkers).filter(GroupChecker::isRestored).count();
+    }
+
+    /** Returns the events that the account's gateway produced. */
+    public EventStream getEventStream(String accountName) {
+        ReferenceData referenceData = getReferenceData();
+        int account = referenceData.findAccount(accountName);
+        return account == ReferenceData.NOT_FOUND
+                ? new EventStream(accountName, 1, true)
+                : getGateway(referenceData.getAccountGateway(account)).getEventStream(account);
+    }
+
+    /** Returns whether a transfer moved {@code signedCents}, or may have done so before its shard's snapshot. */
+    public boolean mayHaveApplied(TransferKey transfer, long signedCents) {
+        int member = getReferenceData().findMember(transfer.member());
+        if (member == ReferenceData.NOT_FOUND) {
+            return false;
+        }
+        LedgerChecker ledger = getLedger(layout.getOwnerShard(member));
+        Long appliedCents = ledger.cashBook.getAppliedCents().get(transfer);
+        return appliedCents == null ? ledger.isRestored() : appliedCents == signedCents;
+    }
+
+    /** Returns whether an operator has changed the reference data since the cluster was created. */
+    public boolean isReferenceDataChanged() {
+        ReferenceData opening = cluster.exchange().referenceData();
+        ReferenceData current = getReferenceData();
+        return !opening.getProducts().equals(current.getProducts())
+                || !opening.getContracts().equals(current.getContracts())
+                || !opening.getLimitOverrides().equals(current.getLimitOverrides())
+                || getLedger(0).getStateMachine().getTradingDay() > 1;
+    }
+
+    /** Returns what the logs show of client activity. Transfers and marks before a snapshot are missing. */
+    public Activity getActivity() {
+        return new Activity(
+                IntStream.range(0, layout.gatewayCount())
+                        .mapToLong(
+                                gateway -> getGateway(gateway).getStateMachine().getEventPosition())
+                        .sum(),
+                IntStream.range(0, layout.shardCount())
+                        .mapToLong(shard ->
+                                getLedger(shard).cashBook.getAppliedCents().size())
+                        .sum(),
+                layout.listGroups(Role.ENGINE)
+                        .mapToLong(group -> ((EngineChecker) checkers[group]).getOperatorMarkCount())
+                        .sum());
+    }
+
+    private void checkReceivedMessages(GroupChecker receiver) {
+        for (GroupChecker sender : checkers) {
+            OptionalLong position =
+                    sender.sentDigests[receiver.group].findDifference(receiver.receivedDigests[sender.group]);
+            if (position.isPresent()) {
+                throw new Violation(
+                        Promise.EXACTLY_ONCE,
+                        "the messages applied from %s differ from those it sent, in the block at channel position %d"
+                                .formatted(layout.getGroupName(sender.group), position.getAsLong()));
+            }
+        }
+    }
+
+    private void checkLoansAreHeld(LedgerChecker ledger) {
+        for (Pool pool : ledger.getStateMachine().getPools()) {
+            for (Pool.LoanBalance loan : pool.listLoans()) {
+                long held = findBalances(loan.holder())
+                        .filter(balances -> balances.getEpoch() == loan.epoch())
+                        .map(balances -> balances.getHeld(pool.getResource()))
+                        .orElse(loan.outstanding());
+                if (held != loan.outstanding()) {
+                    throw Descriptions.createViolation(
+                            getReferenceData(),
+                            pool.getResource(),
+                            layout.getGroupName(loan.holder()) + " holds %s, but the ledger has lent it %s",
+                            held,
+                            loan.outstanding());
+                }
+            }
+        }
+    }
+
+    private void checkPositionsAgree() {
+        ReferenceData referenceData = getReferenceData();
+        for (int account = 0; account < referenceData.getAccountCount(); account++) {
+            LedgerChecker ledger = getLedger(layout.getOwnerShard(referenceData.getAccountMember(account)));
+            getGateway(referenceData.getAccountGateway(account))
+                    .getPositions()
+                    .checkAccount(referenceData, account, ledger.getPositions().store, "ledger");
+        }
+    }
+
+    private Optional<HolderBalances> findBalances(int holder) {
+        return checkers[holder] instanceof EngineChecker engine
+                ? Optional.of(engine.balances)
+                : getGateway(holder).findBalances();
+    }
+
+    /** Shard 0 applies every change first. */
+    private ReferenceData getReferenceData() {
+        return getLedger(0).getStateMachine().getReferenceData();
+    }
+
+    private GatewayChecker getGateway(int gateway) {
+        return (GatewayChecker) checkers[gateway];
+    }
+
+    private LedgerChecker getLedger(int shard) {
+        return (LedgerChecker) checkers[layout.getShardGroup(shard)];
+    }
+}

@@ -1,0 +1,144 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.Violation;
+import io.tidemark.engine.Engine;
+import io.tidemark.engine.EngineListener;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.BarrierDecoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.replication.Outbox;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongCounterMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that an engine reports both sides of each trade, collects the right margin out of credit that exists, and fills
+ * nothing of an epoch after that epoch's barrier.
+ */
+final class EngineChecker extends GroupChecker {
+    final HolderBalances balances;
+
+    private final Engine engine;
+    private final FillSequence fills;
+    private final int[] firstUnfencedEpochs;
+    private final FillReportDecoder fillDecoder = new FillReportDecoder();
+    private final MarkDecoder markDecoder = new MarkDecoder();
+    private @Nullable Trade oneSidedTrade;
+    private long operatorMarkCount;
+
+    private record Trade(long tradeId, int contract, long price, int quantity) {}
+
+    EngineChecker(ClusterDefinition cluster, int group, Outbox outbox, EngineListener listener) {
+        super(cluster, group);
+        fills = new FillSequence(cluster.layout());
+        firstUnfencedEpochs = new int[cluster.layout().gatewayCount()];
+        engine = new Engine(
+                cluster.layout().getIndexInRole(group),
+                cluster.layout(),
+                cluster.exchange(),
+                cluster.opening(),
+                cluster.policy(),
+                observeOutbox(outbox),
+                listener);
+        balances = new HolderBalances(group, cluster.opening(), engine::getReferenceData);
+    }
+
+    @Override
+    public Engine getStateMachine() {
+        return engine;
+    }
+
+    long getOperatorMarkCount() {
+        return operatorMarkCount;
+    }
+
+    @Override
+    void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
+        balances.observeReceived(buffer, offset);
+    }
+
+    @Override
+    void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case FillReportDecoder.TEMPLATE_ID ->
+                observeFill(destinationGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
+            case BarrierDecoder.TEMPLATE_ID -> {
+                BarrierDecoder barrier = Messages.wrapDecoder(new BarrierDecoder(), buffer, offset);
+                firstUnfencedEpochs[barrier.gateway()] =
+                        Math.max(firstUnfencedEpochs[barrier.gateway()], barrier.epoch() + 1);
+            }
+            case MarkDecoder.TEMPLATE_ID -> {
+                boolean isFromOperator =
+                        Messages.wrapDecoder(markDecoder, buffer, offset).fromOperator() == Flag.TRUE;
+                operatorMarkCount +=
+                        isFromOperator && destinationGroup == cluster.layout().getShardGroup(0) ? 1 : 0;
+            }
+            default -> balances.observeSent(buffer, offset);
+        }
+    }
+
+    @Override
+    public void endEntry() {
+        super.endEntry();
+        checkTradeIsComplete();
+    }
+
+    @Override
+    void restoreModel() {
+        balances.restoreFrom(engine.getHolder());
+    }
+
+    @Override
+    void checkState() {
+        balances.checkConservation(engine.getHolder(), new Long2LongCounterMap(0));
+    }
+
+    private void observeFill(int destinationGroup, FillReportDecoder fill) {
+        ReferenceData referenceData = engine.getReferenceData();
+        int member = referenceData.getAccountMember(fill.account());
+        if (destinationGroup != cluster.layout().getShardGroup(cluster.layout().getOwnerShard(member))) {
+            return;
+        }
+        fills.addFill(group, fill.tradeId(), fill.side());
+        Trade trade = new Trade(fill.tradeId(), fill.contract(), fill.price(), fill.quantity());
+        if (trade.equals(oneSidedTrade)) {
+            oneSidedTrade = null;
+        } else {
+            checkTradeIsComplete();
+            oneSidedTrade = trade;
+        }
+        long funds = ResourceIds.getFunds(member);
+        if (fill.epoch() < firstUnfencedEpochs[referenceData.getAccountGateway(fill.account())]) {
+            throw Descriptions.createViolation(
+                    referenceData,
+                    funds,
+                    "trade " + fill.tradeId() + " spends %s of an epoch whose barrier was sent",
+                    fill.frozenAmount());
+        }
+        long requiredCents = fill.effect() == Effect.OPEN
+                ? fill.quantity() * referenceData.computeLotMargin(fill.contract(), fill.price())
+                : 0;
+        if (fill.frozenAmount() + fill.topUpAmount() != requiredCents) {
+            throw Descriptions.createViolation(
+                    referenceData,
+                    funds,
+                    "trade " + fill.tradeId() + " collects %s instead of %s",
+                    fill.frozenAmount() + fill.topUpAmount(),
+                    requiredCents);
+        }
+        balances.addAmounts(funds, 0, -fill.topUpAmount(), 0);
+    }
+
+    private void checkTradeIsComplete() {
+        if (oneSidedTrade != null) {
+            throw new Violation(
+                    Promise.EXACTLY_ONCE, "only one side of trade " + oneSidedTrade.tradeId() + " was reported");
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.Violation;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import java.util.List;
+
+/** The positions that a group must have: those it started with, plus each fill that it received, once. */
+final class ExpectedPositions {
+
+    final PositionStore store = new PositionStore();
+
+    /** Copies the first {@code accountCount} accounts of {@code initial}. */
+    ExpectedPositions(PositionStore initial, int accountCount) {
+        for (int account = 0; account < accountCount; account++) {
+            for (int entry = 0; entry < initial.getEntryCount(account); entry++) {
+                int contract = initial.getEntryContract(account, entry);
+                store.addLots(account, contract, true, initial.getEntryLongLots(account, entry));
+                store.addLots(account, contract, false, initial.getEntryShortLots(account, entry));
+            }
+        }
+    }
+
+    /** Applies a fill. {@code addedLots} is negative for a close. */
+    void addLots(ReferenceData referenceData, int account, int contract, boolean longSide, long addedLots) {
+        if (addedLots < 0 && store.getLots(account, contract, longSide) + addedLots < 0) {
+            throw new Violation(
+                    Promise.EXACTLY_ONCE,
+                    "a fill closes %d lots, more than %s"
+                            .formatted(
+                                    -addedLots,
+                                    Descriptions.describePosition(referenceData, account, contract, longSide)));
+        }
+        store.addLots(account, contract, longSide, addedLots);
+    }
+
+    /** Checks one account of {@code actual}, which {@code source} names. */
+    void checkAccount(ReferenceData referenceData, int account, PositionStore actual, String source) {
+        for (PositionStore listed : List.of(store, actual)) {
+            for (int entry = 0; entry < listed.getEntryCount(account); entry++) {
+                checkSide(referenceData, account, listed.getEntryContract(account, entry), true, actual, source);
+                checkSide(referenceData, account, listed.getEntryContract(account, entry), false, actual, source);
+            }
+        }
+    }
+
+    private void checkSide(
+            ReferenceData referenceData,
+            int account,
+            int contract,
+            boolean longSide,
+            PositionStore actual,
+            String source) {
+        long expectedLots = store.getLots(account, contract, longSide);
+        long actualLots = actual.getLots(account, contract, longSide);
+        if (actualLots != expectedLots) {
+            throw new Violation(
+                    Promise.EXACTLY_ONCE,
+                    "%s is %d at the %s, but its fills give %d"
+                            .formatted(
+                                    Descriptions.describePosition(referenceData, account, contract, longSide),
+                                    actualLots,
+                                    source,
+                                    expectedLots));
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.audit.promise.EventStream;
+import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.TrackedOrder;
+import io.tidemark.gateway.Gateway;
+import io.tidemark.gateway.GatewayListener;
+import io.tidemark.gateway.LiveOrder;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.OrderFilledDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.replication.Outbox;
+import io.tidemark.workload.history.HistoryType;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a gateway accepts only what its slices cover, and that its events are complete and in order. */
+final class GatewayChecker extends GroupChecker {
+    private final Gateway gateway;
+    private final FillSequence fills;
+    private final Int2ObjectHashMap<EventStream> streams = new Int2ObjectHashMap<>();
+    private final AccountEventDecoder eventDecoder = new AccountEventDecoder();
+    private final OrderFilledDecoder fillDecoder = new OrderFilledDecoder();
+    private ExpectedPositions positions;
+    private ReferenceData observedReferenceData;
+    private int currentSourceGroup;
+    private long currentSpentCents;
+
+    /** After a snapshot, null until no request is parked, because the credit that one has pinned cannot be read. */
+    private @Nullable GatewayCredit credit;
+
+    GatewayChecker(ClusterDefinition cluster, int group, Outbox outbox, GatewayListener listener) {
+        super(cluster, group);
+        observedReferenceData = cluster.exchange().referenceData();
+        fills = new FillSequence(cluster.layout());
+        ReferenceData opening = observedReferenceData;
+        positions = new ExpectedPositions(
+                cluster.exchange().createPositionStore(account -> opening.getAccountGateway(account) == group),
+                opening.getAccountCount());
+        gateway = new Gateway(
+                group,
+                cluster.layout(),
+                cluster.exchange(),
+                cluster.opening(),
+                cluster.policy(),
+                observeOutbox(outbox),
+                new GatewayListener() {
+                    @Override
+                    public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
+                        observeEvent(Messages.wrapDecoder(eventDecoder, buffer, offset));
+                        listener.onAccountEvent(position, member, buffer, offset, length);
+                    }
+
+                    @Override
+                    public void onRequestResult(long requestId, Reason reason) {
+                        listener.onRequestResult(requestId, reason);
+                    }
+                });
+        credit = new GatewayCredit(cluster, group, gateway);
+    }
+
+    @Override
+    public Gateway getStateMachine() {
+        return gateway;
+    }
+
+    Optional<HolderBalances> findBalances() {
+        return Optional.ofNullable(credit).map(known -> known.balances);
+    }
+
+    ExpectedPositions getPositions() {
+        return positions;
+    }
+
+    EventStream getEventStream(int account) {
+        return streams.computeIfAbsent(
+                account, (int key) -> new EventStream(gateway.getReferenceData().getAccountName(key), 1, true));
+    }
+
+    @Override
+    void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
+        currentSourceGroup = sourceGroup;
+        if (Messages.getTemplateId(buffer, offset) == OrderFilledDecoder.TEMPLATE_ID) {
+            currentSpentCents =
+                    Messages.wrapDecoder(fillDecoder, buffer, offset).frozenAmount();
+        } else if (credit != null) {
+            credit.balances.observeReceived(buffer, offset);
+        }
+    }
+
+    @Override
+    void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
+        if (credit != null) {
+            credit.balances.observeSent(buffer, offset);
+            if (observedReferenceData != gateway.getReferenceData()) {
+                observedReferenceData = gateway.getReferenceData();
+                credit.observeMarginRates();
+            }
+        }
+    }
+
+    @Override
+    public void endEntry() {
+        super.endEntry();
+        tryRestoreCredit();
+    }
+
+    @Override
+    void restoreModel() {
+        ReferenceData referenceData = gateway.getReferenceData();
+        positions = new ExpectedPositions(gateway.getView().getPositions(), referenceData.getAccountCount());
+        listAccounts()
+                .forEach(account -> streams.put(
+                        account,
+                        new EventStream(
+                                referenceData.getAccountName(account),
+                                gateway.getView().getLastSequence(account) + 1,
+                                true)));
+        for (LiveOrder live : listLiveOrders()) {
+            var acceptance = new OrderEvent(
+                    live.account(),
+                    0,
+                    HistoryType.ACCEPTED,
+                    live.orderId(),
+                    0,
+                    live.contract(),
+                    live.side(),
+                    live.effect(),
+                    live.quantity(),
+                    live.price(),
+                    live.frozen(),
+                    Reason.NONE);
+            getEventStream(live.account()).restoreOrder(acceptance, live.filledQuantity());
+        }
+        credit = null;
+        tryRestoreCredit();
+    }
+
+    @Override
+    void checkState() {
+        listAccounts()
+                .forEach(account -> positions.checkAccount(
+                        gateway.getReferenceData(), account, gateway.getView().getPositions(), "gateway"));
+        if (credit != null && gateway.getView().getParkedRequestCount() == 0) {
+            credit.checkConservation(listLiveOrders());
+        }
+    }
+
+    private void observeEvent(AccountEventDecoder message) {
+        OrderEvent event = OrderEvent.fromMessage(message);
+        TrackedOrder order = getEventStream(event.account()).addEvent(event);
+        boolean opening = event.effect() == Effect.OPEN;
+        boolean isFill = event.type() == HistoryType.FILLED;
+        if (isFill) {
+            fills.addFill(currentSourceGroup, event.tradeId(), event.side());
+            positions.addLots(
+                    gateway.getReferenceData(),
+                    event.account(),
+                    event.contract(),
+                    (event.side() == Side.BUY) == opening,
+                    opening ? event.quantity() : -event.quantity());
+        } else if (event.type() == HistoryType.ACCEPTED && opening) {
+            checkFreeze(event);
+        }
+        if (order == null || credit == null) {
+            return;
+        }
+        if (opening) {
+            credit.applyOpeningEvent(order, event, message.freezePrice(), isFill ? currentSpentCents : 0);
+        } else {
+            credit.applyClosingEvent(order, event);
+        }
+    }
+
+    private void checkFreeze(OrderEvent event) {
+        ReferenceData referenceData = gateway.getReferenceData();
+        long freezePrice = referenceData
+                .getContract(event.contract())
+                .selectFreezePrice(event.price(), gateway.getView().getMark(event.contract()));
+        long requiredCents = MarginMath.multiplySaturated(
+                event.quantity(), referenceData.computeLotMargin(event.contract(), freezePrice));
+        if (event.amount() != requiredCents) {
+            throw getEventStream(event.account())
+                    .createViolation(
+                            Promise.MARGIN_WITHIN_EQUITY,
+                            event,
+                            "freezes " + Money.format(event.amount()) + " instead of " + Money.format(requiredCents));
+        }
+    }
+
+    private void tryRestoreCredit() {
+        if (credit == null && gateway.getView().getParkedRequestCount() == 0) {
+            GatewayCredit restored = new GatewayCredit(cluster, group, gateway);
+            restored.balances.restoreFrom(gateway.getHolder());
+            restored.observeMarginRates();
+            listLiveOrders()
+                    .forEach(live ->
+                            restored.restoreOrder(getEventStream(live.account()).getOrder(live.orderId()), live));
+            credit = restored;
+        }
+    }
+
+    private IntStream listAccounts() {
+        ReferenceData referenceData = gateway.getReferenceData();
+        return IntStream.range(0, referenceData.getAccountCount())
+                .filter(account -> referenceData.getAccountGateway(account) == group);
+    }
+
+    private List<LiveOrder> listLiveOrders() {
+        return IntStream.range(0, gateway.getReferenceData().getMemberCount())
+                .mapToObj(gateway.getView()::listLiveOrders)
+                .flatMap(List::stream)
+                .toList();
+    }
+}

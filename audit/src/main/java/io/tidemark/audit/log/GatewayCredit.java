@@ -1,0 +1,145 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.PositionResources;
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.TrackedOrder;
+import io.tidemark.audit.promise.Violation;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.gateway.Gateway;
+import io.tidemark.gateway.LiveOrder;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.workload.history.HistoryType;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.LongLongConsumer;
+
+/** Follows the credit that a gateway's opening orders use, as their events show it. */
+final class GatewayCredit {
+    final HolderBalances balances;
+
+    private final Gateway gateway;
+    private final Map<TrackedOrder, Commitment> commitments = new HashMap<>();
+
+    /** By product, the version of the reference data that had the lowest margin rate. */
+    private final ReferenceData[] lowestRateVersions;
+
+    /** What the confirmed version of an order holds. Unconfirmed replaces hold more, so this is a lower bound. */
+    private static final class Commitment {
+        int epoch;
+        long lots;
+        long lotMarginCents;
+    }
+
+    GatewayCredit(ClusterDefinition cluster, int group, Gateway gateway) {
+        this.gateway = gateway;
+        balances = new HolderBalances(group, cluster.opening(), gateway::getReferenceData);
+        lowestRateVersions = new ReferenceData[gateway.getReferenceData().getProductCount()];
+        Arrays.fill(lowestRateVersions, cluster.exchange().referenceData());
+    }
+
+    /** Adds an opening order that was live in the snapshot. */
+    void restoreOrder(TrackedOrder order, LiveOrder live) {
+        Commitment commitment = new Commitment();
+        commitment.epoch = live.epoch();
+        commitments.put(order, commitment);
+        visitHoldings(live, (resource, amount) -> balances.addAmounts(resource, live.epoch(), amount, 0));
+    }
+
+    void observeMarginRates() {
+        ReferenceData current = gateway.getReferenceData();
+        for (int product = 0; product < lowestRateVersions.length; product++) {
+            if (current.getProduct(product).marginRate()
+                    < lowestRateVersions[product].getProduct(product).marginRate()) {
+                lowestRateVersions[product] = current;
+            }
+        }
+    }
+
+    /** Applies an event of an opening order. {@code spentCents} is what a fill collected from its freeze. */
+    void applyOpeningEvent(TrackedOrder order, OrderEvent event, long freezePrice, long spentCents) {
+        Commitment commitment = commitments.computeIfAbsent(order, key -> new Commitment());
+        long previousLots = commitment.lots;
+        long previousCents = previousLots * commitment.lotMarginCents;
+        commitment.lots = order.getOpenLots();
+        if (event.type() == HistoryType.ACCEPTED) {
+            commitment.epoch = balances.getEpoch();
+            commitment.lotMarginCents = event.amount() / event.quantity();
+        } else if (event.type() == HistoryType.REPLACED) {
+            // The margin rate may have risen while the replace was at the engine.
+            int product =
+                    gateway.getReferenceData().getContract(event.contract()).product();
+            long lotMarginCents = lowestRateVersions[product].computeLotMargin(event.contract(), freezePrice);
+            commitment.lotMarginCents = Math.min(lotMarginCents, event.amount() / commitment.lots);
+        }
+        long spentLots = event.type() == HistoryType.FILLED ? event.quantity() : 0;
+        long funds = ResourceIds.getFunds(gateway.getReferenceData().getAccountMember(event.account()));
+        balances.addAmounts(
+                funds, commitment.epoch, -spentCents, commitment.lots * commitment.lotMarginCents - previousCents);
+        PositionResources.visitLimits(
+                gateway.getReferenceData(),
+                event.account(),
+                event.contract(),
+                event.side() == Side.BUY,
+                (resource, weight) -> balances.addAmounts(
+                        resource, commitment.epoch, -spentLots * weight, (commitment.lots - previousLots) * weight));
+        forgetIfEnded(order);
+    }
+
+    /** Applies an event of a closing order. The lots that it closes become idle at this gateway. */
+    void applyClosingEvent(TrackedOrder order, OrderEvent event) {
+        Commitment commitment = commitments.computeIfAbsent(order, key -> new Commitment());
+        if (event.type() == HistoryType.ACCEPTED) {
+            commitment.epoch = balances.getEpoch();
+        } else if (event.type() == HistoryType.FILLED) {
+            PositionResources.visitLimits(
+                    gateway.getReferenceData(),
+                    event.account(),
+                    event.contract(),
+                    event.side() == Side.SELL,
+                    (resource, weight) ->
+                            balances.addAmounts(resource, commitment.epoch, event.quantity() * weight, 0));
+        }
+        forgetIfEnded(order);
+    }
+
+    /** Checks that the idle slices and the live orders hold exactly what the gateway was lent. */
+    void checkConservation(List<LiveOrder> liveOrders) {
+        Long2LongCounterMap frozenByResource = new Long2LongCounterMap(0);
+        for (LiveOrder live : liveOrders) {
+            if (live.epoch() == balances.getEpoch()) {
+                visitHoldings(live, frozenByResource::getAndAdd);
+            }
+        }
+        balances.checkConservation(gateway.getHolder(), frozenByResource);
+        if (liveOrders.size() != commitments.size()) {
+            throw new Violation(
+                    Promise.EVENT_ORDER,
+                    "%d orders are live, but the events leave %d".formatted(liveOrders.size(), commitments.size()));
+        }
+    }
+
+    private void visitHoldings(LiveOrder live, LongLongConsumer visitor) {
+        if (live.effect() == Effect.OPEN) {
+            ReferenceData referenceData = gateway.getReferenceData();
+            visitor.accept(ResourceIds.getFunds(referenceData.getAccountMember(live.account())), live.frozen());
+            PositionResources.visitLimits(
+                    referenceData,
+                    live.account(),
+                    live.contract(),
+                    live.side() == Side.BUY,
+                    (resource, weight) -> visitor.accept(resource, live.heldLots() * weight));
+        }
+    }
+
+    private void forgetIfEnded(TrackedOrder order) {
+        if (order.getOpenLots() == 0) {
+            commitments.remove(order);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.Violation;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.entry.ReplicatedState;
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.log.store.CommittedLogReader;
+import io.tidemark.replication.log.store.RecordBatch;
+import io.tidemark.server.config.NodeConfig;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Reads the logs of a group's replicas in step, checks that they agree, and applies each committed entry once to the
+ * group's checker. It covers the longest unbroken range that the replicas retain between them.
+ */
+final class GroupReplay {
+    private static final int MAJORITY = NodeIds.REPLICA_COUNT / 2 + 1;
+
+    private final ClusterChecker checker;
+    private final int group;
+    private final IntFunction<Optional<Disk>> disks;
+    private final List<ReplicaLog> logs = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
+    private long appliedIndex;
+
+    /** One replica's log, positioned at an entry. */
+    private static final class ReplicaLog {
+        final String name;
+        final Disk disk;
+        final CommittedLogReader reader;
+        final long latestSnapshotIndex;
+        long entryIndex;
+
+        ReplicaLog(String name, Disk disk) throws IOException {
+            this.name = name;
+            this.disk = disk;
+            reader = new CommittedLogReader(disk);
+            latestSnapshotIndex = reader.findLatestSnapshotIndex();
+            advance();
+        }
+
+        void advance() throws IOException {
+            entryIndex = reader.nextEntry() ? reader.getEntry().getIndex() : Long.MAX_VALUE;
+        }
+
+        boolean covers(long index) {
+            return index > reader.getSnapshotIndex() && index <= reader.getCommitIndex();
+        }
+
+        UnsafeBuffer getPayload() {
+            RecordBatch entry = reader.getEntry();
+            return new UnsafeBuffer(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+        }
+    }
+
+    GroupReplay(ClusterChecker checker, int group, IntFunction<Optional<Disk>> disks) {
+        this.checker = checker;
+        this.group = group;
+        this.disks = disks;
+    }
+
+    LogAudit.Coverage replayGroup() {
+        String name = checker.getLayout().getGroupName(group);
+        try {
+            openLogs();
+            long entryCount = replayEntries();
+            checkMajority();
+            return new LogAudit.Coverage(entryCount, notes);
+        } catch (Violation violation) {
+            throw violation.withLocation(name + ", log entry " + appliedIndex);
+        } catch (IOException error) {
+            throw new UncheckedIOException(name + ": " + error.getMessage(), error);
+        }
+    }
+
+    private void openLogs() throws IOException {
+        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+            int node = NodeIds.getNode(group, replica);
+            String name = NodeConfig.formatName(checker.getLayout(), node);
+            try {
+                ReplicaLog log = new ReplicaLog(
+                        name, disks.apply(node).orElseThrow(() -> new IOException("its directory is missing")));
+                if (log.reader.getLastStoredIndex() == 0) {
+                    throw new IOException("its log is empty");
+                }
+                logs.add(log);
+            } catch (IOException error) {
+                notes.add(name + " was not compared: " + error.getMessage());
+            }
+        }
+        if (logs.isEmpty()) {
+            throw new Violation(Promise.DURABILITY, "no replica has a readable log: " + String.join("; ", notes));
+        }
+    }
+
+    private long replayEntries() throws IOException {
+        CommittedLogReader start = selectStart();
+        var state = new ReplicatedState<>(
+                checker.getLayout().getGroupCount(), outbox -> checker.createStateMachine(group, outbox));
+        start.loadSnapshot(state::readSnapshot);
+        state.getStateMachine().setChannelPositions(state.getChannels());
+        appliedIndex = start.getSnapshotIndex();
+        for (long entryCount = 0; ; ) {
+            ReplicaLog next = Collections.min(logs, Comparator.comparingLong(log -> log.entryIndex));
+            long index = next.entryIndex;
+            checkSnapshots(state, index);
+            if (index == Long.MAX_VALUE) {
+                return entryCount;
+            }
+            UnsafeBuffer payload = next.getPayload();
+            checkAgreement(next, payload);
+            if (index > appliedIndex) {
+                appliedIndex = index;
+                state.applyEntry(payload, 0, payload.capacity());
+                entryCount++;
+            }
+            for (ReplicaLog log : logs) {
+                if (log.entryIndex == index) {
+                    log.advance();
+                }
+            }
+        }
+    }
+
+    /** Returns the replica with the oldest snapshot from which the entries continue up to the newest commit. */
+    private CommittedLogReader selectStart() {
+        List<CommittedLogReader> readers = logs.stream()
+                .map(log -> log.reader)
+                .sorted(Comparator.comparingLong(CommittedLogReader::getCommitIndex)
+                        .reversed())
+                .toList();
+        CommittedLogReader start = readers.get(0);
+        for (CommittedLogReader reader : readers) {
+            if (reader.getSnapshotIndex() < start.getSnapshotIndex()
+                    && reader.getCommitIndex() >= start.getSnapshotIndex()) {
+                start = reader;
+            }
+        }
+        return start;
+    }
+
+    private void checkAgreement(ReplicaLog reference, UnsafeBuffer payload) {
+        for (ReplicaLog log : logs) {
+            if (log != reference
+                    && log.covers(reference.entryIndex)
+                    && (log.entryIndex != reference.entryIndex
+                            || !log.getPayload().equals(payload))) {
+                throw new Violation(
+                        Promise.DURABILITY,
+                        "%s and %s have committed different entries at index %d"
+                                .formatted(reference.name, log.name, reference.entryIndex));
+            }
+        }
+    }
+
+    /** Compares the replayed state with the snapshots that replicas took before the entry {@code nextIndex}. */
+    private void checkSnapshots(ReplicatedState<?> state, long nextIndex) throws IOException {
+        for (ReplicaLog log : logs) {
+            if (log.latestSnapshotIndex >= Math.max(1, appliedIndex)
+                    && log.latestSnapshotIndex < nextIndex
+                    && log.latestSnapshotIndex <= log.reader.getCommitIndex()) {
+                var expected = new ByteArrayOutputStream();
+                state.writeSnapshot(new DataOutputStream(expected));
+                log.reader.loadSnapshotIfIntact(log.latestSnapshotIndex, input -> {
+                    for (byte expectedByte : expected.toByteArray()) {
+                        if (input.readByte() != expectedByte) {
+                            throw new Violation(
+                                    Promise.DURABILITY,
+                                    "the snapshot of " + log.name + " differs from the state that the log produces");
+                        }
+                    }
+                });
+            }
+        }
+    }
+
+    private void checkMajority() throws IOException {
+        int missingCount = 0;
+        for (ReplicaLog log : logs) {
+            // A running replica that was opened before another may have stored the entry since then.
+            if (log.reader.getLastStoredIndex() < appliedIndex
+                    && new CommittedLogReader(log.disk).getLastStoredIndex() < appliedIndex) {
+                missingCount++;
+                notes.add("%s is behind: its log ends at entry %d of %d"
+                        .formatted(log.name, log.reader.getLastStoredIndex(), appliedIndex));
+            }
+        }
+        if (missingCount >= MAJORITY) {
+            throw new Violation(Promise.DURABILITY, "the entry is committed, but only one replica holds it");
+        }
+    }
+}

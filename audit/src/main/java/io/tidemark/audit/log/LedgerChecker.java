@@ -1,0 +1,307 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.audit.promise.PositionResources;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.Pool;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.LedgerListener;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.AllocationDecoder;
+import io.tidemark.protocol.wire.BarrierDecoder;
+import io.tidemark.protocol.wire.CreditReturnDecoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.LoggedTransferDecoder;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.replication.Outbox;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongCounterMap;
+
+/**
+ * Checks that a ledger shard never has more lent and settled than a resource's capacity, and that its positions, cash
+ * and margin figures follow from the fills and transfers that it received.
+ */
+final class LedgerChecker extends GroupChecker {
+    final LoanBook loanBook;
+    final CashBook cashBook;
+
+    private final int shard;
+    private final Ledger ledger;
+    private final FillSequence fills;
+    private final FillReportDecoder fillDecoder = new FillReportDecoder();
+    private final AllocationDecoder allocationDecoder = new AllocationDecoder();
+    private final CreditReturnDecoder returnDecoder = new CreditReturnDecoder();
+
+    /** By member, the value bought less the value sold since the last settlement. Unknown after a snapshot. */
+    private final Long2LongCounterMap costs;
+
+    private ExpectedPositions positions;
+    private int tradingDay;
+
+    LedgerChecker(ClusterDefinition cluster, int group, Outbox outbox, LedgerListener listener) {
+        super(cluster, group);
+        ReferenceData opening = cluster.exchange().referenceData();
+        shard = cluster.layout().getIndexInRole(group);
+        fills = new FillSequence(cluster.layout());
+        loanBook = new LoanBook(cluster);
+        positions = new ExpectedPositions(
+                cluster.exchange().createPositionStore(account -> isOwnerOf(opening.getAccountMember(account))),
+                opening.getAccountCount());
+        ledger = new Ledger(
+                shard,
+                cluster.layout(),
+                cluster.exchange(),
+                cluster.opening(),
+                cluster.policy(),
+                observeOutbox(outbox),
+                (buffer, offset, length) -> {
+                    observeTransferResult(Messages.wrapDecoder(new TransferResultDecoder(), buffer, offset));
+                    listener.onTransferResult(buffer, offset, length);
+                });
+        cashBook = new CashBook(cluster.layout(), ledger, loanBook);
+        costs = sumByMember(new PortfolioCalculator(opening)::computeValue);
+        tradingDay = ledger.getTradingDay();
+    }
+
+    @Override
+    public Ledger getStateMachine() {
+        return ledger;
+    }
+
+    ExpectedPositions getPositions() {
+        return positions;
+    }
+
+    @Override
+    public void onCommand(DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == LoggedTransferDecoder.TEMPLATE_ID) {
+            cashBook.observeRequest(Messages.wrapDecoder(new LoggedTransferDecoder(), buffer, offset));
+        }
+        super.onCommand(buffer, offset, length);
+    }
+
+    @Override
+    void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case FillReportDecoder.TEMPLATE_ID ->
+                observeFill(sourceGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
+            case CreditReturnDecoder.TEMPLATE_ID ->
+                loanBook.addReturn(sourceGroup, Messages.wrapDecoder(returnDecoder, buffer, offset));
+            case BarrierDecoder.TEMPLATE_ID -> {
+                BarrierDecoder barrier = Messages.wrapDecoder(new BarrierDecoder(), buffer, offset);
+                loanBook.addBarrier(cluster.layout().getIndexInRole(sourceGroup), barrier.gateway(), barrier.epoch());
+            }
+            default -> {}
+        }
+    }
+
+    @Override
+    void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
+        if (Messages.getTemplateId(buffer, offset) == AllocationDecoder.TEMPLATE_ID) {
+            AllocationDecoder allocation = Messages.wrapDecoder(allocationDecoder, buffer, offset);
+            loanBook.addAllocation(destinationGroup, allocation);
+            // Only a grant raises the sum, which may exceed a limit that was lowered below the lots in use.
+            if (allocation.amount() > 0 && !ResourceIds.isFunds(allocation.resource())) {
+                LoanBook.Loans loans = loanBook.getLoans(allocation.resource());
+                checkLimit(ledger.getReferenceData(), allocation.resource(), loans.heldLots + loans.getTotal());
+            }
+        }
+    }
+
+    @Override
+    public void endEntry() {
+        super.endEntry();
+        followSettlement();
+        listMembers().forEach(this::checkFunds);
+    }
+
+    @Override
+    void restoreModel() {
+        positions = new ExpectedPositions(
+                ledger.getPositions(), ledger.getReferenceData().getAccountCount());
+        tradingDay = ledger.getTradingDay();
+        loanBook.restoreFrom(ledger);
+        listMembers().forEach(cashBook::restoreCash);
+    }
+
+    @Override
+    void checkState() {
+        ReferenceData referenceData = ledger.getReferenceData();
+        for (int account = 0; account < referenceData.getAccountCount(); account++) {
+            positions.checkAccount(referenceData, account, ledger.getPositions(), "ledger");
+        }
+        ledger.getPools().forEach(this::checkPool);
+        if (ledger.getProgress().correctedVersion() == ledger.getProgress().latestVersion()) {
+            checkFigures(referenceData);
+        }
+    }
+
+    private void observeTransferResult(TransferResultDecoder result) {
+        followSettlement();
+        cashBook.observeResult(result);
+    }
+
+    private void observeFill(int engineGroup, FillReportDecoder fill) {
+        ReferenceData referenceData = ledger.getReferenceData();
+        int member = referenceData.getAccountMember(fill.account());
+        int gateway = referenceData.getAccountGateway(fill.account());
+        boolean opening = fill.effect() == Effect.OPEN;
+        boolean longSide = (fill.side() == Side.BUY) == opening;
+        long addedLots = opening ? fill.quantity() : -fill.quantity();
+        fills.addFill(engineGroup, fill.tradeId(), fill.side());
+        PositionResources.visitLimits(referenceData, fill.account(), fill.contract(), longSide, (resource, weight) -> {
+            if (isOwnerOf(ResourceIds.getOwner(resource))) {
+                loanBook.spendLoan(resource, gateway, fill.epoch(), addedLots * weight);
+            }
+        });
+        if (isOwnerOf(member)) {
+            loanBook.spendLoan(ResourceIds.getFunds(member), gateway, fill.epoch(), fill.frozenAmount());
+            loanBook.spendLoan(ResourceIds.getFunds(member), engineGroup, 0, fill.topUpAmount());
+            positions.addLots(referenceData, fill.account(), fill.contract(), longSide, addedLots);
+            costs.getAndAdd(
+                    member,
+                    (longSide ? addedLots : -addedLots) * referenceData.computeLotValue(fill.contract(), fill.price()));
+        }
+    }
+
+    private void followSettlement() {
+        if (tradingDay == ledger.getTradingDay()) {
+            return;
+        }
+        tradingDay = ledger.getTradingDay();
+        if (isRestored()) {
+            listMembers().forEach(cashBook::restoreCash);
+            return;
+        }
+        Long2LongCounterMap values = sumByMember(new PortfolioCalculator(ledger.getReferenceData())::computeValue);
+        listMembers().forEach(member -> {
+            long cost = costs.put(member, values.get(member));
+            cashBook.addCash(member, MarginMath.roundDownToCents(values.get(member) - cost));
+        });
+    }
+
+    private void checkFunds(int member) {
+        long resource = ResourceIds.getFunds(member);
+        Pool pool = ledger.peekPool(resource);
+        long lentCents = loanBook.getLoans(resource).getTotal();
+        cashBook.checkCash(member);
+        if (lentCents + pool.getSettled() > pool.getCapacity()) {
+            throw Descriptions.createViolation(
+                    ledger.getReferenceData(),
+                    resource,
+                    "%s lent and %s collected exceed the recorded equity of %s",
+                    lentCents,
+                    pool.getSettled(),
+                    pool.getCapacity());
+        }
+        if (pool.getCapacity() - pool.getPendingCapacity() > Math.max(0, cashBook.getCash(member))) {
+            throw Descriptions.createViolation(
+                    ledger.getReferenceData(),
+                    resource,
+                    "the recorded equity of %s exceeds the cash of %s",
+                    pool.getCapacity(),
+                    cashBook.getCash(member));
+        }
+    }
+
+    private void checkLimit(ReferenceData referenceData, long resource, long committedLots) {
+        long limit = OpeningAllocation.getPositionLimit(referenceData, resource);
+        if (committedLots > limit) {
+            throw Descriptions.createViolation(
+                    ledger.getReferenceData(),
+                    resource,
+                    "%s are held or lent, but the limit is %s",
+                    committedLots,
+                    limit);
+        }
+    }
+
+    private void checkPool(Pool pool) {
+        long resource = pool.getResource();
+        LoanBook.Loans loans = loanBook.getLoans(resource);
+        for (Pool.LoanBalance expected : loans.listBalances()) {
+            long actual = pool.getOutstanding(expected.holder(), expected.epoch());
+            if (actual != expected.outstanding()) {
+                throw Descriptions.createViolation(
+                        ledger.getReferenceData(),
+                        resource,
+                        "the loan to " + cluster.layout().getGroupName(expected.holder())
+                                + " is %s, but the messages give %s",
+                        actual,
+                        expected.outstanding());
+            }
+        }
+        if (!ResourceIds.isFunds(resource)) {
+            checkLimit(
+                    cluster.exchange().referenceData(),
+                    resource,
+                    cluster.opening().getCommitted(resource));
+            if (pool.getSettled() != loans.heldLots) {
+                throw Descriptions.createViolation(
+                        ledger.getReferenceData(),
+                        resource,
+                        "%s count as held, but the fills give %s",
+                        pool.getSettled(),
+                        loans.heldLots);
+            }
+        }
+    }
+
+    /** Compares the incrementally maintained requirement and profit with a computation from scratch. */
+    private void checkFigures(ReferenceData referenceData) {
+        PortfolioCalculator calculator = new PortfolioCalculator(referenceData);
+        IntStream.range(0, referenceData.getContractCount())
+                .forEach(contract -> calculator.setMark(contract, ledger.getMark(contract)));
+        Long2LongCounterMap requirements = sumByMember(calculator::computeRequirement);
+        Long2LongCounterMap values = sumByMember(calculator::computeValue);
+        listMembers().forEach(member -> {
+            Pool pool = ledger.peekPool(ResourceIds.getFunds(member));
+            long requirement = pool.getSettled() + pool.getPendingSettled();
+            if (requirement != requirements.get(member)) {
+                throw Descriptions.createViolation(
+                        referenceData,
+                        pool.getResource(),
+                        "the requirement is %s instead of %s",
+                        requirement,
+                        requirements.get(member));
+            }
+            long equity = pool.getCapacity() - pool.getPendingCapacity();
+            long profitCents = MarginMath.roundDownToCents(values.get(member) - costs.get(member));
+            long expectedEquity = Math.max(0, cashBook.getCash(member) + Math.min(0, profitCents));
+            if (!isRestored() && equity != expectedEquity) {
+                throw Descriptions.createViolation(
+                        referenceData,
+                        pool.getResource(),
+                        "recorded equity less pending loss is %s instead of %s",
+                        equity,
+                        expectedEquity);
+            }
+        });
+    }
+
+    private Long2LongCounterMap sumByMember(ToLongBiFunction<PositionStore, Integer> accountFigure) {
+        ReferenceData referenceData = ledger.getReferenceData();
+        Long2LongCounterMap sums = new Long2LongCounterMap(0);
+        for (int account = 0; account < referenceData.getAccountCount(); account++) {
+            sums.getAndAdd(
+                    referenceData.getAccountMember(account), accountFigure.applyAsLong(positions.store, account));
+        }
+        return sums;
+    }
+
+    private IntStream listMembers() {
+        return IntStream.range(0, ledger.getReferenceData().getMemberCount()).filter(this::isOwnerOf);
+    }
+
+    private boolean isOwnerOf(int owner) {
+        return cluster.layout().getOwnerShard(owner) == shard;
+    }
+}

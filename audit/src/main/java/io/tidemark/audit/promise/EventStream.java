@@ -1,0 +1,131 @@
+package io.tidemark.audit.promise;
+
+import io.tidemark.protocol.Codes;
+import java.util.Objects;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of one account. Checks that they are numbered without gaps and that every order goes through a possible
+ * life cycle, and keeps a digest of each event so that two records of the stream can be compared.
+ */
+public final class EventStream {
+    private final String accountName;
+    private final long firstSequence;
+    private final boolean knowsAllOrders;
+    private final IntArrayList digests = new IntArrayList();
+    private final Long2ObjectHashMap<TrackedOrder> orders = new Long2ObjectHashMap<>();
+    private long lastOrderId;
+
+    /** {@code knowsAllOrders} is false if orders from before {@code firstSequence} may be live and are not restored. */
+    public EventStream(String accountName, long firstSequence, boolean knowsAllOrders) {
+        this.accountName = accountName;
+        this.firstSequence = firstSequence;
+        this.knowsAllOrders = knowsAllOrders;
+    }
+
+    public long getFirstSequence() {
+        return firstSequence;
+    }
+
+    public long getNextSequence() {
+        return firstSequence + digests.size();
+    }
+
+    /** Adds an order that was accepted before the first sequence number. */
+    public TrackedOrder restoreOrder(OrderEvent acceptance, long filledLots) {
+        TrackedOrder order = new TrackedOrder(acceptance);
+        order.filledLots = filledLots;
+        orders.put(acceptance.orderId(), order);
+        return order;
+    }
+
+    public TrackedOrder getOrder(long orderId) {
+        return Objects.requireNonNull(orders.get(orderId));
+    }
+
+    /** Checks the next event. Returns the order that it changed, or null for a rejection and for an unknown order. */
+    public @Nullable TrackedOrder addEvent(OrderEvent event) {
+        if (event.sequence() != getNextSequence()) {
+            throw createViolation(
+                    Promise.EVENT_ORDER, event, "arrived where sequence " + getNextSequence() + " was expected");
+        }
+        digests.addInt(event.computeDigest());
+        return switch (event.type()) {
+            case ACCEPTED -> acceptOrder(event);
+            case REPLACED, FILLED, CANCELLED -> changeOrder(event);
+            default -> null;
+        };
+    }
+
+    /** Checks that this stream, which a client received, is part of the stream that the log produces. */
+    public void checkAgainstLog(EventStream logged) {
+        if (getNextSequence() > logged.getNextSequence()) {
+            throw new Violation(
+                    Promise.DURABILITY,
+                    "account %s received event %d, but its gateway's log ends at event %d"
+                            .formatted(accountName, getNextSequence() - 1, logged.getNextSequence() - 1));
+        }
+        for (long sequence = Math.max(firstSequence, logged.firstSequence); sequence < getNextSequence(); sequence++) {
+            if (getDigest(sequence) != logged.getDigest(sequence)) {
+                throw new Violation(
+                        Promise.DURABILITY,
+                        "account %s received an event %d that differs from the one in its gateway's log"
+                                .formatted(accountName, sequence));
+            }
+        }
+    }
+
+    /** Returns a violation whose evidence names {@code event} and continues with {@code problem}. */
+    public Violation createViolation(Promise promise, OrderEvent event, String problem) {
+        return new Violation(
+                promise,
+                "event %d of account %s (%s, order %d) %s"
+                        .formatted(
+                                event.sequence(), accountName, Codes.getCode(event.type()), event.orderId(), problem));
+    }
+
+    private TrackedOrder acceptOrder(OrderEvent event) {
+        if (event.orderId() <= lastOrderId) {
+            throw createViolation(Promise.EXACTLY_ONCE, event, "follows the acceptance of order " + lastOrderId);
+        }
+        lastOrderId = event.orderId();
+        return restoreOrder(event, 0);
+    }
+
+    private @Nullable TrackedOrder changeOrder(OrderEvent event) {
+        TrackedOrder order = orders.get(event.orderId());
+        if (order == null && !knowsAllOrders) {
+            return null;
+        }
+        if (order == null || !order.hasTermsOf(event)) {
+            throw createViolation(Promise.EVENT_ORDER, event, "matches no live order");
+        }
+        boolean isQuantityPossible = switch (event.type()) {
+            case REPLACED -> event.quantity() > order.filledLots;
+            case FILLED -> event.quantity() > 0 && event.quantity() <= order.getOpenLots();
+            default -> event.quantity() == order.getOpenLots();
+        };
+        if (!isQuantityPossible) {
+            throw createViolation(
+                    Promise.EXACTLY_ONCE,
+                    event,
+                    "has quantity %d, but %d of the order's %d lots are filled"
+                            .formatted(event.quantity(), order.filledLots, order.quantity));
+        }
+        switch (event.type()) {
+            case REPLACED -> order.quantity = event.quantity();
+            case FILLED -> order.filledLots += event.quantity();
+            default -> order.isCancelled = true;
+        }
+        if (order.getOpenLots() == 0) {
+            orders.remove(event.orderId());
+        }
+        return order;
+    }
+
+    private int getDigest(long sequence) {
+        return digests.getInt((int) (sequence - firstSequence));
+    }
+}

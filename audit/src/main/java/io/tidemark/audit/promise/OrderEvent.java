@@ -1,0 +1,78 @@
+package io.tidemark.audit.promise;
+
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.workload.history.HistoryRow;
+import io.tidemark.workload.history.HistoryType;
+
+/** An account event, as a gateway emitted it or as a client recorded it. An absent trade id or amount is 0. */
+public record OrderEvent(
+        int account,
+        long sequence,
+        HistoryType type,
+        long orderId,
+        long tradeId,
+        int contract,
+        Side side,
+        Effect effect,
+        long quantity,
+        long price,
+        long amount,
+        Reason reason) {
+
+    public static OrderEvent fromMessage(AccountEventDecoder event) {
+        return new OrderEvent(
+                event.account(),
+                event.sequence(),
+                HistoryType.fromEvent(event.eventType()),
+                event.orderId(),
+                event.tradeId(),
+                event.contract(),
+                event.side(),
+                event.effect(),
+                event.quantity(),
+                event.price(),
+                event.amount(),
+                event.reason());
+    }
+
+    public static OrderEvent fromRow(HistoryRow row, int account, int contract) {
+        return new OrderEvent(
+                account,
+                row.sequence(),
+                row.type(),
+                row.orderId(),
+                replaceAbsent(row.tradeId()),
+                contract,
+                row.side(),
+                row.effect(),
+                row.quantity(),
+                row.price(),
+                replaceAbsent(row.amount()),
+                row.reason());
+    }
+
+    /** Hashes the fields that a history must reproduce. A rejection's other fields only repeat the request. */
+    int computeDigest() {
+        long digest = mix(mix(type.name().hashCode(), orderId), reason.value());
+        switch (type) {
+            case ACCEPTED, REPLACED, FILLED, CANCELLED -> {
+                digest = mix(mix(mix(digest, contract), side.value()), effect.value());
+                digest = mix(mix(mix(digest, tradeId), quantity), amount);
+                digest = mix(digest, type == HistoryType.CANCELLED ? 0 : price);
+            }
+            default -> {}
+        }
+        return Long.hashCode(digest);
+    }
+
+    private static long replaceAbsent(long value) {
+        return value == HistoryRow.ABSENT ? 0 : value;
+    }
+
+    private static long mix(long digest, long value) {
+        return Long.rotateLeft((digest ^ value) * 0x9E3779B97F4A7C15L, 29);
+    }
+}

@@ -1,0 +1,22 @@
+package io.tidemark.audit.promise;
+
+/** What the audit checks. docs/audit.md lists the checks behind each. */
+public enum Promise {
+    MARGIN_WITHIN_EQUITY("committed margin never exceeds recorded equity"),
+    DURABILITY("answered requests are durable on a majority, and replicas agree"),
+    EXACTLY_ONCE("every fill and transfer changes funds and positions exactly once"),
+    POSITION_LIMITS("no member or group exceeds a position limit"),
+    DEPOSIT_USABLE("a deposit becomes usable within 1 second"),
+    WITHDRAWAL_AFTER_RECALL("a withdrawal is acknowledged only after all slices are reclaimed"),
+    EVENT_ORDER("each account sees its events in order");
+
+    private final String description;
+
+    Promise(String description) {
+        this.description = description;
+    }
+
+    public String getDescription() {
+        return description;
+    }
+}
