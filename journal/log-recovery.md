@@ -1,0 +1,66 @@
+# Recovery without trusting the disk
+
+## Problem
+
+A and B acknowledge entries that C lacks, both die, and B returns with an old disk. In plain Raft B and C elect a leader and
+the entries are gone. Nothing on B's disk shows that it is old.
+
+## Options
+
+Only the last was built; the others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Separate commands to create a group and to replace a member | Covers an empty disk. A restored backup looks like a normal restart. |
+| Viewstamped Replication's recovery: answers from a majority of running replicas, leader included | Never ends when two or three replicas restart. It needs a second protocol for that case, and a third for the first start. |
+| One peer's answer | That peer may be a deposed leader. B forgets that it voted for C, and helps A to commit over C's entries. |
+| **Both peers' terms; a recovering vote counts only in a unanimous election** | Chosen. One rule covers the first start, any restart and a deleted directory. |
+
+The cost is availability: with one replica dead, restarting a second one stops the group, where plain Raft would continue.
+`--lost-replica` falls back to plain Raft's assumption for that case.
+
+Terms belong to replicas (`term % 3`). That removes the stored vote, which an old disk could forget, and split votes.
+
+We considered not syncing the term at all, since recovery fetches it. It would save one sync per election. It is unsafe: if
+the new leader and its voter both restart before the first entry is synced, nobody remembers the term, and a late packet of
+that term overwrites what the old leader has committed since.
+
+## What went wrong
+
+**Candidates deposed each other for ever.** Without split votes there seemed to be no need for any delay. Seeds 9 and 296 of
+the first 1,000 went through more than 4,000 terms in 10 s: each candidate granted the other's pre-vote, then won, appended
+one entry and was deposed. A candidate now refuses pre-votes for one election timeout, as a voter already did.
+
+**Damage on all three disks would have been silent.** Each replica cuts its log at the damaged record, and the three then
+agree on the short log. That is outside the fault model, but the evidence is cheap: every record carries the commit index, so
+a replica that finds intact records behind the damage refuses candidates whose log ends before that index. The first version
+searched the rest of the segment for any valid record. A client's payload could imitate one, so it now follows the damaged
+record's length field only, and misses damage to that field in the last segment.
+
+## Can the tests see a bug?
+
+Each line is one planted change, run against seeds 0 to 499 of `RaftSimulationTest`.
+
+| Planted bug | Failing seeds |
+|---|---:|
+| A vote ignores the candidate's log | 368 |
+| A recycled segment keeps its first record | 299 |
+| No `fdatasync` of entries | 207 |
+| A restarted replica counts at once | 204 |
+| No directory sync for a new segment | 186 |
+| No record checksum | 164 |
+| A follower commits beyond its matching prefix | 144 |
+| A snapshot is renamed unsynced | 103 |
+| Recovery ends without catching up | 44 |
+| A follower acknowledges before its sync | 15 |
+| A vote compares log lengths only | 4 |
+| The leader counts its unsynced copy | 2 |
+| One peer's term suffices | 1 |
+| No sync of the page cache at start-up | 1 |
+| An entry of an earlier term commits alone | 0 |
+| The term is not saved | 0 |
+| The synced index survives a truncation | 0 |
+
+Random faults missed the last three and barely saw the one before, so each of those four has a scripted test that fails with
+the bug planted. The first script for the earlier-term rule passed with the bug as well: all entries reached the follower
+within one sync.
