@@ -1,6 +1,7 @@
 package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.channels.ChannelsCommand;
+import io.tidemark.benchmarks.correction.CorrectionCommand;
 import io.tidemark.benchmarks.floor.FloorCommand;
 import io.tidemark.benchmarks.peer.PeerCommand;
 import io.tidemark.cli.Tidemark;
@@ -19,6 +20,7 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         usageHelpWidth = 100,
         subcommands = {
+            CorrectionCommand.class,
             FloorCommand.class,
             PeerCommand.class,
             ChannelsCommand.class,
