@@ -257,4 +257,17 @@
   <sbe:message name="ClientDisconnected" id="62">
     <field name="clientId" id="1" type="int64"/>
   </sbe:message>
+
+  <!-- In a gateway's log only: a FIX message of an authenticated connection. -->
+  <sbe:message name="FixInput" id="63">
+    <field name="connectionId" id="1" type="int64" description="Random and positive"/>
+    <field name="member" id="2" type="int32"/>
+    <field name="isLogon" id="3" type="Flag" description="The first message of the connection"/>
+    <data name="fields" id="4" type="Bytes" description="From MsgType up to CheckSum, without passwords"/>
+  </sbe:message>
+
+  <!-- In a gateway's log only: a FIX connection has closed. -->
+  <sbe:message name="FixDisconnect" id="64">
+    <field name="connectionId" id="1" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

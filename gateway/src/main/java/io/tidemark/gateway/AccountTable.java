@@ -88,6 +88,7 @@ final class AccountTable {
         }
         for (MemberState member : members.values()) {
             output.writeLong(member.frozen);
+            output.writeLong(member.massCancelChargeEndNs);
         }
     }
 
@@ -100,6 +101,7 @@ final class AccountTable {
         }
         for (MemberState member : members.values()) {
             member.frozen = input.readLong();
+            member.massCancelChargeEndNs = input.readLong();
         }
     }
 

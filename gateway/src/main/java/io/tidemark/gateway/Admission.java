@@ -109,7 +109,7 @@ final class Admission {
         if (violation != Reason.NONE) {
             return violation;
         }
-        if (request.orderId <= account.lastOrderId) {
+        if (request.orderId <= account.lastOrderId && !request.isFromFix()) {
             return request.orderId <= 0 ? Reason.INVALID_ORDER_ID : Reason.DUPLICATE_ORDER_ID;
         }
         if (request.quantity > contracts.getMaxOrderQuantity(request.contract)) {

@@ -1,26 +1,21 @@
 package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.protocol.wire.Side;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
 /** Selects the orders to cancel. A cancel needs neither credit nor a lease, and never waits in a queue. */
 final class Cancellations {
-    /** The account or contract of a {@code MassCancel} that selects all. */
-    private static final int ALL = -1;
 
     /** Selects live and parked orders. */
     @FunctionalInterface
-    private interface OrderFilter {
+    interface OrderFilter {
         boolean matches(AccountState account, long clientId, int contract, boolean isBuy);
     }
 
     private final AccountTable accounts;
-    private final Contracts contracts;
     private final OrderTable orders;
     private final PendingRequests pendingRequests;
     private final ParkedRequests parkedRequests;
@@ -29,14 +24,12 @@ final class Cancellations {
 
     Cancellations(
             AccountTable accounts,
-            Contracts contracts,
             OrderTable orders,
             PendingRequests pendingRequests,
             ParkedRequests parkedRequests,
             OrderLifecycle lifecycle,
             EventWriter events) {
         this.accounts = accounts;
-        this.contracts = contracts;
         this.orders = orders;
         this.pendingRequests = pendingRequests;
         this.parkedRequests = parkedRequests;
@@ -57,28 +50,6 @@ final class Cancellations {
         } else {
             events.emitCancelRejected(account, orderId, order, requestId, Reason.OVERLOADED);
         }
-    }
-
-    /** Returns {@code NONE}, or the reason why the request is invalid. */
-    Reason applyMassCancel(MassCancelDecoder request) {
-        MemberState member = accounts.findMember(request.member());
-        AccountState selectedAccount = accounts.findAccount(request.account());
-        int selectedContract = request.contract();
-        Side selectedSide = request.side();
-        if (request.account() != ALL && (selectedAccount == null || selectedAccount.member != member)) {
-            return Reason.UNKNOWN_ACCOUNT;
-        }
-        if (selectedContract != ALL && !contracts.isKnown(selectedContract)) {
-            return Reason.UNKNOWN_CONTRACT;
-        }
-        if (member != null) {
-            OrderFilter filter = (account, clientId, contract, isBuy) -> account.member == member
-                    && (selectedAccount == null || account == selectedAccount)
-                    && (selectedContract == ALL || contract == selectedContract)
-                    && selectedSide != (isBuy ? Side.SELL : Side.BUY);
-            cancelAll(List.of(member), filter, Reason.CANCEL_REQUESTED);
-        }
-        return Reason.NONE;
     }
 
     void cancelBlockedAccounts() {
@@ -114,7 +85,7 @@ final class Cancellations {
     }
 
     /** Live orders go first, so that a parked replace that resumes meanwhile takes no credit for one of them. */
-    private void cancelAll(Collection<MemberState> members, OrderFilter filter, Reason reason) {
+    void cancelAll(Collection<MemberState> members, OrderFilter filter, Reason reason) {
         for (MemberState member : members) {
             orders.forEachOrder(member, order -> {
                 if (matchesOrder(filter, order)) {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.gateway.fix.FixAcceptor;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.Effect;
@@ -21,11 +22,13 @@ final class EventWriter {
     private final Contracts contracts;
     private final GatewayCounters counters;
     private final GatewayListener listener;
+    private final FixAcceptor fixAcceptor;
 
-    EventWriter(Contracts contracts, GatewayCounters counters, GatewayListener listener) {
+    EventWriter(Contracts contracts, GatewayCounters counters, GatewayListener listener, FixAcceptor fixAcceptor) {
         this.contracts = contracts;
         this.counters = counters;
         this.listener = listener;
+        this.fixAcceptor = fixAcceptor;
     }
 
     void emitAccepted(AccountState account, Order order, long requestId) {
@@ -51,7 +54,7 @@ final class EventWriter {
 
     void emitCancelled(AccountState account, Order order, long requestId, Reason reason) {
         putOrder(order.orderId, order);
-        putValues(order.getOpenQuantity(), getLimitPrice(order), order.frozen, Messages.NO_PRICE);
+        putValues(order.getOpenQuantity(), order.getLimitPrice(), order.frozen, Messages.NO_PRICE);
         emit(account, EventType.CANCELLED, requestId, reason);
     }
 
@@ -87,7 +90,7 @@ final class EventWriter {
 
     private void emitVersion(AccountState account, Order order, EventType type, long requestId) {
         putOrder(order.orderId, order);
-        putValues(order.quantity, getLimitPrice(order), order.frozen, order.freezePrice);
+        putValues(order.quantity, order.getLimitPrice(), order.frozen, order.freezePrice);
         emit(account, type, requestId, Reason.NONE);
     }
 
@@ -117,9 +120,6 @@ final class EventWriter {
                 .eventType(type)
                 .reason(reason);
         listener.onAccountEvent(counters.eventCount++, account.member.index, buffer, 0, EVENT_LENGTH);
-    }
-
-    private static long getLimitPrice(Order order) {
-        return order.isMarket ? Messages.NO_PRICE : order.price;
+        fixAcceptor.onAccountEvent(account.member.index, buffer, 0);
     }
 }

@@ -6,6 +6,8 @@ import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.gateway.fix.FixAcceptor;
+import io.tidemark.gateway.fix.OrderEntry;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceData;
@@ -23,6 +25,8 @@ import io.tidemark.protocol.wire.CorrectionNoticeDecoder;
 import io.tidemark.protocol.wire.DayClosedEncoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.EpochFencedDecoder;
+import io.tidemark.protocol.wire.FixDisconnectDecoder;
+import io.tidemark.protocol.wire.FixInputDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.LeaseGrantDecoder;
@@ -36,12 +40,14 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of one gateway: the home of its accounts' orders, positions and event sequences. It checks each
@@ -66,8 +72,10 @@ public final class Gateway implements StateMachine {
     private final OrderLifecycle lifecycle;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
+    private final MassCancels massCancels;
     private final CancelOnDisconnect cancelOnDisconnect;
     private final RequestDispatcher dispatcher;
+    private final FixAcceptor fixAcceptor;
     private final GatewayReader reader;
     private final PendingRequests pendingRequests = new PendingRequests();
     private final GatewayCounters counters = new GatewayCounters();
@@ -102,16 +110,17 @@ public final class Gateway implements StateMachine {
         orders = new OrderTable(accounts);
         credit = new CreditCheck(holder, leases, counters);
         var engines = new EngineChannels(layout, exchange.referenceData(), outbox, writer);
-        var events = new EventWriter(contracts, counters, listener);
+        fixAcceptor = new FixAcceptor(index, new FixOrderEntry(), listener::getFixConnection);
+        var events = new EventWriter(contracts, counters, listener, fixAcceptor);
         lifecycle =
                 new OrderLifecycle(accounts, contracts, positions, orders, pendingRequests, holder, engines, events);
         var admission =
                 new Admission(contracts, positions, orders, pendingRequests, credit, engines, lifecycle, events);
         parkedRequests = new ParkedRequests(admission, credit, policy.parkTimeoutNs());
-        cancellations =
-                new Cancellations(accounts, contracts, orders, pendingRequests, parkedRequests, lifecycle, events);
+        cancellations = new Cancellations(accounts, orders, pendingRequests, parkedRequests, lifecycle, events);
+        massCancels = new MassCancels(accounts, contracts, cancellations);
         cancelOnDisconnect = new CancelOnDisconnect(cancellations);
-        dispatcher = new RequestDispatcher(accounts, parkedRequests, cancellations, listener);
+        dispatcher = new RequestDispatcher(accounts, parkedRequests, cancellations, massCancels, listener);
         reader = new GatewayReader(
                 settings, accounts, contracts, positions, orders, holder, credit, parkedRequests, counters);
     }
@@ -155,12 +164,15 @@ public final class Gateway implements StateMachine {
         holder.beginEntry(logTimeNs);
         leases.beginEntry(logTimeNs);
         parkedRequests.beginEntry(logTimeNs);
+        massCancels.beginEntry(logTimeNs);
+        fixAcceptor.beginEntry(logTimeNs, wallTimeUs);
     }
 
     @Override
     public void onLeaderChange() {
         leases.dropAll();
         cancelOnDisconnect.onLeaderChange(nowNs);
+        fixAcceptor.onLeaderChange();
     }
 
     @Override
@@ -171,6 +183,10 @@ public final class Gateway implements StateMachine {
                 batchClientId = wrapDecoder(batch, buffer, offset).clientId();
                 deduplicator.applyBatch(buffer, offset, length, batchHandler);
             }
+            case FixInputDecoder.TEMPLATE_ID -> fixAcceptor.onInput(buffer, offset);
+            case FixDisconnectDecoder.TEMPLATE_ID ->
+                fixAcceptor.onDisconnect(
+                        wrapDecoder(new FixDisconnectDecoder(), buffer, offset).connectionId());
             case ClientConnectedDecoder.TEMPLATE_ID ->
                 cancelOnDisconnect.onConnected(wrapDecoder(new ClientConnectedDecoder(), buffer, offset)
                         .clientId());
@@ -179,15 +195,6 @@ public final class Gateway implements StateMachine {
                         .clientId());
             default -> throw Invariant.createViolation("a gateway cannot handle command template " + templateId);
         }
-    }
-
-    /**
-     * Applies one request within an entry, for an enclosing state machine that removes duplicates itself.
-     *
-     * @param requestId any value but 0. The answer carries it
-     */
-    public void applyRequest(long clientId, long requestId, DirectBuffer buffer, int offset) {
-        dispatcher.dispatch(clientId, requestId, buffer, offset);
     }
 
     @Override
@@ -206,6 +213,7 @@ public final class Gateway implements StateMachine {
     @Override
     public void endEntry() {
         leases.sendRenewals(holder.getEpoch());
+        fixAcceptor.endEntry();
         cancelOnDisconnect.endEntry(nowNs);
         parkedRequests.endEntry();
         holder.endEntry();
@@ -213,9 +221,9 @@ public final class Gateway implements StateMachine {
 
     @Override
     public long getNextDeadlineNs() {
-        return Math.min(
-                Math.min(holder.getNextDeadlineNs(), leases.getNextDeadlineNs()),
-                Math.min(parkedRequests.getNextDeadlineNs(), cancelOnDisconnect.getNextDeadlineNs()));
+        long creditDeadlineNs = Math.min(holder.getNextDeadlineNs(), parkedRequests.getNextDeadlineNs());
+        long sessionDeadlineNs = Math.min(cancelOnDisconnect.getNextDeadlineNs(), fixAcceptor.getNextDeadlineNs());
+        return Math.min(leases.getNextDeadlineNs(), Math.min(creditDeadlineNs, sessionDeadlineNs));
     }
 
     @Override
@@ -234,6 +242,7 @@ public final class Gateway implements StateMachine {
         pendingRequests.writeSnapshot(output, orders);
         parkedRequests.writeSnapshot(output);
         cancelOnDisconnect.writeSnapshot(output);
+        fixAcceptor.writeSnapshot(output);
     }
 
     @Override
@@ -255,6 +264,7 @@ public final class Gateway implements StateMachine {
         pendingRequests.readSnapshot(input, orders);
         parkedRequests.readSnapshot(input, accounts);
         cancelOnDisconnect.readSnapshot(input);
+        fixAcceptor.readSnapshot(input);
     }
 
     private void applyBatchRequest(long requestId, DirectBuffer buffer, int offset) {
@@ -320,9 +330,43 @@ public final class Gateway implements StateMachine {
     /** Each engine expires the orders that precede {@code DayClosed} in its channel. */
     private void closeDay(CloseDayDecoder message) {
         parkedRequests.rejectAll((account, request) -> true, Reason.EXPIRED);
+        fixAcceptor.onDayClosed();
         DayClosedEncoder dayClosed = writer.begin(new DayClosedEncoder()).tradingDay(message.tradingDay());
         for (int engine = 0; engine < layout.engineCount(); engine++) {
             writer.send(layout.getEngineGroup(engine), dayClosed);
+        }
+    }
+
+    private final class FixOrderEntry implements OrderEntry {
+        @Override
+        public ReferenceData getReferenceData() {
+            return settings.getReferenceData();
+        }
+
+        @Override
+        public void applyRequest(long clientId, long requestId, DirectBuffer request) {
+            dispatcher.dispatch(clientId, requestId, request, 0);
+        }
+
+        @Override
+        public Reason cancelOrders(int member, int account, int contract, Side side) {
+            return massCancels.cancelOrders(member, account, contract, side);
+        }
+
+        @Override
+        public @Nullable OrderState findOrder(int account, long orderId) {
+            Order order = orders.find(account, orderId);
+            return order == null ? null : new OrderState(order.quantity, order.filledQuantity, order.getLimitPrice());
+        }
+
+        @Override
+        public void onConnected(long clientId) {
+            cancelOnDisconnect.onConnected(clientId);
+        }
+
+        @Override
+        public void onDisconnected(long clientId) {
+            cancelOnDisconnect.onDisconnected(clientId);
         }
     }
 }

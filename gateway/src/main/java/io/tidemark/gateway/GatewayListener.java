@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.gateway.fix.ConnectionListener;
 import io.tidemark.protocol.wire.Reason;
 import org.agrona.DirectBuffer;
 
@@ -15,4 +16,9 @@ public interface GatewayListener {
 
     /** Receives the answer to a {@code MassCancel}, or to a request for an account of another gateway. */
     default void onRequestResult(long requestId, Reason reason) {}
+
+    /** Returns the listener of a FIX connection that this node holds. */
+    default ConnectionListener getFixConnection(long connectionId) {
+        return ConnectionListener.ABSENT;
+    }
 }

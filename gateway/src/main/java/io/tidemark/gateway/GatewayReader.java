@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a gateway's state between entries, without changing it. */
 public final class GatewayReader implements GroupView.GatewayView {
-    private static final Comparator<Order> BY_ACCOUNT_AND_ID =
-            Comparator.<Order>comparingInt(order -> order.account).thenComparingLong(order -> order.orderId);
+    /** Ids compare as unsigned, so the negative ones of FIX orders come after {@link Page.Cursor#START}. */
+    private static final Comparator<Order> BY_ACCOUNT_AND_ID = Comparator.<Order>comparingInt(order -> order.account)
+            .thenComparing(order -> order.orderId, Long::compareUnsigned);
 
     private final ExchangeSettings settings;
     private final AccountTable accounts;
@@ -105,11 +106,6 @@ public final class GatewayReader implements GroupView.GatewayView {
     /** Returns the sequence number of the last event of one of this gateway's accounts, or 0. */
     public long getLastSequence(int account) {
         return accounts.getAccount(account).lastSequence;
-    }
-
-    /** Returns the id of the last accepted order of one of this gateway's accounts, or 0. */
-    public long getLastOrderId(int account) {
-        return accounts.getAccount(account).lastOrderId;
     }
 
     /** Returns the positions of this gateway's accounts. The caller must not change them. */
@@ -247,6 +243,6 @@ public final class GatewayReader implements GroupView.GatewayView {
     }
 
     private static boolean isAtOrAfter(Page.Cursor start, int account, long key) {
-        return account > start.index() || (account == start.index() && key >= start.key());
+        return account > start.index() || (account == start.index() && Long.compareUnsigned(key, start.key()) >= 0);
     }
 }

@@ -18,8 +18,12 @@ final class MemberState {
     /** The sum of {@link Order#frozen} over the member's orders. */
     long frozen;
 
-    /** Owned by {@link OrderTable}. */
+    /** Owned by {@link MassCancels}. */
+    long massCancelChargeEndNs;
+
+    // Owned by OrderTable.
     int newestOrderSlot;
+    int orderCount;
 
     private final Holder holder;
     private @Nullable Slice funds;

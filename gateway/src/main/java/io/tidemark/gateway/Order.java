@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -76,6 +77,11 @@ final class Order {
 
     int getOpenQuantity() {
         return quantity - filledQuantity;
+    }
+
+    /** Returns {@link Messages#NO_PRICE} for a market order. */
+    long getLimitPrice() {
+        return isMarket ? Messages.NO_PRICE : price;
     }
 
     Side getSide() {

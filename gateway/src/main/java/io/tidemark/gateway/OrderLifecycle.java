@@ -58,7 +58,7 @@ final class OrderLifecycle {
         order.cancelRequestId = 0;
         order.setCancelReason(Reason.NONE);
         hold(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
-        account.lastOrderId = request.orderId;
+        account.lastOrderId = Math.max(account.lastOrderId, request.orderId);
         engines.sendPlace(order);
         events.emitAccepted(account, order, request.requestId);
     }

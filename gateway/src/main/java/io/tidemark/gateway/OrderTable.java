@@ -93,6 +93,7 @@ final class OrderTable {
         order.key = 0;
         order.nextInBucket = firstFreeSlot;
         firstFreeSlot = slot;
+        member.orderCount--;
         orderCount--;
     }
 
@@ -172,6 +173,7 @@ final class OrderTable {
         // The order in NO_SLOT is a sentinel that absorbs the writes at the ends of the list.
         getBySlot(order.olderOfMember).newerOfMember = slot;
         member.newestOrderSlot = slot;
+        member.orderCount++;
         orderCount++;
     }
 

@@ -42,6 +42,11 @@ final class Request {
     boolean hasWaitedForLedger;
     final Pins pins = new Pins();
 
+    /** The FIX acceptor assigns negative order ids itself, so they need no check and leave the account's ids alone. */
+    boolean isFromFix() {
+        return clientId < 0;
+    }
+
     void readNewOrder(NewOrderDecoder message) {
         reset(message.orderId(), message.quantity(), message.price());
         isReplace = false;

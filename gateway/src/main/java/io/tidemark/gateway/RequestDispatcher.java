@@ -18,6 +18,7 @@ final class RequestDispatcher {
     private final AccountTable accounts;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
+    private final MassCancels massCancels;
     private final GatewayListener listener;
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
     private final CancelOrderDecoder cancel = new CancelOrderDecoder();
@@ -31,10 +32,12 @@ final class RequestDispatcher {
             AccountTable accounts,
             ParkedRequests parkedRequests,
             Cancellations cancellations,
+            MassCancels massCancels,
             GatewayListener listener) {
         this.accounts = accounts;
         this.parkedRequests = parkedRequests;
         this.cancellations = cancellations;
+        this.massCancels = massCancels;
         this.listener = listener;
     }
 
@@ -58,7 +61,9 @@ final class RequestDispatcher {
             }
             case MassCancelDecoder.TEMPLATE_ID -> {
                 if (Messages.wrapDecoder(massCancel, buffer, offset).member() != ALREADY_ANSWERED) {
-                    listener.onRequestResult(requestId, cancellations.applyMassCancel(massCancel));
+                    Reason reason = massCancels.cancelOrders(
+                            massCancel.member(), massCancel.account(), massCancel.contract(), massCancel.side());
+                    listener.onRequestResult(requestId, reason);
                 }
             }
             default -> throw Invariant.createViolation("a gateway cannot handle request template " + templateId);

@@ -367,7 +367,7 @@ abstract class GatewayFixture {
         Iterator<ScriptedEngine.EngineOrder> placedOrders = engine.listOrders().listIterator(oldOrderCount);
         for (Event event : output.events()) {
             assertThat(event.sequence()).as("sequence").isEqualTo(lastSequences.merge(event.account(), 1L, Long::sum));
-            if (event.requestId() != 0) {
+            if (event.requestId() > 0) {
                 recordAnswer(event.requestId());
             }
             if (event.type() == EventType.ACCEPTED) {

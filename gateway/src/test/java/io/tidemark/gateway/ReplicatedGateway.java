@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.gateway.fix.ConnectionListener;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.Outbox;
 import java.io.ByteArrayInputStream;
@@ -36,6 +37,7 @@ final class ReplicatedGateway {
     }
 
     final BitSet unresponsiveGroups = new BitSet();
+    final Map<Long, ConnectionListener> fixConnections = new HashMap<>();
     final Gateway gateway;
 
     private final BiFunction<Outbox, GatewayListener, Gateway> factory;
@@ -44,7 +46,7 @@ final class ReplicatedGateway {
 
     ReplicatedGateway(BiFunction<Outbox, GatewayListener, Gateway> factory) {
         this.factory = factory;
-        gateway = createGateway();
+        gateway = createGateway(fixConnections);
         snapshot = writeSnapshot(gateway);
     }
 
@@ -77,13 +79,13 @@ final class ReplicatedGateway {
         return new UnsafeBuffer(bytes);
     }
 
-    private Gateway createGateway() {
-        Recorder recorder = new Recorder();
+    private Gateway createGateway(Map<Long, ConnectionListener> localConnections) {
+        Recorder recorder = new Recorder(localConnections);
         return factory.apply(recorder, recorder);
     }
 
     private Gateway restoreGateway() {
-        Gateway restored = createGateway();
+        Gateway restored = createGateway(Map.of());
         try (var input = new DataInputStream(new ByteArrayInputStream(snapshot))) {
             restored.readSnapshot(input);
             assertThat(input.available()).as("unread snapshot bytes").isZero();
@@ -104,6 +106,17 @@ final class ReplicatedGateway {
     }
 
     private final class Recorder implements Outbox, GatewayListener {
+        private final Map<Long, ConnectionListener> localConnections;
+
+        Recorder(Map<Long, ConnectionListener> localConnections) {
+            this.localConnections = localConnections;
+        }
+
+        @Override
+        public ConnectionListener getFixConnection(long connectionId) {
+            return localConnections.getOrDefault(connectionId, ConnectionListener.ABSENT);
+        }
+
         @Override
         public boolean isResponsive(int group) {
             return !unresponsiveGroups.get(group);

@@ -10,6 +10,7 @@ import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.fix.FixListener;
 import io.tidemark.server.http.HttpListener;
 import io.tidemark.server.http.LoopCaller;
 import io.tidemark.server.http.MonitoringRoutes;
@@ -22,6 +23,7 @@ import io.tidemark.server.peer.PeerIdentity;
 import io.tidemark.server.peer.TcpNetwork;
 import io.tidemark.server.session.Authenticator;
 import io.tidemark.server.session.ClientRegistry;
+import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.RoleService;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -133,6 +135,10 @@ public final class Node implements AutoCloseable {
         loop.addPoller(nowNs -> replica.poll());
         loop.addPoller(clients);
         loop.addPoller(nodeListener);
+        if (config.fixAddress() != null && service instanceof GatewayService gateway) {
+            loop.addPoller(new FixListener(
+                    loop, config.getBindAddress(config.fixAddress()), tlsContext, gateway, authenticator));
+        }
         loop.addPoller(network);
         loop.addPoller(new CredentialsReloader(topology.nodeCredentialsFile(), authenticator, worker));
         loop.addPoller(this::pollStop);

@@ -7,6 +7,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
 
 /** A listening socket on the event loop. It accepts one connection an iteration, so a burst delays no order. */
 public final class TcpListener implements SocketHandler, Poller {
@@ -36,6 +37,11 @@ public final class TcpListener implements SocketHandler, Poller {
 
     /** Listens on {@code address} until the loop is closed. */
     public static void listen(EventLoop loop, Endpoint address, ChannelHandler handler) throws IOException {
+        loop.addPoller(open(loop, address, handler));
+    }
+
+    /** Listens on {@code address} until {@link #close}. The caller polls the listener. */
+    public static TcpListener open(EventLoop loop, Endpoint address, ChannelHandler handler) throws IOException {
         ServerSocketChannel channel = ServerSocketChannel.open();
         try {
             channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
@@ -46,7 +52,11 @@ public final class TcpListener implements SocketHandler, Poller {
         }
         var listener = new TcpListener(channel.register(loop.getSelector(), SelectionKey.OP_ACCEPT), handler, loop);
         listener.key.attach(listener);
-        loop.addPoller(listener);
+        return listener;
+    }
+
+    public void close() {
+        CloseHelper.quietClose(key.channel());
     }
 
     public static IOException createBindError(Endpoint address, IOException cause) {

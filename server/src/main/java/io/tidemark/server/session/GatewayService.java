@@ -2,11 +2,13 @@ package io.tidemark.server.session;
 
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
+import io.tidemark.gateway.fix.ConnectionListener;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
+import io.tidemark.protocol.wire.FixDisconnectEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.Replica;
@@ -18,8 +20,11 @@ import io.tidemark.server.loop.Worker;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A gateway, whose sessions carry members' orders and their events. */
@@ -28,12 +33,15 @@ public final class GatewayService extends RoleService {
     private final EventRing ring;
     private final EventStream eventStream;
     private final Replica<Gateway> replica;
+    private final EpochMicroClock wallClock;
+    private final Long2ObjectHashMap<ConnectionListener> fixConnections = new Long2ObjectHashMap<>();
 
-    /** By client id, the latest {@code ClientConnected} or {@code ClientDisconnected} for which the log had no room. */
+    /** The latest connect or disconnect for which the log had no room, by client id or negated FIX connection id. */
     private final Map<Long, byte[]> deferredCommands = new LinkedHashMap<>();
 
     GatewayService(ServiceContext context, Worker archiveWorker) {
         super(context);
+        wallClock = context.environment().wallClock();
         BiFunction<Outbox, GatewayListener, Gateway> factory = (outbox, listener) -> new Gateway(
                 context.getIndexInRole(),
                 context.layout(),
@@ -73,6 +81,23 @@ public final class GatewayService extends RoleService {
         return acceptLatency;
     }
 
+    public long getWallTimeMs() {
+        return TimeUnit.MICROSECONDS.toMillis(wallClock.microTime());
+    }
+
+    /** Passes the gateway's decisions about {@code connectionId} to {@code listener}. */
+    public void addFixConnection(long connectionId, ConnectionListener listener) {
+        fixConnections.put(connectionId, listener);
+    }
+
+    /** Forgets the connection and logs its end. */
+    public void removeFixConnection(long connectionId) {
+        fixConnections.remove(connectionId);
+        deferredCommands.put(
+                -connectionId,
+                Messages.encode(new FixDisconnectEncoder(), command -> command.connectionId(connectionId)));
+    }
+
     Gateway getGateway() {
         return replica.getStateMachine();
     }
@@ -104,7 +129,7 @@ public final class GatewayService extends RoleService {
         submitDeferredCommands();
     }
 
-    boolean hasDeferredCommands() {
+    public boolean hasDeferredCommands() {
         return !deferredCommands.isEmpty();
     }
 
@@ -133,6 +158,11 @@ public final class GatewayService extends RoleService {
         @Override
         public void onRequestResult(long requestId, Reason reason) {
             routeRequestResult(requestId, reason);
+        }
+
+        @Override
+        public ConnectionListener getFixConnection(long connectionId) {
+            return fixConnections.getOrDefault(connectionId, ConnectionListener.ABSENT);
         }
     }
 }

@@ -61,7 +61,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return admissionControl;
     }
 
-    final Tuning getTuning() {
+    public final Tuning getTuning() {
         return tuning;
     }
 

@@ -35,8 +35,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The session layer of two gateways, an engine and a shard, over real replicas on a simulated clock, network and disk. */
-final class SimulatedServers {
-    static final int GATEWAY = 0;
+public final class SimulatedServers {
+    public static final int GATEWAY = 0;
     static final int ENGINE = 2;
     static final int LEDGER = 3;
     static final int ALPHA_ACCOUNT = 0;
@@ -54,7 +54,7 @@ final class SimulatedServers {
             .addAccount("A2", "ALPHA", 1, "")
             .build());
 
-    record Server(RoleService service, Authenticator authenticator, ClientRegistry registry) {}
+    public record Server(RoleService service, Authenticator authenticator, ClientRegistry registry) {}
 
     private final Topology topology;
     private final UserCredentials credentials;
@@ -62,7 +62,7 @@ final class SimulatedServers {
     private final Map<Integer, Server> servers = new TreeMap<>();
     private final List<TestClient> clients = new ArrayList<>();
 
-    SimulatedServers(Path directory, Map<String, String> settings) throws IOException {
+    public SimulatedServers(Path directory, Map<String, String> settings) throws IOException {
         Map<String, String> allSettings = new HashMap<>(settings);
         allSettings.put("log_implementation", "raft");
         var plan = ClusterPlan.createLocal(
@@ -75,20 +75,20 @@ final class SimulatedServers {
                 servers.values().stream().allMatch(server -> server.service().isReady()));
     }
 
-    SimulatedCluster<StateMachine> getCluster() {
+    public SimulatedCluster<StateMachine> getCluster() {
         return cluster;
     }
 
-    UserCredentials getCredentials() {
+    public UserCredentials getCredentials() {
         return credentials;
     }
 
-    Server getServer(int node) {
+    public Server getServer(int node) {
         return servers.get(node);
     }
 
     /** Returns the token of the member, operator or read-only user {@code name}. */
-    String getToken(String name) {
+    public String getToken(String name) {
         return Stream.of(UserRole.values())
                 .map(role -> credentials.getTokens(role).get(name))
                 .filter(Objects::nonNull)
@@ -96,7 +96,7 @@ final class SimulatedServers {
                 .orElseThrow();
     }
 
-    int awaitLeader(int group) {
+    public int awaitLeader(int group) {
         runUntil(() -> cluster.findLeader(group).isPresent());
         return cluster.findLeader(group).orElseThrow().getId();
     }
@@ -119,12 +119,12 @@ final class SimulatedServers {
         return logOn(awaitLeader(group), names).openSession(session -> {});
     }
 
-    void runFor(Duration duration) {
+    public void runFor(Duration duration) {
         long endNs = getTimeNs() + duration.toNanos();
         runUntil(() -> getTimeNs() >= endNs);
     }
 
-    void runUntil(BooleanSupplier condition) {
+    public void runUntil(BooleanSupplier condition) {
         long deadlineNs = getTimeNs() + TimeUnit.SECONDS.toNanos(30);
         while (!condition.getAsBoolean()) {
             assertThat(getTimeNs()).as("simulated time").isLessThan(deadlineNs);
@@ -135,7 +135,7 @@ final class SimulatedServers {
         }
     }
 
-    long getTimeNs() {
+    public long getTimeNs() {
         return cluster.getScheduler().nanoTime();
     }
 

@@ -1,0 +1,22 @@
+package io.tidemark.gateway.fix;
+
+/** Tells the node that holds a FIX connection what the acceptor has decided. No method may change the gateway. */
+public interface ConnectionListener {
+    /** Stands for a connection that has closed or is on another node. */
+    ConnectionListener ABSENT = new ConnectionListener() {};
+
+    /** The connection sends the messages of {@code store} from {@code firstSeqNum} on, as they are appended. */
+    default void onAttached(MessageStore store, long firstSeqNum) {}
+
+    /** The connection sends this inclusive range of the store again. */
+    default void onResendRequested(long firstSeqNum, long lastSeqNum) {}
+
+    /** One {@code FixInput} of the connection is being applied. */
+    default void onInputApplied() {}
+
+    /** The logon is refused and has changed no session. The connection sends {@code text} and closes. */
+    default void onRefused(String text) {}
+
+    /** The session has ended. The connection takes the rest of the store during the call, and closes. */
+    default void onDetached() {}
+}

@@ -1,0 +1,95 @@
+package io.tidemark.gateway.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Side;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns each account event into reports for the session that entered the order and for the member's drop copies. */
+final class EventRouter {
+    private final OrderEntry orderEntry;
+    private final Reports reports;
+
+    EventRouter(OrderEntry orderEntry, Reports reports) {
+        this.orderEntry = orderEntry;
+        this.reports = reports;
+    }
+
+    void routeEvent(List<FixSession> memberSessions, AccountEventDecoder event) {
+        boolean isReplaceReject = event.eventType() == EventType.REPLACE_REJECTED;
+        if (isReplaceReject || event.eventType() == EventType.CANCEL_REJECTED) {
+            for (int index = 0; index < memberSessions.size() && event.requestId() < 0; index++) {
+                reportCancelReject(memberSessions.get(index), event, isReplaceReject);
+            }
+            return;
+        }
+        FixOrder order = null;
+        for (int index = 0; index < memberSessions.size() && order == null && event.orderId() < 0; index++) {
+            order = reportToOwner(memberSessions.get(index), event);
+        }
+        for (int index = 0; index < memberSessions.size(); index++) {
+            if (memberSessions.get(index).isDropCopy) {
+                order = order != null ? order : describeBinaryOrder(event);
+                reports.sendExecution(memberSessions.get(index), order, null, event);
+            }
+        }
+    }
+
+    private void reportCancelReject(FixSession session, AccountEventDecoder event, boolean isReplace) {
+        FixRequest request = session.orders.takeRequest(event.requestId());
+        if (request != null) {
+            session.orders.retireId(request.clOrdId());
+            FixOrder order = request.order();
+            reports.sendCancelReject(session, order, request.clOrdId(), order.clOrdId, isReplace, event.reason());
+        }
+    }
+
+    /** Returns the order with the event applied, or null if it is not one of the session's. */
+    private @Nullable FixOrder reportToOwner(FixSession session, AccountEventDecoder event) {
+        FixOrder order = session.orders.findLiveOrder(event.orderId());
+        FixRequest request = session.orders.takeRequest(event.requestId());
+        // A binary client's new order with the same negative id is rejected, which says nothing about this order.
+        if (order == null || (request == null && event.eventType() == EventType.REJECTED)) {
+            return null;
+        }
+        String origClOrdId = null;
+        if (request != null && !request.clOrdId().equals(order.clOrdId)) {
+            origClOrdId = order.clOrdId;
+            session.orders.retireId(origClOrdId);
+            order.clOrdId = request.clOrdId();
+        }
+        applyEvent(order, event);
+        if (event.eventType() == EventType.FILLED) {
+            order.addFilledValue(event.price(), event.quantity());
+        }
+        if (order.hasEnded()) {
+            session.orders.retireOrder(order);
+        }
+        if (!session.isDropCopy) {
+            reports.sendExecution(session, order, origClOrdId, event);
+        }
+        return order;
+    }
+
+    private FixOrder describeBinaryOrder(AccountEventDecoder event) {
+        ReferenceData referenceData = orderEntry.getReferenceData();
+        FixOrder order = new FixOrder(
+                FixOrder.NO_CL_ORD_ID,
+                referenceData.getAccountName(event.account()),
+                event.contract() < 0
+                        ? "[N/A]"
+                        : referenceData.getContract(event.contract()).name(),
+                event.side() == Side.BUY ? SideValues.Buy : SideValues.Sell);
+        order.orderId = event.orderId();
+        applyEvent(order, event);
+        return order;
+    }
+
+    private void applyEvent(FixOrder order, AccountEventDecoder event) {
+        boolean isRejected = event.eventType() == EventType.REJECTED;
+        order.applyEvent(event, isRejected ? null : orderEntry.findOrder(event.account(), event.orderId()));
+    }
+}

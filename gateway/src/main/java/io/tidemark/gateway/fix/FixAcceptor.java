@@ -1,0 +1,117 @@
+package io.tidemark.gateway.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.FixInputDecoder;
+import io.tidemark.protocol.wire.Flag;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The FIX 4.4 acceptor of one gateway, as part of its replicated state. The leader only frames, authenticates and logs
+ * what it receives, and copies each session's {@link MessageStore} to its socket. Sequence numbers, sent messages and
+ * {@code ClOrdID}s are functions of the log, so to a client a failover is an ordinary reconnect.
+ */
+public final class FixAcceptor {
+    private final SessionTable sessions = new SessionTable();
+    private final MessageSender sender = new MessageSender();
+    private final LongFunction<ConnectionListener> connections;
+    private final Reports reports;
+    private final OrderRequests orderRequests;
+    private final EventRouter eventRouter;
+    private final SessionLifecycle lifecycle;
+    private final SessionProtocol protocol;
+
+    private final FixInputDecoder input = new FixInputDecoder();
+    private final UnsafeBuffer inputFields = new UnsafeBuffer();
+    private final InboundMessage message = new InboundMessage();
+    private final AccountEventDecoder event = new AccountEventDecoder();
+
+    /** {@code connections} maps a connection id to its listener. */
+    public FixAcceptor(int gateway, OrderEntry orderEntry, LongFunction<ConnectionListener> connections) {
+        this.connections = connections;
+        reports = new Reports(gateway, sender);
+        orderRequests = new OrderRequests(gateway, orderEntry, reports);
+        eventRouter = new EventRouter(orderEntry, reports);
+        lifecycle = new SessionLifecycle(sessions, sender, orderEntry, connections);
+        protocol = new SessionProtocol(lifecycle, sender, orderRequests, connections);
+    }
+
+    public void beginEntry(long logTimeNs, long wallTimeUs) {
+        sender.beginEntry(logTimeNs, wallTimeUs);
+    }
+
+    public void onLeaderChange() {
+        lifecycle.onLeaderChange();
+    }
+
+    /** Applies a {@code FixInput}. What a connection sent after its logout or its refused logon is ignored. */
+    public void onInput(DirectBuffer buffer, int offset) {
+        long connectionId = Messages.wrapDecoder(input, buffer, offset).connectionId();
+        connections.apply(connectionId).onInputApplied();
+        input.wrapFields(inputFields);
+        message.parse(inputFields);
+        boolean isLogon = input.isLogon() == Flag.TRUE;
+        FixSession session = isLogon
+                ? lifecycle.logOn(connectionId, input.member(), message)
+                : sessions.findByConnection(connectionId);
+        if (session == null) {
+            return;
+        }
+        if (!isLogon && message.getType() == FIX44MsgTypes.Logon) {
+            lifecycle.logOut(session, "a Logon must be the first message of its connection");
+        } else {
+            protocol.onMessage(session, message);
+        }
+    }
+
+    public void onDisconnect(long connectionId) {
+        FixSession session = sessions.findByConnection(connectionId);
+        if (session != null) {
+            lifecycle.onDisconnected(session);
+        }
+    }
+
+    /** Receives each {@code AccountEvent} of the gateway. */
+    public void onAccountEvent(int member, DirectBuffer buffer, int offset) {
+        List<FixSession> memberSessions = sessions.getSessions(member);
+        if (!memberSessions.isEmpty()) {
+            eventRouter.routeEvent(memberSessions, Messages.wrapDecoder(event, buffer, offset));
+        }
+    }
+
+    public void onDayClosed() {
+        orderRequests.startNextDay();
+    }
+
+    public void endEntry() {
+        lifecycle.runTimers();
+        if (sender.hasSentInEntry()) {
+            sessions.enforceRetention();
+        }
+    }
+
+    public long getNextDeadlineNs() {
+        return lifecycle.getNextDeadlineNs();
+    }
+
+    public void writeSnapshot(DataOutput output) throws IOException {
+        sessions.writeSnapshot(output);
+        lifecycle.writeSnapshot(output);
+        orderRequests.writeSnapshot(output);
+        reports.writeSnapshot(output);
+    }
+
+    public void readSnapshot(DataInput snapshot) throws IOException {
+        sessions.readSnapshot(snapshot);
+        lifecycle.readSnapshot(snapshot);
+        orderRequests.readSnapshot(snapshot);
+        reports.readSnapshot(snapshot);
+    }
+}

@@ -1,0 +1,69 @@
+package io.tidemark.gateway.fix;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** The replicated state of one FIX session. It outlives connections and leaders. */
+final class FixSession {
+    static final long NO_CONNECTION = 0;
+
+    final long clientId;
+    final int member;
+
+    // As the client sends them.
+    final String senderCompId;
+    final String targetCompId;
+
+    final InboundSequence inbound = new InboundSequence();
+    final MessageStore store = new MessageStore();
+    final SessionOrders orders = new SessionOrders();
+
+    long connectionId = NO_CONNECTION;
+    boolean isDropCopy;
+    long heartbeatIntervalNs;
+    long lastReceiveTimeNs;
+    long lastSendTimeNs;
+    boolean hasSentTestRequest;
+
+    FixSession(long clientId, int member, String senderCompId, String targetCompId) {
+        this.clientId = clientId;
+        this.member = member;
+        this.senderCompId = senderCompId;
+        this.targetCompId = targetCompId;
+    }
+
+    boolean isConnected() {
+        return connectionId != NO_CONNECTION;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(clientId);
+        output.writeInt(member);
+        output.writeUTF(senderCompId);
+        output.writeUTF(targetCompId);
+        inbound.writeSnapshot(output);
+        store.writeSnapshot(output);
+        orders.writeSnapshot(output);
+        output.writeLong(connectionId);
+        output.writeBoolean(isDropCopy);
+        output.writeLong(heartbeatIntervalNs);
+        output.writeLong(lastReceiveTimeNs);
+        output.writeLong(lastSendTimeNs);
+        output.writeBoolean(hasSentTestRequest);
+    }
+
+    static FixSession readSnapshot(DataInput input) throws IOException {
+        FixSession session = new FixSession(input.readLong(), input.readInt(), input.readUTF(), input.readUTF());
+        session.inbound.readSnapshot(input);
+        session.store.readSnapshot(input);
+        session.orders.readSnapshot(input);
+        session.connectionId = input.readLong();
+        session.isDropCopy = input.readBoolean();
+        session.heartbeatIntervalNs = input.readLong();
+        session.lastReceiveTimeNs = input.readLong();
+        session.lastSendTimeNs = input.readLong();
+        session.hasSentTestRequest = input.readBoolean();
+        return session;
+    }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.gateway.fix;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A session's next expected {@code MsgSeqNum}, and the messages that wait behind a gap. */
+final class InboundSequence {
+    private final NavigableMap<Long, byte[]> waitingMessages = new TreeMap<>();
+    private int waitingByteCount;
+    private long expectedSeqNum = 1;
+
+    /** The message that caused the latest resend request. The request is open until this one is reached. */
+    private long gapEndSeqNum;
+
+    long getExpectedSeqNum() {
+        return expectedSeqNum;
+    }
+
+    void advanceTo(long seqNum) {
+        expectedSeqNum = seqNum;
+    }
+
+    /** Keeps a message that arrived early. If there is no room it is dropped, and a later resend request covers it. */
+    void addWaitingMessage(long seqNum, byte[] fields) {
+        if (waitingByteCount < FixLimits.MAX_OUT_OF_ORDER_BYTES
+                && waitingMessages.putIfAbsent(seqNum, fields) == null) {
+            waitingByteCount += fields.length;
+        }
+    }
+
+    /** Removes and returns the waiting message with the expected number, or returns null. */
+    byte @Nullable [] pollExpectedMessage() {
+        while (!waitingMessages.isEmpty() && waitingMessages.firstKey() <= expectedSeqNum) {
+            Map.Entry<Long, byte[]> first = waitingMessages.pollFirstEntry();
+            waitingByteCount -= first.getValue().length;
+            if (first.getKey() == expectedSeqNum) {
+                return first.getValue();
+            }
+        }
+        return null;
+    }
+
+    /** Returns true, once for each gap, if the caller must send a resend request. */
+    boolean detectNewGap() {
+        if (waitingMessages.isEmpty() || expectedSeqNum <= gapEndSeqNum) {
+            return false;
+        }
+        gapEndSeqNum = waitingMessages.firstKey();
+        return true;
+    }
+
+    /** Forgets the gap, which the next logon detects again. */
+    void clearGap() {
+        waitingMessages.clear();
+        waitingByteCount = 0;
+        gapEndSeqNum = 0;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(expectedSeqNum);
+        output.writeLong(gapEndSeqNum);
+        output.writeInt(waitingMessages.size());
+        for (Map.Entry<Long, byte[]> entry : waitingMessages.entrySet()) {
+            output.writeLong(entry.getKey());
+            output.writeInt(entry.getValue().length);
+            output.write(entry.getValue());
+        }
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        expectedSeqNum = input.readLong();
+        gapEndSeqNum = input.readLong();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            long seqNum = input.readLong();
+            byte[] fields = new byte[input.readInt()];
+            input.readFully(fields);
+            waitingMessages.put(seqNum, fields);
+            waitingByteCount += fields.length;
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package io.tidemark.gateway.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.CxlRejReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.CxlRejResponseToValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRejectReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelResponseValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.PositionEffectValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.TimeInForce;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the application messages that the acceptor sends. */
+final class Reports {
+    private static final String NO_ID = "NONE";
+
+    /** The {@code ExecID} that FIX 4.4 prescribes for a status report. */
+    private static final String STATUS_EXEC_ID = "0";
+
+    private final int gateway;
+    private final MessageSender sender;
+    private final StringBuilder idText = new StringBuilder();
+    private long localIdCount;
+
+    Reports(int gateway, MessageSender sender) {
+        this.gateway = gateway;
+        this.sender = sender;
+    }
+
+    /** Reports an account event. Its {@code ExecID} is the account and the event's sequence number. */
+    void sendExecution(FixSession session, FixOrder order, @Nullable String origClOrdId, AccountEventDecoder event) {
+        FieldWriter report = beginReport(order, getExecType(event))
+                .addText(FIX44Tags.ExecID, formatId(order.account, event.sequence()))
+                .addChar(
+                        FIX44Tags.PositionEffect,
+                        event.effect() == Effect.OPEN ? PositionEffectValues.Open : PositionEffectValues.Close)
+                .addChar(
+                        FIX44Tags.TimeInForce,
+                        event.timeInForce() == TimeInForce.DAY
+                                ? TimeInForceValues.Day
+                                : TimeInForceValues.ImmediateOrCancel);
+        if (origClOrdId != null) {
+            report.addText(FIX44Tags.OrigClOrdID, origClOrdId);
+        }
+        if (event.eventType() == EventType.FILLED) {
+            report.addInteger(FIX44Tags.LastQty, event.quantity())
+                    .addPrice(FIX44Tags.LastPx, event.price())
+                    .addInteger(FIX44Tags.SecondaryExecID, event.tradeId());
+        } else if (event.eventType() == EventType.REJECTED) {
+            addRejectReason(report, event.reason());
+        } else if (event.reason() != Reason.NONE) {
+            report.addText(FIX44Tags.Text, Codes.getCode(event.reason()));
+        }
+        if (session.isDropCopy) {
+            report.addChar(FIX44Tags.CopyMsgIndicator, 'Y');
+        }
+        sender.send(session, FIX44MsgTypes.ExecutionReport, report);
+    }
+
+    /** Rejects a new order that does not reach the gateway, and so has no account event. */
+    void sendOrderReject(FixSession session, FixOrder order, Reason reason) {
+        order.status = OrdStatusValues.Rejected;
+        FieldWriter report = beginReport(order, ExecTypeValues.Rejected).addText(FIX44Tags.ExecID, createLocalId());
+        addRejectReason(report, reason);
+        sender.send(session, FIX44MsgTypes.ExecutionReport, report);
+    }
+
+    void sendStatus(FixSession session, FixOrder order, @Nullable String statusRequestId) {
+        FieldWriter report = beginReport(order, ExecTypeValues.OrderStatus).addText(FIX44Tags.ExecID, STATUS_EXEC_ID);
+        if (statusRequestId != null) {
+            report.addText(FIX44Tags.OrdStatusReqID, statusRequestId);
+        }
+        if (order.orderId == FixOrder.NO_ORDER_ID) {
+            addRejectReason(report, Reason.UNKNOWN_ORDER);
+        }
+        sender.send(session, FIX44MsgTypes.ExecutionReport, report);
+    }
+
+    void sendCancelReject(
+            FixSession session,
+            @Nullable FixOrder order,
+            String clOrdId,
+            String origClOrdId,
+            boolean isReplace,
+            Reason reason) {
+        int rejectReason = switch (reason) {
+            case UNKNOWN_ORDER -> order == null ? CxlRejReasonValues.UnknownOrder : CxlRejReasonValues.TooLateToCancel;
+            case DUPLICATE_ORDER_ID -> CxlRejReasonValues.DuplicateClOrdID;
+            default -> CxlRejReasonValues.Other;
+        };
+        FieldWriter reject = sender.beginBody()
+                .addText(FIX44Tags.OrderID, order == null ? NO_ID : formatOrderId(order))
+                .addText(FIX44Tags.ClOrdID, clOrdId)
+                .addText(FIX44Tags.OrigClOrdID, origClOrdId)
+                .addChar(FIX44Tags.OrdStatus, order == null ? OrdStatusValues.Rejected : order.status)
+                .addChar(
+                        FIX44Tags.CxlRejResponseTo,
+                        isReplace
+                                ? CxlRejResponseToValues.OrderCancelReplaceRequest
+                                : CxlRejResponseToValues.OrderCancelRequest)
+                .addInteger(FIX44Tags.CxlRejReason, rejectReason)
+                .addText(FIX44Tags.Text, Codes.getCode(reason));
+        sender.send(session, FIX44MsgTypes.OrderCancelReject, reject);
+    }
+
+    void sendMassCancelReport(FixSession session, String clOrdId, char requestType, Reason reason) {
+        FieldWriter report = sender.beginBody()
+                .addText(FIX44Tags.ClOrdID, clOrdId)
+                .addText(FIX44Tags.OrderID, createLocalId())
+                .addChar(FIX44Tags.MassCancelRequestType, requestType)
+                .addChar(
+                        FIX44Tags.MassCancelResponse,
+                        reason == Reason.NONE ? requestType : MassCancelResponseValues.CancelRequestRejected);
+        if (reason == Reason.UNKNOWN_CONTRACT) {
+            report.addText(FIX44Tags.MassCancelRejectReason, MassCancelRejectReasonValues.InvalidOrUnknownSecurity);
+        }
+        if (reason != Reason.NONE) {
+            report.addText(FIX44Tags.Text, Codes.getCode(reason));
+        }
+        sender.send(session, FIX44MsgTypes.OrderMassCancelReport, report);
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(localIdCount);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        localIdCount = input.readLong();
+    }
+
+    private FieldWriter beginReport(FixOrder order, char execType) {
+        FieldWriter report = sender.beginBody()
+                .addText(FIX44Tags.OrderID, formatOrderId(order))
+                .addChar(FIX44Tags.ExecType, execType)
+                .addChar(FIX44Tags.OrdStatus, order.status)
+                .addText(FIX44Tags.Symbol, order.symbol)
+                .addChar(FIX44Tags.Side, order.side)
+                .addInteger(FIX44Tags.LeavesQty, order.getLeavesQuantity())
+                .addInteger(FIX44Tags.CumQty, order.filledQuantity)
+                .addPrice(FIX44Tags.AvgPx, order.computeAveragePrice())
+                .addTimestamp(FIX44Tags.TransactTime, sender.getWallTimeMs());
+        if (!order.clOrdId.equals(FixOrder.NO_CL_ORD_ID)) {
+            report.addText(FIX44Tags.ClOrdID, order.clOrdId);
+        }
+        // Only the status of an unknown order has neither an account nor terms.
+        if (!order.account.isEmpty()) {
+            report.addText(FIX44Tags.Account, order.account).addInteger(FIX44Tags.OrderQty, order.quantity);
+            if (order.price == Messages.NO_PRICE) {
+                report.addChar(FIX44Tags.OrdType, OrdTypeValues.Market);
+            } else {
+                report.addChar(FIX44Tags.OrdType, OrdTypeValues.Limit).addPrice(FIX44Tags.Price, order.price);
+            }
+        }
+        return report;
+    }
+
+    private CharSequence formatOrderId(FixOrder order) {
+        return order.orderId == FixOrder.NO_ORDER_ID ? NO_ID : formatId(order.account, order.orderId);
+    }
+
+    /** No account name contains '#', so the result is unique across the exchange. */
+    private CharSequence createLocalId() {
+        idText.setLength(0);
+        return idText.append('#').append(gateway).append(':').append(++localIdCount);
+    }
+
+    private CharSequence formatId(String account, long number) {
+        idText.setLength(0);
+        return idText.append(account).append(':').append(number);
+    }
+
+    private static char getExecType(AccountEventDecoder event) {
+        return switch (event.eventType()) {
+            case ACCEPTED -> ExecTypeValues.New;
+            case REPLACED -> ExecTypeValues.Replaced;
+            case FILLED -> ExecTypeValues.Trade;
+            case CANCELLED -> event.reason() == Reason.EXPIRED ? ExecTypeValues.Expired : ExecTypeValues.Canceled;
+            default -> ExecTypeValues.Rejected;
+        };
+    }
+
+    private static void addRejectReason(FieldWriter report, Reason reason) {
+        int rejectReason = switch (reason) {
+            case UNKNOWN_CONTRACT -> OrdRejReasonValues.UnknownSymbol;
+            case UNKNOWN_ACCOUNT -> OrdRejReasonValues.UnknownAccount;
+            case UNKNOWN_ORDER -> OrdRejReasonValues.UnknownOrder;
+            case DUPLICATE_ORDER_ID -> OrdRejReasonValues.DuplicateOrder;
+            case INVALID_QUANTITY -> OrdRejReasonValues.IncorrectQuantity;
+            case PRICE_LIMIT,
+                    MAX_ORDER_SIZE,
+                    KILL_SWITCH,
+                    INSUFFICIENT_POSITION,
+                    MEMBER_POSITION_LIMIT,
+                    GROUP_POSITION_LIMIT,
+                    MARGIN_CALL,
+                    INSUFFICIENT_FUNDS,
+                    CREDIT_UNAVAILABLE -> OrdRejReasonValues.OrderExceedsLimit;
+            default -> OrdRejReasonValues.Other;
+        };
+        report.addInteger(FIX44Tags.OrdRejReason, rejectReason).addText(FIX44Tags.Text, Codes.getCode(reason));
+    }
+}

@@ -1,0 +1,156 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FixSessionTest extends GatewayFixture {
+    private final FixTestConnection trader = new FixTestConnection(this, MEMBER, "TRADER");
+
+    @Test
+    void sequenceNumbersAndMissedReportsSurviveALeaderChange() {
+        trader.logOn("").sendOrder("a", 1, "100");
+        applyEntry(Gateway::onLeaderChange);
+        fillOrder(-1, 1, 100);
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendMessage("2", "7=3|16=0|");
+
+        next.expectMessages("35=A|34=4");
+        assertThat(next.resendRanges).containsExactly("3-4");
+    }
+
+    @Test
+    void messagesBehindAGapWaitForOneResendAndDuplicatesAreIgnored() {
+        trader.nextSeqNum = 3;
+        trader.sendLogon("");
+        trader.sendOrder("second", 1, "100");
+        trader.expectMessages("35=A", "35=2|7=1|16=0");
+
+        trader.nextSeqNum = 1;
+        trader.sendMessage("D", "43=Y|11=first|1=ACCOUNT|55=MINI|54=1|40=1|38=1|");
+        trader.sendMessage("4", "43=Y|123=Y|36=4|");
+        trader.nextSeqNum = 4;
+        trader.sendMessage("D", "43=Y|11=second|1=ACCOUNT|55=MINI|54=1|40=1|38=1|");
+
+        trader.expectMessages("150=0|11=first", "150=0|11=second");
+    }
+
+    @Test
+    void resendRequestIsServedAlthoughItStandsBehindAGap() {
+        trader.logOn("").nextSeqNum = 5;
+
+        trader.sendMessage("2", "7=1|16=0|");
+
+        assertThat(trader.resendRanges).containsExactly("1-1");
+        trader.expectMessages("35=2|7=2");
+    }
+
+    @Test
+    void sequenceResetMayOnlyMoveForward() {
+        trader.logOn("");
+
+        trader.sendMessage("4", "36=1|");
+        trader.sendMessage("4", "36=10|");
+        trader.nextSeqNum = 10;
+        trader.sendMessage("1", "112=ping|");
+
+        trader.expectMessages("35=3|371=36", "35=0|112=ping");
+    }
+
+    @Test
+    void lowSequenceNumberEndsTheSessionUnlessTheLogonResetsIt() {
+        trader.logOn("").nextSeqNum = 1;
+        trader.sendOrder("a", 1, "100");
+        trader.expectMessages("35=5|58=MsgSeqNum too low, expecting 2 but received 1");
+        trader.nextSeqNum = 1;
+
+        trader.reconnect().sendLogon("").expectMessages("35=5");
+        trader.reconnect().sendLogon("141=Y|").expectMessages("35=A|34=1|141=Y");
+
+        expectEvents();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "35=0|49=OTHER|56=TIDEMARK|34=2|",
+                "35=0|49=TRADER|56=TIDEMARK|",
+                "35=A|49=TRADER|56=TIDEMARK|34=2|"
+            })
+    void invalidHeaderEndsTheSessionAndLaterInputIsIgnored(String fields) {
+        trader.logOn("").sendFields(fields);
+        trader.sendOrder("a", 1, "100");
+
+        trader.expectMessages("35=5");
+        assertThat(trader.isDetached).isTrue();
+    }
+
+    @Test
+    void unsupportedMessageTypeGetsABusinessReject() {
+        trader.logOn("").sendMessage("AB", "11=a|");
+
+        trader.expectMessages("35=j|45=2|372=AB|380=3");
+    }
+
+    @Test
+    void secondLogonOfASessionIsRefusedButAnotherMemberMayUseTheName() {
+        trader.logOn("");
+
+        assertThat(trader.reconnect().sendLogon("").refusal).contains("already logged on");
+        new FixTestConnection(this, OTHER_MEMBER, "TRADER").logOn("");
+        trader.expectMessages();
+    }
+
+    @Test
+    void sessionBeyondTheMembersLimitNeedsAnIdleOneToReplace() {
+        trader.logOn("").sendOrder("a", 1, "100");
+        IntStream.range(1, 16).forEach(index -> new FixTestConnection(this, MEMBER, "S" + index).logOn(""));
+        trader.disconnect();
+
+        assertThat(new FixTestConnection(this, MEMBER, "NEW").sendLogon("").refusal)
+                .contains("session limit");
+        fillOrder(-1, 1, 100);
+        new FixTestConnection(this, MEMBER, "NEW").logOn("");
+    }
+
+    @Test
+    void silentClientGetsHeartbeatsATestRequestAndALogoutThatCancels() {
+        trader.logOn("8013=Y|").sendOrder("a", 1, "100");
+
+        advanceTime(Duration.ofSeconds(90));
+        runEngine();
+
+        trader.expectMessages("150=0", "35=0", "35=1", "35=0", "35=5", "150=4|58=disconnected");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8013=Y|, 0", "8013=N|, 1"})
+    void disconnectCancelsOnlyWithTheLogonOption(String option, int expectedOrderCount) {
+        trader.logOn(option).sendOrder("a", 1, "100");
+
+        trader.disconnect();
+        runEngine();
+
+        assertThat(view.getLiveOrderCount()).isEqualTo(expectedOrderCount);
+    }
+
+    @Test
+    void failoverCancelsOnlyTheOrdersOfASessionThatDoesNotReturn() {
+        trader.logOn("8013=Y|").sendOrder("a", 1, "100");
+        new FixTestConnection(this, MEMBER, "LOST").logOn("8013=Y|").sendOrder("a", 2, "100");
+        skipEvents();
+
+        applyEntry(Gateway::onLeaderChange);
+        trader.reconnect().logOn("8013=Y|");
+        advanceTime(Duration.ofNanos(CancelOnDisconnect.GRACE_PERIOD_NS));
+        runEngine();
+
+        expectEvents("cancelled -2 x2 20.00 disconnected");
+    }
+}

@@ -1,0 +1,138 @@
+package io.tidemark.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.gateway.fix.ConnectionListener;
+import io.tidemark.gateway.fix.MessageStore;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.FixDisconnectEncoder;
+import io.tidemark.protocol.wire.FixInputEncoder;
+import io.tidemark.protocol.wire.Flag;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A FIX connection to a {@link GatewayFixture}. Messages are written with {@code |} as the separator. */
+final class FixTestConnection implements ConnectionListener {
+    final List<String> resendRanges = new ArrayList<>();
+    long nextSeqNum = 1;
+    String refusal;
+    boolean isDetached;
+
+    private final GatewayFixture fixture;
+    private final int member;
+    private final String senderCompId;
+    private final long id;
+    private MessageStore store;
+    private long nextReadSeqNum;
+
+    FixTestConnection(GatewayFixture fixture, int member, String senderCompId) {
+        this.fixture = fixture;
+        this.member = member;
+        this.senderCompId = senderCompId;
+        id = fixture.replicas.fixConnections.size() + 1L;
+        fixture.replicas.fixConnections.put(id, this);
+    }
+
+    /** Returns a new connection of the same session, which has not logged on yet. */
+    FixTestConnection reconnect() {
+        var next = new FixTestConnection(fixture, member, senderCompId);
+        next.nextSeqNum = nextSeqNum;
+        return next;
+    }
+
+    FixTestConnection sendLogon(String extraFields) {
+        fixture.applyCommand(encodeInput(formatMessage("A", "98=0|108=30|" + extraFields), Flag.TRUE));
+        return this;
+    }
+
+    FixTestConnection logOn(String extraFields) {
+        sendLogon(extraFields).expectMessages("35=A");
+        return this;
+    }
+
+    void sendMessage(String type, String body) {
+        sendFields(formatMessage(type, body));
+    }
+
+    void sendFields(String fields) {
+        fixture.applyCommand(encodeInput(fields, Flag.FALSE));
+    }
+
+    /** Sends {@code count} messages in one entry. */
+    void sendMessages(int count, String type, IntFunction<String> bodies) {
+        List<byte[]> inputs = IntStream.range(0, count)
+                .mapToObj(index -> encodeInput(formatMessage(type, bodies.apply(index)), Flag.FALSE))
+                .toList();
+        fixture.applyEntry(
+                gateway -> inputs.forEach(input -> gateway.onCommand(new UnsafeBuffer(input), 0, input.length)));
+    }
+
+    /** Buys {@code MINI} for {@code ACCOUNT}. */
+    void sendOrder(String clOrdId, long quantity, String price) {
+        sendMessage("D", "11=%s|1=ACCOUNT|55=MINI|54=1|40=2|38=%d|44=%s|".formatted(clOrdId, quantity, price));
+    }
+
+    void disconnect() {
+        fixture.applyCommand(Messages.encode(new FixDisconnectEncoder(), command -> command.connectionId(id)));
+    }
+
+    /** Returns the messages since the previous call. */
+    List<String> readMessages() {
+        List<String> messages = new ArrayList<>();
+        for (; nextReadSeqNum < store.getNextSeqNum(); nextReadSeqNum++) {
+            MessageStore.Message message = store.getMessage(nextReadSeqNum);
+            String body = ISO_8859_1.decode(message.body()).toString().replace('\1', '|');
+            messages.add("35=" + message.type() + "|34=" + nextReadSeqNum + "|" + body);
+        }
+        return messages;
+    }
+
+    void skipMessages() {
+        nextReadSeqNum = store.getNextSeqNum();
+    }
+
+    /** Checks that each new message has the fields of the corresponding argument. */
+    void expectMessages(String... expectedFields) {
+        List<String> messages = readMessages();
+        assertThat(messages).hasSameSizeAs(expectedFields);
+        for (int index = 0; index < expectedFields.length; index++) {
+            assertThat(messages.get(index).split("\\|")).contains(expectedFields[index].split("\\|"));
+        }
+    }
+
+    @Override
+    public void onAttached(MessageStore store, long firstSeqNum) {
+        this.store = store;
+        nextReadSeqNum = firstSeqNum;
+    }
+
+    @Override
+    public void onResendRequested(long firstSeqNum, long lastSeqNum) {
+        resendRanges.add(firstSeqNum + "-" + lastSeqNum);
+    }
+
+    @Override
+    public void onRefused(String text) {
+        refusal = text;
+    }
+
+    @Override
+    public void onDetached() {
+        isDetached = true;
+    }
+
+    private String formatMessage(String type, String body) {
+        return "35=" + type + "|49=" + senderCompId + "|56=TIDEMARK|34=" + nextSeqNum++ + "|" + body;
+    }
+
+    private byte[] encodeInput(String fields, Flag isLogon) {
+        byte[] bytes = fields.replace('|', '\1').getBytes(ISO_8859_1);
+        return Messages.encode(
+                new FixInputEncoder(),
+                input -> input.connectionId(id).member(member).isLogon(isLogon).putFields(bytes, 0, bytes.length));
+    }
+}

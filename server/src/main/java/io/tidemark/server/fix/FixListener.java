@@ -1,0 +1,111 @@
+package io.tidemark.server.fix;
+
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.net.Transport;
+import io.tidemark.replication.Replica;
+import io.tidemark.server.loop.EventLoop;
+import io.tidemark.server.loop.Poller;
+import io.tidemark.server.loop.TcpListener;
+import io.tidemark.server.loop.ThrottledLog;
+import io.tidemark.server.loop.UnauthenticatedConnections;
+import io.tidemark.server.session.Authenticator;
+import io.tidemark.server.session.GatewayService;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The FIX port of a gateway node. It is open only while the node leads: FIX has no redirect, and a stock initiator or a
+ * TCP load balancer moves on to its next address only when a connection is refused.
+ */
+public final class FixListener implements Poller {
+    private static final long BIND_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Exceeds the sessions plus the unauthenticated connections, so it binds only those that are closing. */
+    private static final int MAX_SOCKET_COUNT = 2_048;
+
+    private final EventLoop loop;
+    private final Endpoint address;
+    private final @Nullable SSLContext tlsContext;
+    private final GatewayService service;
+    private final Authenticator authenticator;
+    private final ThrottledLog log;
+    private final MessageParser parser = new MessageParser();
+    private final SecureRandom random = new SecureRandom();
+    private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
+    private final List<FixSocket> sockets = new ArrayList<>();
+    private @Nullable TcpListener tcpListener;
+    private long listeningTerm;
+    private long bindTimeNs;
+
+    public FixListener(
+            EventLoop loop,
+            Endpoint address,
+            @Nullable SSLContext tlsContext,
+            GatewayService service,
+            Authenticator authenticator) {
+        this.loop = loop;
+        this.address = address;
+        this.tlsContext = tlsContext;
+        this.service = service;
+        this.authenticator = authenticator;
+        log = new ThrottledLog(FixListener.class, loop);
+    }
+
+    @Override
+    public long poll(long nowNs) {
+        Replica<?> replica = service.getReplica();
+        if (tcpListener != null && !(replica.isLeader() && replica.getTerm() == listeningTerm)) {
+            tcpListener.close();
+            tcpListener = null;
+            sockets.forEach(FixSocket::close);
+            sockets.clear();
+            // The selector releases a closed socket in its next selection.
+            return nowNs;
+        }
+        if (tcpListener == null) {
+            return replica.isLeader() ? tryListen(nowNs) : NO_DEADLINE;
+        }
+        long deadlineNs = Math.min(tcpListener.poll(nowNs), unauthenticated.poll(nowNs));
+        for (int index = 0; index < sockets.size(); index++) {
+            deadlineNs = Math.min(deadlineNs, sockets.get(index).poll(nowNs));
+        }
+        sockets.removeIf(FixSocket::isClosed);
+        // Blocked connections take turns when the log has room again.
+        Collections.rotate(sockets, 1);
+        return deadlineNs;
+    }
+
+    private long tryListen(long nowNs) {
+        if (nowNs >= bindTimeNs) {
+            try {
+                tcpListener = TcpListener.open(loop, address, this::acceptConnection);
+                listeningTerm = service.getReplica().getTerm();
+            } catch (IOException error) {
+                log.logWarning("FIX is unavailable: {}", error.getMessage());
+                bindTimeNs = nowNs + BIND_RETRY_DELAY_NS;
+            }
+        }
+        return bindTimeNs;
+    }
+
+    /** The id is random, so that it differs from those in the entries of any other leader. */
+    private void acceptConnection(SocketChannel channel) throws IOException {
+        if (sockets.size() >= MAX_SOCKET_COUNT) {
+            channel.close();
+            return;
+        }
+        long id = random.nextLong(1, Long.MAX_VALUE);
+        var socket = new FixSocket(
+                Transport.accept(channel, tlsContext, loop.getSelector()),
+                output -> new FixConnection(id, service, authenticator, parser, output));
+        sockets.add(socket);
+        unauthenticated.addConnection(socket, socket::isAwaitingLogon, loop.nanoTime());
+    }
+}

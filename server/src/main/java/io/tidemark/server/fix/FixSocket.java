@@ -1,0 +1,101 @@
+package io.tidemark.server.fix;
+
+import io.tidemark.protocol.net.Transport;
+import io.tidemark.server.loop.Poller;
+import io.tidemark.server.loop.SocketHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Moves bytes between one socket and its {@link FixConnection}. */
+final class FixSocket implements SocketHandler, Poller, AutoCloseable {
+    /** Holds a partial message and a whole TLS record. It also bounds one client's share of a loop iteration. */
+    private static final int BUFFER_LENGTH = 32 << 10;
+
+    /** How long a closing connection waits for the client to read the last messages and close first. */
+    private static final long CLOSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ByteBuffer input = ByteBuffer.allocate(BUFFER_LENGTH).flip();
+    private final ByteBuffer output = ByteBuffer.allocate(BUFFER_LENGTH);
+    private final Transport transport;
+    private final FixConnection connection;
+    private boolean isReading = true;
+    private boolean isWriteBlocked;
+    private long closeTimeNs = NO_DEADLINE;
+    private boolean isSelected;
+    private boolean isClosed;
+
+    FixSocket(Transport transport, Function<ByteBuffer, FixConnection> connectionFactory) {
+        this.transport = transport;
+        connection = connectionFactory.apply(output);
+        transport.attach(this);
+    }
+
+    boolean isAwaitingLogon() {
+        return !isClosed && !connection.isAuthenticated();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    @Override
+    public void onSelected() {
+        isSelected = true;
+    }
+
+    /** Asks for another iteration at once if it has submitted a message, so that the replica appends it. */
+    @Override
+    public long poll(long nowNs) {
+        if (isClosed || nowNs >= closeTimeNs) {
+            close();
+            return NO_DEADLINE;
+        }
+        try {
+            boolean hasConsumedInput = readInput(nowNs);
+            boolean hasMoreOutput = writeOutput(nowNs);
+            isSelected = false;
+            transport.setInterest(isReading, isWriteBlocked);
+            if (connection.isClosing() && closeTimeNs == NO_DEADLINE) {
+                closeTimeNs = nowNs + CLOSE_TIMEOUT_NS;
+                return nowNs;
+            }
+            boolean hasWork = hasConsumedInput || hasMoreOutput || (isReading && transport.hasBufferedInput());
+            return hasWork ? nowNs : Math.min(closeTimeNs, connection.getDeadlineNs(nowNs));
+        } catch (IOException connectionLost) {
+            close();
+            return nowNs;
+        }
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        transport.close();
+        connection.close();
+    }
+
+    private boolean readInput(long nowNs) throws IOException {
+        if (isReading) {
+            if (!isSelected && !transport.hasBufferedInput()) {
+                return false;
+            }
+            transport.read(input.compact());
+            input.flip();
+        }
+        int start = input.position();
+        isReading = connection.readMessages(input, nowNs);
+        return input.position() > start;
+    }
+
+    private boolean writeOutput(long nowNs) throws IOException {
+        boolean hasMoreMessages = connection.writeMessages(nowNs);
+        if (isSelected || (output.position() > 0 && !isWriteBlocked)) {
+            transport.write(output.flip());
+            isWriteBlocked = output.hasRemaining();
+            output.compact();
+        }
+        return hasMoreMessages && !isWriteBlocked;
+    }
+}

@@ -1,0 +1,97 @@
+package io.tidemark.server.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import io.tidemark.gateway.fix.FieldWriter;
+import io.tidemark.gateway.fix.FixLimits;
+import io.tidemark.gateway.fix.MessageStore;
+import java.nio.ByteBuffer;
+
+/** One connection's cursor in its session's {@link MessageStore}, and the resend that it owes. */
+final class SessionOutput {
+    /** The administrative messages, which a resend replaces with a gap fill. */
+    private static final String SKIPPED_TYPES = "" + FIX44MsgTypes.Heartbeat + FIX44MsgTypes.TestRequest
+            + FIX44MsgTypes.ResendRequest + FIX44MsgTypes.Logout + FIX44MsgTypes.Logon;
+
+    private final MessageStore store;
+    private final MessageFramer framer;
+    private final FieldWriter gapFill = new FieldWriter();
+    private long nextSeqNum;
+    private boolean hasSentLogon;
+
+    // The range to resend, exclusive at its end.
+    private long resendSeqNum;
+    private long resendEndSeqNum;
+
+    SessionOutput(MessageStore store, MessageFramer framer, long firstSeqNum) {
+        this.store = store;
+        this.framer = framer;
+        nextSeqNum = firstSeqNum;
+    }
+
+    /** Overlapping requests are merged. The client ignores the duplicates that this may cause. */
+    void addResend(long firstSeqNum, long lastSeqNum) {
+        boolean isResending = resendSeqNum < resendEndSeqNum;
+        resendSeqNum = isResending ? Math.min(resendSeqNum, firstSeqNum) : firstSeqNum;
+        resendEndSeqNum = isResending ? Math.max(resendEndSeqNum, lastSeqNum + 1) : lastSeqNum + 1;
+    }
+
+    /** Returns whether a message was evicted before this connection sent it for the first time. */
+    boolean hasFallenBehind() {
+        return nextSeqNum < store.getFirstSeqNum();
+    }
+
+    boolean hasMessage() {
+        return !hasFallenBehind() && (resendSeqNum < resendEndSeqNum || nextSeqNum < store.getNextSeqNum());
+    }
+
+    /** Writes as many messages as fit. A resend waits for the Logon and for the originals of its range. */
+    void writeMessages(ByteBuffer output, long wallTimeMs) {
+        while (hasMessage() && output.remaining() >= FixLimits.MAX_MESSAGE_LENGTH) {
+            if (resendSeqNum < resendEndSeqNum && resendEndSeqNum <= nextSeqNum && hasSentLogon) {
+                writeResend(output, wallTimeMs);
+            } else {
+                MessageStore.Message message = store.getMessage(nextSeqNum);
+                framer.beginHeader(message.type(), nextSeqNum++, message.sendingTimeMs());
+                framer.writeMessage(message.body(), output);
+                hasSentLogon = true;
+            }
+        }
+    }
+
+    private void writeResend(ByteBuffer output, long wallTimeMs) {
+        long seqNum = resendSeqNum;
+        long gapEndSeqNum = findGapEnd();
+        if (gapEndSeqNum > seqNum) {
+            beginDuplicate(FIX44MsgTypes.SequenceReset, seqNum, wallTimeMs, wallTimeMs);
+            framer.writeMessage(
+                    gapFill.begin()
+                            .addChar(FIX44Tags.GapFillFlag, 'Y')
+                            .addInteger(FIX44Tags.NewSeqNo, gapEndSeqNum)
+                            .encode(),
+                    output);
+            resendSeqNum = gapEndSeqNum;
+        } else {
+            MessageStore.Message message = store.getMessage(resendSeqNum++);
+            beginDuplicate(message.type(), seqNum, message.sendingTimeMs(), wallTimeMs);
+            framer.writeMessage(message.body(), output);
+        }
+    }
+
+    /** Returns the first number of the range that is neither evicted nor administrative, or the range's end. */
+    private long findGapEnd() {
+        long seqNum = Math.max(resendSeqNum, Math.min(store.getFirstSeqNum(), resendEndSeqNum));
+        while (seqNum < resendEndSeqNum
+                && SKIPPED_TYPES.indexOf(store.getMessage(seqNum).type()) >= 0) {
+            seqNum++;
+        }
+        return seqNum;
+    }
+
+    /** A client rejects a duplicate that seems older than its original, as it would if this leader's clock lags. */
+    private void beginDuplicate(char type, long seqNum, long originalTimeMs, long wallTimeMs) {
+        framer.beginHeader(type, seqNum, Math.max(originalTimeMs, wallTimeMs))
+                .addChar(FIX44Tags.PossDupFlag, 'Y')
+                .addTimestamp(FIX44Tags.OrigSendingTime, originalTimeMs);
+    }
+}

@@ -1,0 +1,234 @@
+package io.tidemark.server.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.config.NodeCredentials;
+import io.tidemark.server.config.Tokens;
+import io.tidemark.server.config.UserCredentials;
+import io.tidemark.server.session.GatewayService;
+import io.tidemark.server.session.SimulatedServers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs connections against simulated replicas. Messages are written with {@code |} as the separator. */
+class FixConnectionTest {
+    private static final String ORDER_TERMS = "1=A1|55=ESH7|54=1|40=2|38=1|44=100|";
+
+    private SimulatedServers servers;
+    private long connectionCount;
+
+    private final class Client {
+        final ByteBuffer input = ByteBuffer.allocate(1 << 20).flip();
+        final ByteBuffer output = ByteBuffer.allocate(1 << 13);
+        final SimulatedServers.Server leader = servers.getServer(servers.awaitLeader(SimulatedServers.GATEWAY));
+        final FixConnection connection = new FixConnection(
+                ++connectionCount,
+                (GatewayService) leader.service(),
+                leader.authenticator(),
+                new MessageParser(),
+                output);
+
+        /** Returns false on back pressure. */
+        boolean sendText(String text) {
+            input.compact().put(text.replace('|', '\1').getBytes(ISO_8859_1)).flip();
+            return connection.readMessages(input, servers.getTimeNs());
+        }
+
+        List<String> exchangeText(String text) {
+            sendText(text);
+            servers.runUntil(() -> sendText(""));
+            servers.runFor(Duration.ofMillis(10));
+            StringBuilder received = new StringBuilder();
+            for (boolean hasMore = true; hasMore; output.clear()) {
+                hasMore = connection.writeMessages(servers.getTimeNs());
+                received.append(ISO_8859_1.decode(output.flip()));
+            }
+            return received.isEmpty()
+                    ? List.of()
+                    : List.of(received.toString().replace('\1', '|').split("(?=8=FIX)"));
+        }
+    }
+
+    @BeforeEach
+    void startServers(@TempDir Path directory) throws IOException {
+        servers = new SimulatedServers(directory, Map.of("max_requests_in_flight", "800"));
+    }
+
+    @Test
+    void messageMayArriveOneByteAtATime() {
+        Client client = new Client();
+
+        formatLogon(1).chars().forEach(character -> client.sendText(Character.toString(character)));
+
+        assertThat(client.exchangeText("")).singleElement().asString().contains("|35=A|49=TIDEMARK|56=TRADER|34=1|");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "A, '', tag 554 is missing",
+        "A, 554=wrong|, tag 554 must be the token of a member",
+        "A, 554=%2$s|, tag 554 must be the token of a member",
+        "A, 553=BETA|554=%s|, tag 553 must be the member",
+        "D, 554=%s|, the first message must be a Logon",
+        "A, 554=%s|8013=1|, tag 8013 must be one of",
+    })
+    void invalidLogonGetsALogoutThatNamesTheCause(String type, String fields, String expectedText) {
+        Client client = new Client();
+        String credentials = fields.formatted(
+                servers.getToken("ALPHA"), servers.getCredentials().getFirstToken(UserRole.OPERATOR));
+
+        List<String> replies =
+                client.exchangeText(formatMessage(type, 1, "98=0|108=30|" + credentials) + formatOrder(2));
+
+        assertThat(replies).singleElement().asString().contains("|35=5|", expectedText);
+        assertThat(client.connection.isClosing()).isTrue();
+    }
+
+    @Test
+    void passwordIsRemovedBeforeTheLog() throws IOException {
+        MessageParser parser = new MessageParser();
+        parser.parseMessage(ISO_8859_1.encode(formatLogon(1).replace('|', '\1')));
+
+        DirectBuffer fields = parser.encodeWithoutPasswords();
+
+        assertThat(fields.getStringWithoutLengthAscii(0, fields.capacity()))
+                .contains("108=30")
+                .doesNotContain(servers.getToken("ALPHA"));
+    }
+
+    @Test
+    void revokedTokenEndsTheConnection() {
+        Client client = logOn();
+        UserCredentials rotated =
+                servers.getCredentials().withToken(new Principal("ALPHA", UserRole.MEMBER), Tokens.generateToken());
+
+        client.leader.authenticator().setCredentials(NodeCredentials.generate(rotated));
+        servers.runFor(Duration.ofSeconds(1));
+
+        assertThat(client.exchangeText("")).singleElement().asString().contains("|35=5|", "revoked");
+    }
+
+    static Stream<Arguments> listMalformedInputs() {
+        return Stream.of(
+                Arguments.of("8=FIX.4.2|9=5|", "BeginString"),
+                Arguments.of("8=FIX.4.4|9=-20|", "numeric BodyLength"),
+                Arguments.of("8=FIX.4.4|9=4097|", "exceeds the limit"),
+                Arguments.of(formatMessage("0", 2, "58=" + "x".repeat(257) + "|"), "256 bytes"),
+                Arguments.of(formatMessage("0", 2, "58=x|".repeat(129)), "128 fields"),
+                Arguments.of(formatMessage("0", 2, "5x=1|"), "a tag must be a number"),
+                Arguments.of(formatMessage("0", 2, "100000=1|"), "a tag must be a number"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listMalformedInputs")
+    void malformedInputEndsTheConnectionAndLeavesTheSessionUsable(String text, String expectedText) {
+        assertThat(logOn().exchangeText(text)).singleElement().asString().contains("|35=5|", expectedText);
+
+        assertThat(new Client().exchangeText(formatLogon(2)))
+                .singleElement()
+                .asString()
+                .contains("|35=A|", "|34=2|");
+    }
+
+    @Test
+    void messageWithAWrongChecksumIsSkippedAndRequestedAgain() {
+        List<String> replies = logOn().exchangeText(formatOrder(2).replace("38=1", "38=2") + formatOrder(3));
+
+        assertThat(replies).singleElement().asString().contains("|35=2|", "|7=2|");
+    }
+
+    @Test
+    void nextLeaderResendsReportsAndFillsTheGapsOfAdministrativeMessages() {
+        Client client = logOn();
+        String report = client.exchangeText(formatMessage("1", 2, "112=ping|") + formatOrder(3))
+                .get(1);
+        client.leader.service().getReplica().startHandover();
+        servers.runUntil(() -> !client.leader.service().getReplica().isLeader());
+
+        List<String> replies = new Client().exchangeText(formatLogon(4) + formatMessage("2", 5, "7=1|16=0|"));
+
+        assertThat(replies).hasSize(4);
+        assertThat(replies.get(0)).contains("|35=A|", "|34=4|");
+        assertThat(replies.get(1)).contains("|35=4|", "|34=1|", "|43=Y|", "|123=Y|36=3|");
+        assertThat(replies.get(2))
+                .contains("|34=3|", "|43=Y|122=", report.substring(report.indexOf("|37="), report.indexOf("|10=")));
+        assertThat(replies.get(3)).contains("|35=4|", "|34=4|", "|36=5|");
+    }
+
+    @Test
+    void burstBeyondTheWindowGetsBackPressureAndEveryAnswer() {
+        Client client = logOn();
+
+        assertThat(client.sendText(IntStream.range(2, 1_002)
+                        .mapToObj(FixConnectionTest::formatOrder)
+                        .collect(Collectors.joining())))
+                .isFalse();
+
+        assertThat(client.exchangeText("")).hasSize(1_000).allMatch(report -> report.contains("|150=0|"));
+    }
+
+    @Test
+    void randomlyDamagedMessagesStopNoNode() {
+        SplittableRandom random = new SplittableRandom(1);
+        String alphabet = "0123456789=|-.YNADFGHq\u00ff";
+        for (int round = 0; round < 300; round++) {
+            Client client = new Client();
+            StringBuilder text = new StringBuilder(
+                    formatMessage("A", 1, "98=0|108=30|141=Y|554=" + servers.getToken("ALPHA") + "|"));
+            for (int seqNum = 2; seqNum < 12; seqNum++) {
+                var body = new StringBuilder("11=%d|41=%d|530=1|7=1|16=0|36=9|123=Y|112=1|"
+                                .formatted(10 * round + seqNum, 10 * round + seqNum - 1)
+                        + ORDER_TERMS);
+                body.setCharAt(random.nextInt(body.length()), alphabet.charAt(random.nextInt(alphabet.length())));
+                text.append(formatMessage(
+                        Character.toString("DDDFGHq124".charAt(random.nextInt(10))), seqNum, body.toString()));
+            }
+            assertThat(client.exchangeText(text.toString()))
+                    .as("replies in round %d", round)
+                    .isNotEmpty();
+            client.connection.close();
+        }
+    }
+
+    private Client logOn() {
+        Client client = new Client();
+        assertThat(client.exchangeText(formatLogon(1)))
+                .singleElement()
+                .asString()
+                .contains("|35=A|");
+        return client;
+    }
+
+    private String formatLogon(int seqNum) {
+        return formatMessage("A", seqNum, "98=0|108=30|553=ALPHA|554=" + servers.getToken("ALPHA") + "|");
+    }
+
+    private static String formatOrder(int seqNum) {
+        return formatMessage("D", seqNum, "11=" + seqNum + "|" + ORDER_TERMS);
+    }
+
+    private static String formatMessage(String type, int seqNum, String body) {
+        String fields = "35=" + type + "|49=TRADER|56=TIDEMARK|34=" + seqNum + "|" + body;
+        String message = "8=FIX.4.4|9=" + fields.length() + "|" + fields;
+        return message + "10=%03d|".formatted(message.replace('|', '\1').chars().sum() % 256);
+    }
+}
