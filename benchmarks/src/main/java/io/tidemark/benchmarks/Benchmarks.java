@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             FloorCommand.class,
             PeerCommand.class,
             ChannelsCommand.class,
+            PoliciesCommand.class,
             HelpCommand.class,
         })
 public final class Benchmarks {

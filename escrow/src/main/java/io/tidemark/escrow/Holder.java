@@ -38,7 +38,7 @@ public final class Holder {
     private static final int SAFETY_WINDOW_COUNT = 4;
 
     /** A refill is sized as this multiple of the forecast. */
-    private static final int REFILL_DEMAND_FACTOR = 4;
+    private static final int REFILL_DEMAND_FACTOR = 6;
 
     private static final int INITIAL_TABLE_CAPACITY = 1 << 12;
 
@@ -276,6 +276,8 @@ public final class Holder {
         Slice slice = getSlice(denial.resource());
         long unseenReturns = slice.returnedTotal - denial.returnedTotal() + slice.returning;
         slice.denialThreshold = SaturatingMath.add(denial.threshold(), unseenReturns);
+        // The answer to an early request would revoke the denial, and the next claim would ask again.
+        slice.refillCeiling = 0;
         completeRequest(slice);
         grantParkedClaims(slice);
         for (Claim claim : parkedClaims.listClaims(slice)) {

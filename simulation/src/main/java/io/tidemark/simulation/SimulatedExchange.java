@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
@@ -99,11 +100,17 @@ public final class SimulatedExchange {
 
     /** Sends each row at its time, counted from now, and returns the answered calls in row order. */
     public List<Call> playTape(Tape tape) {
+        return playTape(tape, row -> {});
+    }
+
+    /** Also passes each row to {@code sendListener} at the moment it is sent. */
+    public List<Call> playTape(Tape tape, IntConsumer sendListener) {
         Scheduler scheduler = cluster.getScheduler();
         long startNs = scheduler.nanoTime();
         List<Call> calls = new ArrayList<>(tape.getRowCount());
         for (int row = 0; row < tape.getRowCount(); row++) {
             scheduler.runFor(startNs + MICROSECONDS.toNanos(tape.getTimeUs(row)) - scheduler.nanoTime());
+            sendListener.accept(row);
             calls.add(sendRequest(TapeRequests.createRequest(tape, row, getReferenceData())));
         }
         waitUntilQuiescent();
