@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpWidth = 100,
         versionProvider = Tidemark.ManifestVersion.class,
         subcommands = {
+            DemoCommand.class,
             GenerateCommand.class,
             SimulateCommand.class,
             NodeCommand.class,

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.LocalPorts;
-import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.csv.ExchangeWriter;
 import io.tidemark.protocol.wire.UserRole;
-import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -119,16 +117,11 @@ public final class TestCluster implements AutoCloseable {
     }
 
     private void killAllNodes() {
-        List<ProcessHandle> processes = new ArrayList<>();
         try {
-            for (NodeConfig node : directory.topology().nodes()) {
-                new NodeProcess(directory, node).findProcess().ifPresent(processes::add);
-            }
+            new LocalCluster(directory).killNodes();
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
-        processes.forEach(ProcessHandle::destroyForcibly);
-        processes.forEach(process -> process.onExit().join());
     }
 
     private static void sendSignal(String signal, NodeReport node) throws Exception {

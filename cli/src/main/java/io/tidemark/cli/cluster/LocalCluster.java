@@ -94,6 +94,16 @@ public final class LocalCluster {
         }
     }
 
+    /** Sends SIGKILL to the nodes that this process has started, and waits for them. Works while interrupted. */
+    public void killNodes() throws IOException {
+        List<ProcessHandle> processes = new ArrayList<>();
+        for (NodeProcess node : nodes) {
+            node.findProcess().ifPresent(processes::add);
+        }
+        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+
     /** Excludes a concurrent start or stop until the returned channel is closed. */
     private FileChannel lockCluster() throws IOException {
         if (!nodes.stream().allMatch(node -> isLocal(node.getNode()))) {

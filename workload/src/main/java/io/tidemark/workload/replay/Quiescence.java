@@ -26,7 +26,7 @@ final class Quiescence {
     /** Longer than an order waits for credit. */
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(150);
 
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
     private final long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();

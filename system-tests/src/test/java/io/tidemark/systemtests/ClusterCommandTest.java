@@ -1,0 +1,164 @@
+package io.tidemark.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.LocalPorts;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.csv.ExchangeWriter;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Topology;
+import io.tidemark.server.config.Tuning;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The behaviour of the cluster commands that needs no running node. */
+class ClusterCommandTest {
+    @TempDir
+    Path directory;
+
+    private Exchange exchange;
+    private Path exchangeDirectory;
+    private Path dataDirectory;
+
+    @BeforeEach
+    void writeExchange() throws IOException {
+        exchange = new Exchange(ClientLibraryTest.buildReferenceData().build());
+        exchangeDirectory = Files.createDirectory(directory.resolve("exchange"));
+        dataDirectory = directory.resolve("data");
+        ExchangeWriter.write(exchange, exchangeDirectory);
+    }
+
+    @Test
+    void busyPortIsNamedAndNothingIsCreated() throws IOException {
+        int basePort = LocalPorts.findFreeRange(new GroupLayout(1, 1, 1));
+        try (var socket = new ServerSocket(basePort + 4, 1, InetAddress.getLoopbackAddress())) {
+            CommandResult result = runClusterCommand("start", "--exchange", exchangeDirectory, "--base-port", basePort);
+
+            assertThat(result.exitCode()).isEqualTo(1);
+            assertThat(result.errorOutput()).hasLineCount(1).contains("127.0.0.1:" + socket.getLocalPort());
+            assertThat(dataDirectory).doesNotExist();
+        }
+    }
+
+    @Test
+    void optionsThatContradictAnExistingClusterAreRefused() throws IOException {
+        createCluster();
+        Files.writeString(exchangeDirectory.resolve("members.csv"), "M9,5\n", StandardOpenOption.APPEND);
+
+        assertInvalidInput(runClusterCommand("start", "--exchange", exchangeDirectory), "different exchange");
+        assertInvalidInput(runClusterCommand("start", "--shards", 2), "--shards is 2");
+    }
+
+    @Test
+    void missingClusterOrExchangeIsNamed() {
+        assertInvalidInput(runClusterCommand("status"), dataDirectory + " has no cluster.toml");
+        assertInvalidInput(runClusterCommand("start"), "--exchange is required");
+    }
+
+    @Test
+    void nodeThatExitsAtStartUpIsReportedWithItsLog() throws IOException {
+        createCluster();
+
+        CommandResult result = runClusterCommand("start", "--java-option=-XX:+NoSuchOption");
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errorOutput()).contains("exited with code 1", "NoSuchOption");
+    }
+
+    @Test
+    void processThatReusesANodesPidIsNotStopped() throws IOException {
+        createCluster();
+        Process unrelated = new ProcessBuilder("sleep", "60").start();
+        try {
+            Files.writeString(
+                    Files.createDirectory(dataDirectory.resolve("run")).resolve("gateway-0-a.pid"),
+                    unrelated.pid() + "\n");
+
+            assertThat(runClusterCommand("stop").assertSuccess()).startsWith("Stopped 0 nodes");
+            assertThat(unrelated.isAlive()).isTrue();
+        } finally {
+            unrelated.destroyForcibly();
+        }
+    }
+
+    @Test
+    void eachHostGetsOneReplicaOfAGroupAtMostAndOnlyItsOwnSecrets() throws IOException {
+        runClusterCommand("init", "--exchange", exchangeDirectory, "--hosts", "a.test,b.test,c.test,d.test")
+                .assertSuccess();
+
+        assertThat(ClusterDirectory.open(dataDirectory).topology().nodes())
+                .extracting(NodeConfig::getGroup, node -> node.address().host())
+                .doesNotHaveDuplicates();
+        Path bundle = dataDirectory.resolve("hosts/d.test");
+        try (Stream<Path> files = Files.walk(bundle)) {
+            assertThat(files.filter(Files::isRegularFile)
+                            .map(file -> bundle.relativize(file).toString()))
+                    .containsExactlyInAnyOrder(
+                            "cluster.toml",
+                            "exchange.bin",
+                            "node-credentials.toml",
+                            "tls/ca.pem",
+                            "tls/d.test.p12",
+                            "systemd/tidemark.target",
+                            "systemd/tidemark-engine-0-a.service",
+                            "systemd/tidemark-ledger-0-b.service");
+        }
+        for (String secret : List.of("node-credentials.toml", "tls/d.test.p12")) {
+            assertThat(Files.getPosixFilePermissions(bundle.resolve(secret)))
+                    .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+        Topology topology = Topology.read(bundle.resolve("cluster.toml"));
+        assertThat(topology.createNodeTlsContext(topology.getNode("engine-0-a")))
+                .isNotNull();
+    }
+
+    @Test
+    void tooFewHostsOrAnUnsafeUnitValueAreRefused() {
+        assertInvalidInput(
+                runClusterCommand("init", "--exchange", exchangeDirectory, "--hosts", "a.test,b.test"),
+                "--hosts has 2 entries");
+        assertInvalidInput(
+                runClusterCommand(
+                        "init",
+                        "--exchange",
+                        exchangeDirectory,
+                        "--hosts",
+                        "a.test,b.test,c.test",
+                        "--user",
+                        "two\nlines"),
+                "not a valid account name");
+        assertThat(dataDirectory).doesNotExist();
+    }
+
+    private void createCluster() throws IOException {
+        GroupLayout layout = ClusterDirectory.selectLayout(exchange, null);
+        ClusterDirectory.create(
+                dataDirectory,
+                ClusterPlan.createLocal(layout, LocalPorts.findFreeRange(layout), Tuning.DEFAULTS),
+                exchange);
+    }
+
+    private CommandResult runClusterCommand(String subcommand, Object... options) {
+        return CommandResult.runCommand(
+                Stream.concat(Stream.of("cluster", subcommand, "--data", dataDirectory), Stream.of(options))
+                        .toArray());
+    }
+
+    private static void assertInvalidInput(CommandResult result, String expectedText) {
+        assertThat(result.errorOutput()).hasLineCount(1).contains(expectedText);
+        assertThat(result.exitCode()).isEqualTo(2);
+    }
+}
