@@ -5,7 +5,19 @@ import java.util.List;
 
 /** The JVM options of a node. {@code journal/node-processes.md} has the measurements behind them. */
 final class NodeJavaOptions {
+    private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
+
     private NodeJavaOptions() {}
+
+    /**
+     * Returns the further options for {@code nodeCount} nodes on this machine. Every JVM compiles the same code by
+     * itself, so with few cores for each, the optimizing compiler takes more time than its code saves.
+     */
+    static List<String> listSharedMachineOptions(int nodeCount) {
+        return nodeCount > MAX_OPTIMIZED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()
+                ? List.of("-XX:TieredStopAtLevel=1")
+                : List.of();
+    }
 
     /** The maximum heap stays at the JVM's default, a quarter of the memory, and is used only if the state needs it. */
     static List<String> listOptions(Role role) {
@@ -16,6 +28,8 @@ final class NodeJavaOptions {
                 "-Xms256m",
                 role == Role.LEDGER ? "-Xmn64m" : "-Xmn32m",
                 "-XX:CICompilerCount=2",
+                // The counters wake a thread 20 times a second, and their mapped file can stall a safepoint.
+                "-XX:-UsePerfData",
                 "-XX:+ExitOnOutOfMemoryError");
     }
 }

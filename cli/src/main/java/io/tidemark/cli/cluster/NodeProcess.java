@@ -56,8 +56,9 @@ public final class NodeProcess {
         command.add(SystemUtil.isLinux() ? "setsid" : "nohup");
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(NodeJavaOptions.listOptions(cluster.topology().layout().getRole(node.getGroup())));
-        // A write to the memory-mapped performance counters can stall a safepoint behind the disk's flushes.
-        command.addAll(List.of("-XX:+PerfDisableSharedMem", "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED"));
+        command.addAll(NodeJavaOptions.listSharedMachineOptions(
+                cluster.topology().nodes().size()));
+        command.add("--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED");
         command.addAll(extraJavaOptions);
         command.add(Tidemark.class.getName());
         command.addAll(listNodeArguments());
