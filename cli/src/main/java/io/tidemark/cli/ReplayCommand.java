@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.workload.replay.ClusterReplay;
 import io.tidemark.workload.replay.LatencyDistribution;
 import io.tidemark.workload.replay.LatencyKind;
@@ -51,14 +52,25 @@ final class ReplayCommand implements Callable<Integer> {
     @Mixin
     ReplaySchedule schedule;
 
+    @Option(
+            names = "--echo",
+            description =
+                    "Send nothing to the cluster: answer each request in this process, to measure the load generator alone.")
+    boolean usesEcho;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         ReplayOptions options = schedule.createOptions();
+        if (usesEcho && historyFile != null) {
+            throw new InvalidInputException("--echo writes no --history");
+        }
         ClusterDirectory cluster = access.openCluster();
         Tape tape = TapeReader.read(tapeFile);
         ClusterReplay replay = cluster.connectReplay();
         OutputFiles.prepareFiles(List.of(tapeFile), historyFile, reportFile);
-        ReplayReport report = replay.playTape(tape, options, historyFile, Replay.ProgressListener.NONE);
+        ReplayReport report = usesEcho
+                ? replay.playAgainstEcho(tape, options)
+                : replay.playTape(tape, options, historyFile, Replay.ProgressListener.NONE);
         if (reportFile != null) {
             Files.writeString(reportFile, report.formatJson(options.partitionCount() > 1));
         }

@@ -12,11 +12,14 @@ import io.tidemark.workload.tape.Tape;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
+import org.agrona.SystemUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Plays tapes against a running cluster through the client library. */
@@ -77,6 +80,14 @@ public final class ClusterReplay {
         }
     }
 
+    /**
+     * Measures the load generator alone, against one {@link EchoNode} for each of the {@code options}' threads. It
+     * records a history as a replay does, and discards it. The cluster receives nothing.
+     */
+    public ReplayReport playAgainstEcho(Tape tape, ReplayOptions options) throws IOException, InterruptedException {
+        return playEchoedRows(tape, tape.getRowCount(), options, Path.of(SystemUtil.tmpDirName(), "history"));
+    }
+
     /** Plays the start of the tape against an {@link EchoNode}. The cluster receives nothing, and stays cold. */
     private void warmUp(Tape tape, ReplayOptions options, @Nullable Path historyFile)
             throws IOException, InterruptedException {
@@ -97,9 +108,22 @@ public final class ClusterReplay {
                 null,
                 options.partitionIndex(),
                 options.partitionCount());
-        try (var echo = new EchoNode(directory.getClusterId())) {
+        for (int run = 0; run < WARM_UP_RUN_COUNT; run++) {
+            playEchoedRows(tape, rowCount, echoOptions, historyFile);
+        }
+    }
+
+    private ReplayReport playEchoedRows(Tape tape, int rowCount, ReplayOptions options, @Nullable Path historyFile)
+            throws IOException, InterruptedException {
+        List<EchoNode> echoes = new ArrayList<>();
+        try (HistoryCapture history = createHistory(historyFile)) {
+            while (echoes.size() < Math.max(1, options.threadCount())) {
+                echoes.add(new EchoNode(directory.getClusterId()));
+            }
             Directory echoDirectory =
-                    directory.withNodes(Collections.nCopies(directory.getNodes().size(), echo.getEndpoint()));
+                    directory.withNodes(IntStream.range(0, directory.getNodes().size())
+                            .mapToObj(node -> echoes.get(node % echoes.size()).getEndpoint())
+                            .toList());
             var target = new ClusterTarget(
                     tape,
                     rowCount,
@@ -107,11 +131,9 @@ public final class ClusterReplay {
                     operatorConfig.withTls(null),
                     memberTokens,
                     /* awaitsFills= */ false);
-            for (int run = 0; run < WARM_UP_RUN_COUNT; run++) {
-                try (HistoryCapture history = createHistory(historyFile)) {
-                    new Replay(tape, target, echoOptions, history).run(Replay.ProgressListener.NONE);
-                }
-            }
+            return new Replay(tape, target, options, history).run(Replay.ProgressListener.NONE);
+        } finally {
+            CloseHelper.closeAll(echoes);
         }
     }
 
