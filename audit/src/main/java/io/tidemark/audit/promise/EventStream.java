@@ -16,7 +16,8 @@ public final class EventStream {
     private final boolean knowsAllOrders;
     private final IntArrayList digests = new IntArrayList();
     private final Long2ObjectHashMap<TrackedOrder> orders = new Long2ObjectHashMap<>();
-    private long lastOrderId;
+    private long minOrderId;
+    private long maxOrderId;
 
     /** {@code knowsAllOrders} is false if orders from before {@code firstSequence} may be live and are not restored. */
     public EventStream(String accountName, long firstSequence, boolean knowsAllOrders) {
@@ -87,10 +88,13 @@ public final class EventStream {
     }
 
     private TrackedOrder acceptOrder(OrderEvent event) {
-        if (event.orderId() <= lastOrderId) {
-            throw createViolation(Promise.EXACTLY_ONCE, event, "follows the acceptance of order " + lastOrderId);
+        // A client's ids increase from 1, and those that a gateway assigns to FIX orders decrease from -1.
+        if (event.orderId() >= minOrderId && event.orderId() <= maxOrderId) {
+            throw createViolation(
+                    Promise.EXACTLY_ONCE, event, "reuses an id between " + minOrderId + " and " + maxOrderId);
         }
-        lastOrderId = event.orderId();
+        minOrderId = Math.min(minOrderId, event.orderId());
+        maxOrderId = Math.max(maxOrderId, event.orderId());
         return restoreOrder(event, 0);
     }
 
