@@ -183,8 +183,9 @@ final class LedgerChecker extends GroupChecker {
         }
         Long2LongCounterMap values = sumByMember(new PortfolioCalculator(ledger.getReferenceData())::computeValue);
         listMembers().forEach(member -> {
-            long cost = costs.put(member, values.get(member));
-            cashBook.addCash(member, MarginMath.roundDownToCents(values.get(member) - cost));
+            long profit = values.get(member) - costs.get(member);
+            costs.getAndAdd(member, profit);
+            cashBook.addCash(member, MarginMath.roundDownToCents(profit));
         });
     }
 

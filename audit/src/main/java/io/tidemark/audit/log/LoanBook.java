@@ -149,7 +149,11 @@ final class LoanBook {
         int completeCount = Arrays.stream(barrierCounts[gateway]).min().orElseThrow();
         if (completeCount > firstLiveEpochs[gateway]) {
             firstLiveEpochs[gateway] = completeCount;
-            loansByResource.values().forEach(loans -> loans.loans.removeIf(loan -> !isLive(loan.holder, loan.epoch)));
+            for (Loans loans : loansByResource.values()) {
+                loans.loans.removeIf(loan -> !isLive(loan.holder, loan.epoch));
+                loans.total =
+                        loans.loans.stream().mapToLong(loan -> loan.outstanding).sum();
+            }
         }
     }
 
