@@ -145,6 +145,14 @@ public final class SimulatedExchange {
         return Collections.unmodifiableList(events);
     }
 
+    public Exchange getOpeningBooks() {
+        return exchange;
+    }
+
+    public SimulationConfig getConfig() {
+        return config;
+    }
+
     public GroupLayout getLayout() {
         return layout;
     }

@@ -15,6 +15,7 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 
 /**
  * A cluster of three gateways, two engines and two shards. One lot's margin in dollars equals its price, and the
@@ -29,8 +30,14 @@ abstract class ScriptedTest {
     /** Accounts 5 to 7, one on each gateway, span two members and form a group with a limit of 20 lots. */
     static final int FIRST_GROUP_ACCOUNT = 5;
 
-    final SimulatedExchange exchange = new SimulatedExchange(createExchange(), SimulationConfig.withSeed(41)).start();
+    final SimulatedExchange exchange = new SimulatedExchange(createExchange(), SimulationConfig.withSeed(41));
     private long lastId;
+
+    @BeforeEach
+    void startExchange() {
+        exchange.addCommitListener(new PromiseCheck(exchange));
+        exchange.start();
+    }
 
     private static Exchange createExchange() {
         return new Exchange(ReferenceData.builder()

@@ -2,7 +2,6 @@ package io.tidemark.simulation.fault;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.LogImplementation;
@@ -13,6 +12,7 @@ import io.tidemark.replication.simulated.FaultInjector;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.simulation.AccountEvent;
 import io.tidemark.simulation.Call;
+import io.tidemark.simulation.PromiseCheck;
 import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
 import io.tidemark.simulation.SimulationConfig;
@@ -33,7 +33,6 @@ public final class FaultSimulation {
 
     private final SplittableRandom random;
     private final Consumer<String> trace;
-    private final Exchange openingBooks;
     private final SimulatedExchange exchange;
     private final RandomWorkload workload;
     private final FaultInjector injector;
@@ -45,9 +44,9 @@ public final class FaultSimulation {
     public FaultSimulation(long seed, LogImplementation log, Consumer<String> trace) {
         this.trace = trace;
         random = new SplittableRandom(seed);
-        openingBooks = RandomExchange.createExchange(random.split());
-        exchange = new SimulatedExchange(openingBooks, drawConfig(log));
+        exchange = new SimulatedExchange(RandomExchange.createExchange(random.split()), drawConfig(log));
         workload = new RandomWorkload(random.split(), exchange);
+        exchange.addCommitListener(new PromiseCheck(exchange));
         exchange.addCommitListener(new DurabilityCheck(exchange.getCluster()));
         if (random.nextBoolean()) {
             workload.enableOperatorCommands();
@@ -79,7 +78,7 @@ public final class FaultSimulation {
         }
         traceEvent("ending all faults");
         injector.healFaults();
-        new RecoveryCheck(openingBooks, exchange, calls).verifyRecovery();
+        new RecoveryCheck(exchange, calls).verifyRecovery();
         countOutcomes();
         return counts;
     }

@@ -45,8 +45,8 @@ final class RecoveryCheck {
     private final List<Call> calls;
     private long lastId = 1L << 40;
 
-    RecoveryCheck(Exchange openingBooks, SimulatedExchange exchange, List<Call> calls) {
-        this.openingBooks = openingBooks;
+    RecoveryCheck(SimulatedExchange exchange, List<Call> calls) {
+        openingBooks = exchange.getOpeningBooks();
         this.exchange = exchange;
         this.calls = calls;
     }
