@@ -22,13 +22,18 @@ import org.jspecify.annotations.Nullable;
  * replicas stop at the same account. The measurements are in {@code journal/corrections.md}.
  */
 final class Corrector {
-    /** The slice of a periodic pass, which nobody waits for. */
-    static final int PERIODIC_SLICE_COST = 16_000;
+    /** About 1 ms of work. A periodic pass, which nothing waits for, uses no larger slices. */
+    static final int MIN_SLICE_COST = 16_000;
 
-    /** The slice of a pass that something waits for. Each slice costs a commit, so it is larger. */
-    static final int URGENT_SLICE_COST = 80_000;
+    static final int MAX_SLICE_COST = 80_000;
 
-    /** The interval between periodic passes grows with their cost, which holds them to about 1% of a core. */
+    /**
+     * Each slice costs a commit, so the slices of an urgent pass grow to a third of the interval between entries. They
+     * then delay a grant by half of a commit, on a fast disk as on a slow one.
+     */
+    private static final long ENTRY_INTERVAL_PER_COST_NS = 170;
+
+    /** The interval between periodic passes grows with their cost, which holds them to about 3% of a core. */
     private static final long INTERVAL_PER_COST_NS = 2_000;
 
     private static final long MAX_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -53,6 +58,8 @@ final class Corrector {
     /** Between entries, a revaluation that has accounts left. */
     private @Nullable Revaluation revaluation;
 
+    private long urgentSliceCost = MAX_SLICE_COST;
+    private long lastEntryNs;
     private boolean isUrgent;
     private boolean hasOperatorChange;
     private boolean hasLargeMove;
@@ -138,11 +145,12 @@ final class Corrector {
 
     /** Does one slice of work, and passes each member whose figures it replaces to {@code listener}. */
     void runSlice(Consumer<MemberState> listener) {
+        adaptSliceCost();
         if (shard.getNowNs() >= getNextPassNs()) {
             startPass();
         }
         isUrgent |= isPassRunning && shard.getNowNs() - passStartNs > MAX_PERIODIC_DURATION_NS;
-        long budget = isUrgent ? URGENT_SLICE_COST : PERIODIC_SLICE_COST;
+        long budget = isUrgent ? urgentSliceCost : MIN_SLICE_COST;
         while (budget > 0 && hasWork()) {
             if (revaluation == null) {
                 revaluation = new Revaluation(members, queue.removeFirst(), marks.getValuation());
@@ -187,6 +195,8 @@ final class Corrector {
         if (revaluation != null) {
             revaluation.writeSnapshot(output, writtenVersions);
         }
+        output.writeLong(urgentSliceCost);
+        output.writeLong(lastEntryNs);
         output.writeBoolean(isUrgent);
         output.writeBoolean(hasOperatorChange);
         output.writeBoolean(hasLargeMove);
@@ -203,6 +213,8 @@ final class Corrector {
         if (input.readBoolean()) {
             revaluation = Revaluation.readSnapshot(input, members, shard.getReferenceData(), readVersions);
         }
+        urgentSliceCost = input.readLong();
+        lastEntryNs = input.readLong();
         isUrgent = input.readBoolean();
         hasOperatorChange = input.readBoolean();
         hasLargeMove = input.readBoolean();
@@ -212,6 +224,15 @@ final class Corrector {
         isPassRunning = input.readBoolean();
         noticeVersion = input.readLong();
         noticeWallTimeUs = input.readLong();
+    }
+
+    /** An entry that leaves work requests the next at once, so the interval between the two measures a commit. */
+    private void adaptSliceCost() {
+        if (hasWork()) {
+            long cost = (shard.getNowNs() - lastEntryNs) / ENTRY_INTERVAL_PER_COST_NS;
+            urgentSliceCost = Math.max(MIN_SLICE_COST, Math.min(MAX_SLICE_COST, cost));
+        }
+        lastEntryNs = shard.getNowNs();
     }
 
     private boolean hasWork() {

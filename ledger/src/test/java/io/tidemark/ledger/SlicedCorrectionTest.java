@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Member WIDE has so many accounts that its revaluation takes several entries. Its net position is zero. */
 class SlicedCorrectionTest {
-    private static final int ACCOUNT_COUNT = Corrector.URGENT_SLICE_COST + 2;
+    private static final int ACCOUNT_COUNT = Corrector.MAX_SLICE_COST + 2;
     private static final int WIDE = 2;
     private static final String LAST_ACCOUNT = "W" + (ACCOUNT_COUNT - 1);
     private static final long EQUITY = ACCOUNT_COUNT * 100_00L + 1_000_00;
