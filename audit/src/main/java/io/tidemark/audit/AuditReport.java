@@ -2,8 +2,10 @@ package io.tidemark.audit;
 
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.audit.promise.Activity;
+import io.tidemark.audit.promise.Promise;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The result of an audit that found no violation.
@@ -16,5 +18,6 @@ public record AuditReport(
         int groupCount,
         long entryCount,
         Activity activity,
+        Set<Promise> uncheckedPromises,
         Optional<FalseRejectReport> falseRejects,
         List<String> notes) {}

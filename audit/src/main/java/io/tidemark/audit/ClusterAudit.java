@@ -6,6 +6,7 @@ import io.tidemark.audit.history.HistoryChecker;
 import io.tidemark.audit.history.HistoryPipeline;
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.log.LogAudit;
+import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.Tasks;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.AllocationPolicy;
@@ -14,12 +15,15 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.server.config.Topology;
+import io.tidemark.workload.history.HistoryRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,8 @@ public final class ClusterAudit {
     private final HistoryChecker history;
     private final FalseRejectCounter falseRejects;
     private final List<String> notes = new ArrayList<>();
+    private final Set<Promise> uncheckedPromises = EnumSet.of(Promise.DEPOSIT_USABLE);
+    private @Nullable Throwable countingFailure;
 
     private ClusterAudit(Exchange exchange, GroupLayout layout, AllocationPolicy policy) {
         logs = new ClusterChecker(exchange, layout, policy);
@@ -83,14 +89,30 @@ public final class ClusterAudit {
         Optional<FalseRejectReport> falseRejectReport =
                 historyFile == null ? Optional.empty() : compareHistoryWithLogs();
         return new AuditReport(
-                logs.getLayout().getGroupCount(), coverage.entryCount(), logs.getActivity(), falseRejectReport, notes);
+                logs.getLayout().getGroupCount(),
+                coverage.entryCount(),
+                logs.getActivity(),
+                uncheckedPromises,
+                falseRejectReport,
+                notes);
     }
 
     private void readHistory(Path file) {
         try {
-            HistoryPipeline.readFile(file, List.of(history, falseRejects));
+            HistoryPipeline.readFile(file, List.of(history, this::countFalseRejects));
         } catch (Violation violation) {
             throw violation.withLocation(file.toString());
+        }
+    }
+
+    /** The counter assumes possible values. An impossible one is for the comparison with the logs to report. */
+    private void countFalseRejects(HistoryRow row) {
+        try {
+            if (countingFailure == null) {
+                falseRejects.accept(row);
+            }
+        } catch (ArithmeticException | AssertionError failure) {
+            countingFailure = failure;
         }
     }
 
@@ -99,13 +121,20 @@ public final class ClusterAudit {
         if (history.getUnansweredCount() > 0) {
             notes.add(history.getUnansweredCount() + " requests in the history have no answer");
         }
+        if (countingFailure != null) {
+            notes.add("false rejects could not be counted: " + countingFailure.getMessage());
+            return Optional.empty();
+        }
         boolean explainsLogs = history.getActivity().includes(logs.getActivity()) && !logs.isReferenceDataChanged();
         Optional<FalseRejectReport> report = explainsLogs ? falseRejects.finish() : Optional.empty();
         if (report.isEmpty()) {
             notes.add(
                     "the logs contain requests or operator changes that the history lacks, so false rejects and deposit latency were not judged");
+        } else if (logs.getRestoredGroupCount() == 0) {
+            // A trimmed log could hide a withdrawal or a mark that justifies a rejection.
+            report.get().checkDeposits();
+            uncheckedPromises.clear();
         }
-        report.ifPresent(FalseRejectReport::checkDeposits);
         return report;
     }
 

@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             PeerCommand.class,
             ChannelsCommand.class,
             PoliciesCommand.class,
+            MarginCommand.class,
             HelpCommand.class,
         })
 public final class Benchmarks {

@@ -53,8 +53,7 @@ final class AuditCommand implements Callable<Integer> {
                 report.activity().eventCount(),
                 report.activity().transferCount());
         for (Promise promise : Promise.values()) {
-            boolean isChecked =
-                    promise != Promise.DEPOSIT_USABLE || report.falseRejects().isPresent();
+            boolean isChecked = !report.uncheckedPromises().contains(promise);
             output.printf("  %-8s %s%n", isChecked ? "ok" : "skipped", promise.getDescription());
         }
         report.falseRejects().ifPresent(falseRejects -> {

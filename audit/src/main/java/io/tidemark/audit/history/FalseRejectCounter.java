@@ -199,7 +199,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     private Runnable resolveNewOrder(int account, Step request, HistoryRow answer) {
         AccountOrders orders = accounts[account];
         int contract = referenceData.findContract(request.row.contract());
-        boolean closing = request.row.effect() == Effect.CLOSE || answer.effect() == Effect.CLOSE;
+        boolean closing = (answer.effect() == Effect.NULL_VAL ? request.row : answer).effect() == Effect.CLOSE;
         Order order = new Order(account, contract, request.row.side() == Side.BUY, !closing);
         if (answer.type() == HistoryType.REJECTED) {
             return answer.orderId() > orders.lastOrderId ? reviewRejection(order, request, answer) : NO_EFFECT;

@@ -125,7 +125,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
                 && (row.type() == HistoryType.ACCEPTED || row.type() == HistoryType.REPLACED)) {
             throw new Violation(
                     Promise.EXACTLY_ONCE,
-                    "event %d of account %s (%s, order %d) answers no unanswered request with its quantity and price"
+                    "event %d of account %s (%s, order %d) answers no unanswered request with its terms"
                             .formatted(row.sequence(), row.account(), Codes.getCode(row.type()), row.orderId()));
         }
     }

@@ -47,6 +47,8 @@ final class UnansweredRequests<T> {
         return switch (request.type()) {
             case NEW, REPLACE ->
                 hasSameSchedule
+                        && (answer.type() != HistoryType.ACCEPTED
+                                || (answer.contract().equals(request.contract()) && answer.side() == request.side()))
                         && isAbsentOrEqual(answer.quantity(), request.quantity())
                         && isAbsentOrEqual(answer.price(), request.price());
             default -> hasSameSchedule;

@@ -122,7 +122,7 @@ final class GroupReplay {
             checkAgreement(next, payload);
             if (index > appliedIndex) {
                 appliedIndex = index;
-                state.applyEntry(payload, 0, payload.capacity());
+                applyEntry(state, payload);
                 entryCount++;
             }
             for (ReplicaLog log : logs) {
@@ -130,6 +130,14 @@ final class GroupReplay {
                     log.advance();
                 }
             }
+        }
+    }
+
+    private static void applyEntry(ReplicatedState<?> state, UnsafeBuffer payload) {
+        try {
+            state.applyEntry(payload, 0, payload.capacity());
+        } catch (AssertionError brokenInvariant) {
+            throw new Violation(Promise.DURABILITY, "the entry cannot be applied: " + brokenInvariant.getMessage());
         }
     }
 

@@ -1,0 +1,122 @@
+package io.tidemark.audit.history;
+
+import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.workload.history.HistoryType;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FalseRejectCounterTest {
+    private final HistoryScript script = new HistoryScript();
+
+    @ParameterizedTest
+    @EnumSource(names = {"INSUFFICIENT_FUNDS", "CREDIT_UNAVAILABLE", "OVERLOADED", "INVALID_QUANTITY"})
+    void rejectOfTheLastAvailableLotsIsFalseWhateverItsReason(Reason reason) {
+        script.acceptOrder("A", 1, 6).rejectOrder("B", 1, 4, reason).rejectOrder("B", 2, 5, reason);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(3, 1, 0));
+    }
+
+    @Test
+    void marginIsAvailableFromTheMomentItsCancelIsSent() {
+        script.acceptOrder("A", 1, 10)
+                .add(HistoryType.CANCEL, "A", 1, 0)
+                .rejectOrder("B", 1, 10, Reason.INSUFFICIENT_FUNDS)
+                .add(HistoryType.CANCELLED, "A", 1, 10, Reason.CANCEL_REQUESTED);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(2, 1, 0));
+    }
+
+    @Test
+    void lotsThatFillBeforeTheCancelArrivesAreNotReleased() {
+        script.acceptOrder("A", 1, 10)
+                .add(HistoryType.CANCEL, "A", 1, 0)
+                .rejectOrder("B", 1, 10, Reason.INSUFFICIENT_FUNDS)
+                .add(HistoryType.FILLED, "A", 1, 1)
+                .add(HistoryType.CANCELLED, "A", 1, 9, Reason.CANCEL_REQUESTED)
+                .rejectOrder("B", 2, 10, Reason.INSUFFICIENT_FUNDS);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(3, 0, 0));
+    }
+
+    @Test
+    void losingARaceToALaterOrderIsContention() {
+        script.add(HistoryType.NEW, "A", 1, 6)
+                .acceptOrder("B", 1, 6)
+                .add(HistoryType.REJECTED, "A", 1, 6, Reason.INSUFFICIENT_FUNDS);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(2, 0, 1));
+    }
+
+    @Test
+    void replaceNeedsOnlyTheDifference() {
+        script.acceptOrder("A", 1, 6);
+        for (int quantity : List.of(10, 11)) {
+            script.add(HistoryType.REPLACE, "A", 1, quantity)
+                    .add(HistoryType.REPLACE_REJECTED, "A", 1, quantity, Reason.INSUFFICIENT_FUNDS);
+        }
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(1, 1, 0));
+    }
+
+    @Test
+    void limitsMissingPositionsAndInvalidTermsJustifyAReject() {
+        script.acceptOrder("A", 2, 1)
+                .rejectOrder("A", 2, 1, Reason.OVERLOADED)
+                .rejectOrder("G", 1, 5, Reason.OVERLOADED);
+        script.effect = Effect.CLOSE;
+        script.rejectOrder("A", 3, 1, Reason.OVERLOADED);
+        script.effect = Effect.OPEN;
+        script.price++;
+        script.rejectOrder("A", 4, 1, Reason.OVERLOADED);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(5, 0, 0));
+    }
+
+    @Test
+    void lossAfterAMarkReducesTheFunds() {
+        script.acceptOrder("A", 1, 1).add(HistoryType.FILLED, "A", 1, 1);
+        script.price = 50 * Prices.ONE;
+        // 1000 of equity, less a loss of 500 and 50 of margin, covers nine lots at 50.
+        script.add(HistoryType.MARK, "", 0, 0)
+                .rejectOrder("B", 1, 9, Reason.INSUFFICIENT_FUNDS)
+                .rejectOrder("B", 2, 10, Reason.INSUFFICIENT_FUNDS);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(3, 1, 0));
+    }
+
+    @Test
+    void detectsADepositThatIsStillUnusableAfterOneSecond() {
+        script.add(HistoryType.DEPOSIT, "", 1, 5)
+                .add(HistoryType.DEPOSITED, "", 1, 5)
+                .rejectOrder("A", 1, 15, Reason.INSUFFICIENT_FUNDS);
+        script.timeUs += 1_000_000;
+        script.rejectOrder("A", 2, 15, Reason.CREDIT_UNAVAILABLE)
+                .rejectOrder("A", 3, 16, Reason.INSUFFICIENT_FUNDS)
+                .rejectOrder("A", 4, 15, Reason.INSUFFICIENT_FUNDS);
+
+        assertViolation(Promise.DEPOSIT_USABLE, "order 4 of account A", createReport()::checkDeposits);
+    }
+
+    @Test
+    void partialHistoryGivesNoCount() {
+        script.acceptOrder("A", 1, 10).rejectOrder("A", 2, 1, Reason.INSUFFICIENT_FUNDS);
+        FalseRejectCounter counter = new FalseRejectCounter(HistoryScript.EXCHANGE);
+        script.rows.subList(2, 4).forEach(counter);
+
+        assertThat(counter.finish()).isEmpty();
+    }
+
+    private FalseRejectReport createReport() {
+        FalseRejectCounter counter = new FalseRejectCounter(HistoryScript.EXCHANGE);
+        script.rows.forEach(counter);
+        return counter.finish().orElseThrow();
+    }
+}

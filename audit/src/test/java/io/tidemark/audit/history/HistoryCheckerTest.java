@@ -1,0 +1,65 @@
+package io.tidemark.audit.history;
+
+import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.workload.history.HistoryType;
+import org.junit.jupiter.api.Test;
+
+class HistoryCheckerTest {
+    private final HistoryScript script = new HistoryScript();
+    private final HistoryChecker checker = new HistoryChecker(HistoryScript.EXCHANGE.referenceData());
+
+    @Test
+    void acceptsAHistoryThatStartsAfterAnOrderAndEndsBeforeAnAnswer() {
+        script.acceptOrder("A", 1, 2).add(HistoryType.FILLED, "A", 1, 1).add(HistoryType.CANCEL, "A", 1, 0);
+        script.rows.subList(0, 2).clear();
+        checkRows();
+
+        assertThat(checker.getUnansweredCount()).isEqualTo(1);
+    }
+
+    @Test
+    void detectsAMissingEvent() {
+        script.acceptOrder("A", 1, 1)
+                .acceptOrder("A", 2, 1)
+                .acceptOrder("A", 3, 1)
+                .rows
+                .remove(3);
+
+        assertViolation(Promise.EVENT_ORDER, "sequence 2 was expected", this::checkRows);
+    }
+
+    @Test
+    void detectsAFillBeforeTheAcceptance() {
+        script.add(HistoryType.NEW, "A", 1, 1).add(HistoryType.FILLED, "A", 1, 1);
+
+        assertViolation(Promise.EVENT_ORDER, "matches no live order", this::checkRows);
+    }
+
+    @Test
+    void detectsARepeatedFill() {
+        script.acceptOrder("A", 1, 5).add(HistoryType.FILLED, "A", 1, 1).add(HistoryType.FILLED, "A", 1, 1);
+
+        assertViolation(Promise.EXACTLY_ONCE, "earlier fill of trade 1", this::checkRows);
+    }
+
+    @Test
+    void detectsACancelThatHidesAFill() {
+        script.acceptOrder("A", 1, 5).add(HistoryType.CANCELLED, "A", 1, 4);
+
+        assertViolation(Promise.EXACTLY_ONCE, "has quantity 4", this::checkRows);
+    }
+
+    @Test
+    void detectsARequestThatIsAcceptedTwice() {
+        script.acceptOrder("A", 1, 5).add(HistoryType.ACCEPTED, "A", 1, 5);
+
+        assertViolation(Promise.EXACTLY_ONCE, "answers no unanswered request", this::checkRows);
+    }
+
+    private void checkRows() {
+        script.rows.forEach(checker);
+    }
+}

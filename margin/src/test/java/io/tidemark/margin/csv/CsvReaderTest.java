@@ -1,0 +1,117 @@
+package io.tidemark.margin.csv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvReaderTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,value\nx,1234.5",
+                "\uFEFFName,VALUE\r\nx,1234.5\r\n",
+                "value,note,name\r1234.5,\"a,b\",x\r",
+                "Report, March\n\nname,value\n,\n x , 1234.50 ,,\n\n",
+                "name;value\nx;1.234,5",
+                "\"name\";\"value\"\n\"x\";\"1234,5\"",
+                "name\tvalue\nx\t1 234.5",
+                "name|value\nx|1.2345E+3",
+                "name,value\nx,\"$1,234.50\"",
+                "name,value\nx,123450%"
+            })
+    void readsSpreadsheetFormsToTheSameRow(String content) throws IOException {
+        assertThat(readRows(content)).containsExactly("x=1234.5");
+    }
+
+    @Test
+    void readsUtf16WithAByteOrderMark() throws IOException {
+        assertThat(readRows(Files.writeString(
+                        directory.resolve("f.csv"), "name\tvalue\nx\t(2)\n", StandardCharsets.UTF_16)))
+                .containsExactly("x=-2");
+    }
+
+    @Test
+    void earlierNumbersResolveAnAmbiguousOne() throws IOException {
+        assertThat(readRows("name;value\nx;0,5\ny;1.234")).containsExactly("x=0.5", "y=1234");
+        assertThat(readRows("name;value\nx;0.5\ny;1.234")).containsExactly("x=0.5", "y=1.234");
+    }
+
+    @Test
+    void errorsNameTheFileLineAndColumn() {
+        Map.of(
+                        "",
+                        ":1: the header has no column name, value",
+                        "title\nname,other",
+                        ":2: the header has no column value",
+                        "name,value,Value",
+                        ":1: the header has column value more than once",
+                        "name,value\n\nx,abc",
+                        ":3: value 'abc' is not a number",
+                        "name,value\nx",
+                        ":2: value is empty",
+                        "name,value\nx,1,234",
+                        ":2: the row has 3 fields",
+                        "name,value\nx,\"1,234\"",
+                        ":2: value '1,234' is ambiguous",
+                        "name;value\nx;1.234",
+                        ":2: value '1.234' is ambiguous",
+                        "name,value\nx,1e99",
+                        ":2: value '1000",
+                        "name,value\nx,\"1\"2",
+                        ":2: cannot be parsed")
+                .forEach((content, message) -> assertThatThrownBy(() -> readRows(content))
+                        .isInstanceOf(InvalidInputException.class)
+                        .hasMessageContaining("f.csv" + message));
+    }
+
+    @Test
+    void readsAllBlocksOfACompressedFileAndRefusesATruncatedOne() throws IOException {
+        Path file = directory.resolve("f.csv.gz");
+        try (var output = new ParallelCsvWriter(file, List.of("name", "value"))) {
+            for (int value : IntStream.range(0, 3_000).toArray()) {
+                output.addBlock(csv -> csv.addText("x").addLong(value).endRow());
+            }
+        }
+        assertThat(readRows(file))
+                .isEqualTo(IntStream.range(0, 3_000)
+                        .mapToObj(value -> "x=" + value)
+                        .toList());
+
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 4));
+        assertThatThrownBy(() -> readRows(file))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("f.csv.gz");
+    }
+
+    private List<String> readRows(String content) throws IOException {
+        return readRows(Files.writeString(directory.resolve("f.csv"), content));
+    }
+
+    private static List<String> readRows(Path file) {
+        List<String> rows = new ArrayList<>();
+        CsvReader.read(file, List.of("name", "value"), csv -> {
+            CsvReader.Column name = csv.getColumn("name");
+            CsvReader.Column value = csv.getColumn("value");
+            csv.forEachRow(() -> rows.add(name.getString() + "=" + Prices.format(value.getPrice())));
+        });
+        return rows;
+    }
+}

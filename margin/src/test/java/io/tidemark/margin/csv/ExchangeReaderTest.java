@@ -1,0 +1,95 @@
+package io.tidemark.margin.csv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.Spread;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExchangeReaderTest {
+    /** The carried positions use exactly the member's equity and the group's limit. */
+    private static final Map<String, String> FILES = Map.of(
+            "products", "product,margin_rate,calendar_charge,member_limit,group_limit\nP,0.02,5,100,50\nQ,0.1,0,9,9\n",
+            "contracts",
+                    "contract,product,engine,multiplier,tick_size,settlement_price,lower_limit,upper_limit,min_margin,weight\nC,P,3,1000,0.015625,110,100,120,0,10\n",
+            "members", "member,equity\nM,4400.00\n",
+            "accounts", "account,member,gateway,group\nA,M,4,G\nB,M,0,\n",
+            "positions", "account,contract,long,short\nB,C,1,1\nA,C,2,0\n",
+            "limits", "scope,id,product,limit\ngroup,G,P,20\nmember,M,Q,3\n",
+            "spreads", "product_a,ratio_a,product_b,ratio_b,credit_rate\nP,2,Q,1,0.55\n");
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void writeFiles() throws IOException {
+        for (Map.Entry<String, String> file : FILES.entrySet()) {
+            Files.writeString(directory.resolve(file.getKey() + ".csv"), file.getValue());
+        }
+    }
+
+    @Test
+    void readsBackWhatItWrites(@TempDir Path copy) throws IOException {
+        Exchange exchange = ExchangeReader.read(directory);
+        ExchangeWriter.write(exchange, copy);
+        exchange.writeBinaryFile(directory.resolve("expected"));
+        ExchangeReader.read(copy).writeBinaryFile(copy.resolve("actual"));
+
+        assertThat(exchange.referenceData().getGatewayCount()).isEqualTo(5);
+        assertThat(exchange.referenceData().getEngineCount()).isEqualTo(4);
+        assertThat(exchange.referenceData().getSpreads()).containsExactly(new Spread(0, 2, 1, 1, 5_500));
+        assertThat(copy.resolve("actual")).hasSameBinaryContentAs(directory.resolve("expected"));
+    }
+
+    @Test
+    void onlyPositionsLimitsAndSpreadsAreOptional() throws IOException {
+        for (String name : List.of("positions.csv", "limits.csv", "spreads.csv")) {
+            Files.delete(directory.resolve(name));
+        }
+        assertThat(ExchangeReader.read(directory).positions().getRowCount()).isZero();
+
+        Files.delete(directory.resolve("members.csv"));
+        assertThatThrownBy(() -> ExchangeReader.read(directory)).hasMessageEndingWith("members.csv: no such file");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            products  | 0.02     | 0.02001   | products.csv:2: margin_rate '0.02001' has more than 4 decimals
+            products  | 0.02     | 2         | products.csv:2: margin_rate 2 must be between 0 and 1
+            products  | Q,       | P,        | products.csv:3: duplicate product 'P'
+            products  | ,100,    | ,29,      | positions.csv:3: member 'M' is long 30 weighted lots
+            contracts | C,P      | C,X       | contracts.csv:2: unknown product 'X'
+            contracts | ,1000,   | ,10,      | contracts.csv:2: tick_size * multiplier is 0.15625
+            contracts | ,1000,   | ,1e9,     | contracts.csv:2: settlement_price 110 * multiplier 1000000000 exceeds
+            contracts | 0.015625 | 0         | contracts.csv:2: tick_size 0 must be
+            contracts | ,110,    | ,110.01,  | contracts.csv:2: settlement_price 110.01 is not a multiple
+            contracts | ,110,    | ,121,     | contracts.csv:2: settlement_price 121 must be between
+            members   | 4400.00  | 4399.99   | members.csv:2: equity 4399.99 of member 'M' is below
+            accounts  | B,M,0    | B,M,-1    | accounts.csv:3: gateway -1 must be
+            positions | B,C      | A,C       | positions.csv:3: duplicate position
+            positions | C,1,1    | C,1,1e18  | positions.csv:2: short 1000000000000000000 must be
+            limits    | P,20     | P,19      | positions.csv:3: group 'G' is long 20 weighted lots
+            limits    | member,M,Q | group,G,P | limits.csv:3: duplicate limit
+            limits    | member,  | firm,     | limits.csv:3: scope 'firm' must be one of member, group
+            spreads   | ,Q,      | ,P,       | spreads.csv:2: product_a and product_b must differ
+            """)
+    void refusesInvalidData(String file, String original, String replacement, String expectedMessage)
+            throws IOException {
+        Files.writeString(directory.resolve(file + ".csv"), FILES.get(file).replace(original, replacement));
+
+        assertThatThrownBy(() -> ExchangeReader.read(directory))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+}

@@ -1,0 +1,136 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.audit.history.HistoryChecker;
+import io.tidemark.audit.log.ClusterChecker;
+import io.tidemark.audit.log.LogAudit;
+import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.Violation;
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.replication.LogImplementation;
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.workload.generate.Preset;
+import io.tidemark.workload.generate.Scenario;
+import io.tidemark.workload.generate.Workload;
+import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.history.HistoryRow;
+import io.tidemark.workload.history.HistoryType;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Audits the disks of a simulated cluster. */
+class LogAuditTest {
+    private final Workload workload =
+            WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.PRICE_MOVE)
+                    .duration(Duration.ofSeconds(1))
+                    .utilizationPercent(110)
+                    .build());
+
+    @Test
+    void trimmedLogsOfACorrectClusterPassWithoutOneReplica() {
+        LogConfig smallLog = LogConfig.builder()
+                .setRetentionBytes(128 << 10)
+                .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
+                .build();
+        SimulatedExchange exchange = new SimulatedExchange(
+                        workload.exchange(),
+                        SimulationConfig.withSeed(1).withLogFactory(LogImplementation.RAFT.createFactory(smallLog)))
+                .start();
+        exchange.playTape(workload.tape());
+        exchange.runFor(Duration.ofSeconds(3));
+        ClusterChecker checker = createChecker(exchange);
+
+        LogAudit.Coverage coverage =
+                LogAudit.run(checker, node -> node == 0 ? Optional.empty() : getDisk(exchange, node));
+
+        assertThat(coverage.notes()).contains("gateway-0-a was not compared: its directory is missing");
+        assertThat(checker.getRestoredGroupCount()).isPositive();
+        assertThat(checker.getActivity().eventCount())
+                .isEqualTo(exchange.getEvents().size());
+    }
+
+    @Test
+    void detectsReplicasThatCommittedDifferentEntries() {
+        SimulatedExchange exchange = startIdleExchange(1);
+        SimulatedExchange other = startIdleExchange(2);
+
+        assertThatThrownBy(() ->
+                        LogAudit.run(createChecker(exchange), node -> getDisk(node == 1 ? other : exchange, node)))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("have committed different entries");
+    }
+
+    @Test
+    void detectsACommittedEntryThatOnlyOneReplicaHolds() {
+        SimulatedExchange earlier = startIdleExchange(1);
+        SimulatedExchange later = startIdleExchange(1);
+        later.runFor(Duration.ofSeconds(10));
+
+        assertThatThrownBy(() -> LogAudit.run(createChecker(later), node -> getDisk(node < 2 ? earlier : later, node)))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("only one replica holds it");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ACCEPTED,1,differs from the one in",
+        "ACCEPTED,2,log ends at event 1",
+        "DEPOSITED,0,does not change the cash"
+    })
+    void detectsAnAnswerThatIsNotInTheLogs(HistoryType type, long sequence, String expectedEvidence) {
+        SimulatedExchange exchange = startIdleExchange(1);
+        exchange.executeRequest(new Request.Cancel(0, 1));
+        exchange.runFor(Duration.ofSeconds(1));
+        ClusterChecker checker = createChecker(exchange);
+        LogAudit.run(checker, node -> getDisk(exchange, node));
+        HistoryChecker history = new HistoryChecker(exchange.getReferenceData());
+        history.accept(new HistoryRow(
+                1,
+                type,
+                "A0",
+                "MAKER",
+                sequence,
+                1,
+                0,
+                "INDEX1-H",
+                Side.BUY,
+                Effect.OPEN,
+                1,
+                0,
+                1,
+                Reason.NONE,
+                TimeInForce.DAY,
+                HistoryRow.ABSENT,
+                0));
+
+        assertThatThrownBy(() -> history.checkAgainstLogs(checker))
+                .hasMessageContaining(Promise.DURABILITY.getDescription())
+                .hasMessageContaining(expectedEvidence);
+    }
+
+    private SimulatedExchange startIdleExchange(long seed) {
+        SimulatedExchange exchange =
+                new SimulatedExchange(workload.exchange(), SimulationConfig.withSeed(seed)).start();
+        exchange.runFor(Duration.ofSeconds(1));
+        return exchange;
+    }
+
+    private ClusterChecker createChecker(SimulatedExchange exchange) {
+        return new ClusterChecker(workload.exchange(), exchange.getLayout(), AllocationPolicy.createDefault());
+    }
+
+    private static Optional<Disk> getDisk(SimulatedExchange exchange, int node) {
+        return Optional.of(exchange.getCluster().getNodes().get(node).getDisk());
+    }
+}

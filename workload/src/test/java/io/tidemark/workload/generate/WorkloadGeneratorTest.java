@@ -1,0 +1,116 @@
+package io.tidemark.workload.generate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.csv.ExchangeReader;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.workload.tape.Action;
+import io.tidemark.workload.tape.Tape;
+import io.tidemark.workload.tape.TapeReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class WorkloadGeneratorTest {
+    private static final int ORDER_COUNT = 8_000;
+
+    @ParameterizedTest
+    @EnumSource
+    void everyScenarioWritesValidAndReproducibleFiles(Scenario scenario, @TempDir Path first, @TempDir Path second)
+            throws IOException {
+        generate(scenario).writeTo(first);
+        generate(scenario).writeTo(second);
+
+        assertThat(ExchangeReader.read(first).referenceData().getGatewayCount()).isEqualTo(3);
+        assertThat(listOrders(TapeReader.read(first.resolve("tape.csv"))).count())
+                .isGreaterThanOrEqualTo(ORDER_COUNT);
+        for (String file : List.of("tape.csv", "members.csv", "positions.csv")) {
+            assertThat(Files.mismatch(first.resolve(file), second.resolve(file)))
+                    .isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void marketMakerSendsFortyPercentAndMostOrdersAreCancelled() {
+        Workload workload = generate(Scenario.ORDINARY);
+        Tape tape = workload.tape();
+
+        assertThat(listMarketMakerOrders(workload).count() / (double) ORDER_COUNT)
+                .isBetween(0.38, 0.42);
+        assertThat(IntStream.range(0, tape.getRowCount())
+                        .filter(row -> tape.getAction(row) == Action.CANCEL)
+                        .count())
+                .isGreaterThan(ORDER_COUNT * 3 / 4);
+    }
+
+    @Test
+    void drainFreezesAboutAnEvenSliceOnOneGatewayWithinFortyMilliseconds() {
+        Workload workload = generate(Scenario.MARKET_MAKER_DRAIN);
+        ReferenceData data = workload.exchange().referenceData();
+        Tape tape = workload.tape();
+        long[] frozenCents = new long[data.getGatewayCount()];
+        listMarketMakerOrders(workload)
+                .filter(row -> tape.getTimeUs(row) < 40_000 && tape.getTimeInForce(row) == TimeInForce.DAY)
+                .forEach(row -> frozenCents[data.getAccountGateway(tape.getAccount(row))] +=
+                        tape.getQuantity(row) * data.computeLotMargin(tape.getContract(row), tape.getPrice(row)));
+
+        double sliceCents = (double) data.getMember(0).equityCents() / data.getGatewayCount();
+        assertThat(Arrays.stream(frozenCents).max().orElseThrow() / sliceCents).isBetween(0.6, 1.6);
+    }
+
+    @Test
+    void unfundedFloodLeavesTheOtherTrafficUnchanged() {
+        Tape ordinary = generate(Scenario.ORDINARY).tape();
+        Tape flood = generate(Scenario.UNFUNDED_FLOOD).tape();
+        IntStream otherOrders = listOrders(flood)
+                .filter(row ->
+                        flood.getAccount(row) < ordinary.getAccountNames().size());
+
+        assertThat(listOrders(flood).count()).isEqualTo(ORDER_COUNT + ORDER_COUNT / 3);
+        assertThat(otherOrders.mapToLong(flood::getPrice).toArray())
+                .isEqualTo(listOrders(ordinary).mapToLong(ordinary::getPrice).toArray());
+    }
+
+    @Test
+    void openingBurstRunsAtSevenTimesTheMeanRate() {
+        Tape tape = generate(Scenario.OPENING_BURST).tape();
+
+        assertThat(listOrders(tape).filter(row -> tape.getTimeUs(row) < 250_000).count() / (ORDER_COUNT / 16.0))
+                .isBetween(6.3, 7.7);
+    }
+
+    @Test
+    void refusesFewerAccountsThanTheMembersAndGatewaysNeed() {
+        assertThatThrownBy(
+                        WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY).accountCount(5)::build)
+                .hasMessageStartingWith("account count 5 must be between 17");
+    }
+
+    private static Workload generate(Scenario scenario) {
+        return WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, scenario)
+                .duration(Duration.ofSeconds(4))
+                .build());
+    }
+
+    private static IntStream listOrders(Tape tape) {
+        return IntStream.range(0, tape.getRowCount()).filter(row -> tape.getAction(row) == Action.NEW);
+    }
+
+    private static IntStream listMarketMakerOrders(Workload workload) {
+        return listOrders(workload.tape())
+                .filter(row -> workload.exchange()
+                                .referenceData()
+                                .getAccountMember(workload.tape().getAccount(row))
+                        == Population.MARKET_MAKER);
+    }
+}
