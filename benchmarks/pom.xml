@@ -12,6 +12,7 @@
 
   <properties>
     <tool.mainClass>io.tidemark.benchmarks.Benchmarks</tool.mainClass>
+    <jmh.version>1.37</jmh.version>
   </properties>
 
   <dependencies>
@@ -26,10 +27,27 @@
       <artifactId>tidemark-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.openjdk.jmh</groupId>
+      <artifactId>jmh-core</artifactId>
+      <version>${jmh.version}</version>
+    </dependency>
   </dependencies>
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <annotationProcessorPaths combine.children="append">
+            <path>
+              <groupId>org.openjdk.jmh</groupId>
+              <artifactId>jmh-generator-annprocess</artifactId>
+              <version>${jmh.version}</version>
+            </path>
+          </annotationProcessorPaths>
+        </configuration>
+      </plugin>
       <!-- Aeron's archive fails on our Agrona, so the peer's members run on the version that Aeron was built with. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

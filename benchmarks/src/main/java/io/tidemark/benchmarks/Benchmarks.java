@@ -1,7 +1,9 @@
 package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.channels.ChannelsCommand;
+import io.tidemark.benchmarks.check.CheckCommand;
 import io.tidemark.benchmarks.correction.CorrectionCommand;
+import io.tidemark.benchmarks.fix.FixCommand;
 import io.tidemark.benchmarks.floor.FloorCommand;
 import io.tidemark.benchmarks.peer.PeerCommand;
 import io.tidemark.cli.Tidemark;
@@ -21,7 +23,9 @@ import picocli.CommandLine.ScopeType;
         usageHelpWidth = 100,
         subcommands = {
             CorrectionCommand.class,
+            FixCommand.class,
             FloorCommand.class,
+            CheckCommand.class,
             PeerCommand.class,
             ChannelsCommand.class,
             PoliciesCommand.class,

@@ -6,6 +6,7 @@ import static io.tidemark.benchmarks.reference.Reservation.REQUEST_LENGTH;
 import io.tidemark.benchmarks.reference.OrderSource;
 import io.tidemark.benchmarks.reference.Placement;
 import io.tidemark.benchmarks.reference.Reservation;
+import io.tidemark.benchmarks.reference.Selectors;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.workload.replay.ReplayTarget;
 import java.io.IOException;
@@ -14,8 +15,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -66,7 +65,6 @@ final class FloorDriver implements ReplayTarget.Driver {
         return true;
     }
 
-    /** Waits as the driver of a Tidemark cluster does, so that the generator adds the same latency to both. */
     @Override
     public void poll(long deadlineNs) throws IOException {
         for (int group : groups) {
@@ -76,11 +74,7 @@ final class FloorDriver implements ReplayTarget.Driver {
                 connection.output.compact();
             }
         }
-        long timeoutMs = TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime());
-        int readyCount = timeoutMs > 0 ? selector.select(keyHandler, timeoutMs) : selector.selectNow(keyHandler);
-        if (readyCount == 0 && deadlineNs - System.nanoTime() > 0) {
-            LockSupport.parkNanos(1_000);
-        }
+        Selectors.selectUntil(selector, keyHandler, deadlineNs);
     }
 
     private void readAnswers(SelectionKey key) {

@@ -1,0 +1,101 @@
+package io.tidemark.benchmarks.check;
+
+import io.tidemark.replication.StateMachine;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Inputs of one state machine, in order. A record is {@code [int source][int length][bytes]}. */
+final class InputLog {
+    // The sources of a client's batches. Other sources are group numbers.
+    static final int NEW_ORDERS = -1;
+    static final int CANCELS_AND_REPLACES = -2;
+
+    /** Starts an entry, and holds its log time. */
+    private static final int ENTRY_START = -3;
+
+    private static final int ENTRY_END = -4;
+    private static final int RECORD_HEADER_LENGTH = 2 * Integer.BYTES;
+
+    private final UnsafeBuffer records;
+    private int length;
+    private long newOrderTimeNs;
+
+    InputLog() {
+        this(new byte[0]);
+    }
+
+    InputLog(byte[] bytes) {
+        records = new UnsafeBuffer(bytes);
+        length = bytes.length;
+    }
+
+    int getLength() {
+        return length;
+    }
+
+    byte[] toByteArray() {
+        return Arrays.copyOf(records.byteArray(), length);
+    }
+
+    void addInput(int source, DirectBuffer buffer, int offset, int inputLength) {
+        records.putBytes(addRecord(source, inputLength), buffer, offset, inputLength);
+    }
+
+    /** Moves all of {@code inputs} into a new entry. */
+    void addEntry(long logTimeNs, InputLog inputs) {
+        records.putLong(addRecord(ENTRY_START, Long.BYTES), logTimeNs);
+        records.putBytes(reserveBytes(inputs.length), inputs.records, 0, inputs.length);
+        addRecord(ENTRY_END, 0);
+        inputs.clear();
+    }
+
+    void clear() {
+        length = 0;
+    }
+
+    /** Applies the entries between two earlier results of {@link #getLength}. Returns the time spent on new orders. */
+    long applyEntries(StateMachine machine, int startOffset, int endOffset) {
+        newOrderTimeNs = 0;
+        for (int offset = startOffset; offset < endOffset; ) {
+            offset = applyRecord(machine, offset);
+        }
+        return newOrderTimeNs;
+    }
+
+    /** Returns the offset of the next record. */
+    private int applyRecord(StateMachine machine, int recordOffset) {
+        int source = records.getInt(recordOffset);
+        int inputLength = records.getInt(recordOffset + Integer.BYTES);
+        int offset = recordOffset + RECORD_HEADER_LENGTH;
+        switch (source) {
+            case ENTRY_START -> machine.beginEntry(records.getLong(offset), 0);
+            case ENTRY_END -> machine.endEntry();
+            case NEW_ORDERS -> {
+                long startNs = System.nanoTime();
+                machine.onCommand(records, offset, inputLength);
+                newOrderTimeNs += System.nanoTime() - startNs;
+            }
+            case CANCELS_AND_REPLACES -> machine.onCommand(records, offset, inputLength);
+            default -> machine.onMessage(source, records, offset, inputLength);
+        }
+        return offset + inputLength;
+    }
+
+    /** Returns the offset of the record's bytes. */
+    private int addRecord(int source, int inputLength) {
+        int offset = reserveBytes(RECORD_HEADER_LENGTH + inputLength);
+        records.putInt(offset, source);
+        records.putInt(offset + Integer.BYTES, inputLength);
+        return offset + RECORD_HEADER_LENGTH;
+    }
+
+    private int reserveBytes(int byteCount) {
+        int offset = length;
+        length = Math.addExact(length, byteCount);
+        if (length > records.capacity()) {
+            records.wrap(Arrays.copyOf(records.byteArray(), Math.addExact(length, length / 2)));
+        }
+        return offset;
+    }
+}

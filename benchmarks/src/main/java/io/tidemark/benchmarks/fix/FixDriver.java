@@ -1,0 +1,205 @@
+package io.tidemark.benchmarks.fix;
+
+import static java.util.Objects.requireNonNull;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import io.tidemark.benchmarks.reference.Selectors;
+import io.tidemark.gateway.fix.FieldWriter;
+import io.tidemark.gateway.fix.FixLimits;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.server.fix.MessageFramer;
+import io.tidemark.server.fix.MessageParser;
+import io.tidemark.workload.replay.ReplayTarget;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One replay thread's FIX sessions: one for each member on each of its gateways. It does not follow a failover. */
+final class FixDriver implements ReplayTarget.Driver {
+    private static final int BUFFER_LENGTH = 1 << 16;
+
+    /** The driver sends no heartbeats, so this bounds the time for which a member may be silent in a tape. */
+    private static final int HEARTBEAT_INTERVAL_SECONDS = 300;
+
+    private static final long LOGON_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
+    private final Selector selector = Selector.open();
+    private final Consumer<SelectionKey> keyHandler = this::readMessages;
+    private final MessageParser parser = new MessageParser();
+    private final MessageFramer framer = new MessageFramer("REPLAY" + System.currentTimeMillis(), "TIDEMARK");
+    private final FieldWriter fields = new FieldWriter();
+    private final List<Session> sessions = new ArrayList<>();
+    private final Session[] sessionsByAccount;
+    private final FixTarget target;
+    private final ReplayTarget.Listener listener;
+    private int logonCount;
+
+    private static final class Session {
+        final ByteBuffer output = ByteBuffer.allocate(BUFFER_LENGTH);
+        final ByteBuffer input = ByteBuffer.allocate(BUFFER_LENGTH);
+        final SocketChannel channel;
+        long nextSeqNum = 1;
+
+        Session(SocketChannel channel) {
+            this.channel = channel;
+        }
+    }
+
+    FixDriver(FixTarget target, int[] gateways, ReplayTarget.Listener listener) throws IOException {
+        this.target = target;
+        this.listener = listener;
+        sessionsByAccount = new Session[target.referenceData.getAccountCount()];
+        for (int gateway : gateways) {
+            openSessions(gateway);
+        }
+        for (long startNs = System.nanoTime(); logonCount < sessions.size(); poll(startNs + LOGON_TIMEOUT_NS)) {
+            if (System.nanoTime() - startNs >= LOGON_TIMEOUT_NS) {
+                throw new IOException("only " + logonCount + " of " + sessions.size() + " FIX logons were answered");
+            }
+        }
+    }
+
+    @Override
+    public boolean sendRow(int gateway, int row) {
+        Session session = sessionsByAccount[target.getAccount(row)];
+        if (session.output.remaining() < FixLimits.MAX_MESSAGE_LENGTH) {
+            return false;
+        }
+        sendFields(session, target.encodeRow(row, fields.begin()));
+        return true;
+    }
+
+    @Override
+    public void poll(long deadlineNs) throws IOException {
+        for (Session session : sessions) {
+            if (session.output.position() > 0) {
+                session.channel.write(session.output.flip());
+                session.output.compact();
+            }
+        }
+        Selectors.selectUntil(selector, keyHandler, deadlineNs);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Session session : sessions) {
+            session.channel.close();
+        }
+        selector.close();
+    }
+
+    private void openSessions(int gateway) throws IOException {
+        ReferenceData referenceData = target.referenceData;
+        Map<String, String> tokens = target.cluster.readCredentials().getTokens(UserRole.MEMBER);
+        Session[] sessionsByMember = new Session[referenceData.getMemberCount()];
+        for (int account = 0; account < sessionsByAccount.length; account++) {
+            if (referenceData.getAccountGateway(account) == gateway) {
+                int member = referenceData.getAccountMember(account);
+                if (sessionsByMember[member] == null) {
+                    sessionsByMember[member] = openSession(
+                            gateway,
+                            requireNonNull(
+                                    tokens.get(referenceData.getMember(member).name())));
+                }
+                sessionsByAccount[account] = sessionsByMember[member];
+            }
+        }
+    }
+
+    private Session openSession(int gateway, String token) throws IOException {
+        Session session = new Session(connectToLeader(gateway));
+        session.channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
+        session.channel.register(selector, SelectionKey.OP_READ, session);
+        sessions.add(session);
+        fields.begin()
+                .addInteger(FIX44Tags.EncryptMethod, 0)
+                .addInteger(FIX44Tags.HeartBtInt, HEARTBEAT_INTERVAL_SECONDS)
+                .addText(FIX44Tags.Password, token);
+        sendFields(session, FIX44MsgTypes.Logon);
+        return session;
+    }
+
+    private SocketChannel connectToLeader(int gateway) throws IOException {
+        var failure = new IOException("no replica of gateway " + gateway + " accepts FIX connections");
+        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+            Endpoint address = target.cluster
+                    .topology()
+                    .nodes()
+                    .get(NodeIds.getNode(gateway, replica))
+                    .fixAddress();
+            try {
+                if (address != null) {
+                    return SocketChannel.open(address.resolveAddress());
+                }
+            } catch (ConnectException notLeader) {
+                failure.addSuppressed(notLeader);
+            }
+        }
+        throw failure;
+    }
+
+    private void sendFields(Session session, char type) {
+        framer.beginHeader(type, session.nextSeqNum++, System.currentTimeMillis());
+        framer.writeMessage(fields.encode(), session.output);
+    }
+
+    private void readMessages(SelectionKey key) {
+        Session session = (Session) key.attachment();
+        try {
+            if (session.channel.read(session.input) < 0) {
+                throw new IOException("a gateway has closed " + session.channel);
+            }
+            session.input.flip();
+            for (FIXMessage message = parser.parseMessage(session.input);
+                    message != null;
+                    message = parser.parseMessage(session.input)) {
+                onMessage(message);
+            }
+            session.input.compact();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    private void onMessage(FIXMessage message) throws IOException {
+        switch (message.getMsgType().asChar()) {
+            case FIX44MsgTypes.Logon -> logonCount++;
+            case FIX44MsgTypes.Heartbeat -> {}
+            case FIX44MsgTypes.OrderCancelReject -> reportAnswer(message, /* isReject= */ true);
+            case FIX44MsgTypes.ExecutionReport -> {
+                char execType = message.valueOf(FIX44Tags.ExecType).asChar();
+                if (execType == ExecTypeValues.New
+                        || execType == ExecTypeValues.Rejected
+                        || message.indexOf(FIX44Tags.OrigClOrdID) >= 0) {
+                    reportAnswer(message, execType == ExecTypeValues.Rejected);
+                }
+            }
+            default -> throw new IOException("unexpected FIX message " + message);
+        }
+    }
+
+    private void reportAnswer(FIXMessage message, boolean isReject) {
+        Reason reason = isReject
+                ? Reason.valueOf(message.valueOf(FIX44Tags.Text).toString().toUpperCase(Locale.ROOT))
+                : Reason.NONE;
+        listener.onResult((int) message.valueOf(FIX44Tags.ClOrdID).asInt(), reason);
+    }
+}

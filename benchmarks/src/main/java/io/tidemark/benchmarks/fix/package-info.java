@@ -1,0 +1,2 @@
+/** An open-loop FIX load generator. */
+package io.tidemark.benchmarks.fix;
