@@ -2,8 +2,7 @@ package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.Reason;
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 
 /** Selects the orders to cancel. A cancel needs neither credit nor a lease, and never waits in a queue. */
@@ -52,14 +51,19 @@ final class Cancellations {
         }
     }
 
+    /** {@code filter} selects orders of {@code member} only. */
+    void cancelSelection(MemberState member, OrderFilter filter) {
+        cancelAll(orders.listOrders(member), filter, Reason.CANCEL_REQUESTED);
+    }
+
     void cancelBlockedAccounts() {
-        cancelAll(accounts.getMembers(), (account, clientId, contract, isBuy) -> account.isBlocked, Reason.KILL_SWITCH);
+        cancelAll(orders.listOrders(), (account, clientId, contract, isBuy) -> account.isBlocked, Reason.KILL_SWITCH);
     }
 
     /** Cancels the orders that the client entered. */
     void cancelDisconnectedClient(long disconnectedId) {
         OrderFilter filter = (account, clientId, contract, isBuy) -> clientId == disconnectedId;
-        cancelAll(accounts.getMembers(), filter, Reason.DISCONNECTED);
+        cancelAll(orders.listOrders(), filter, Reason.DISCONNECTED);
     }
 
     /**
@@ -71,12 +75,10 @@ final class Cancellations {
         if (member == null || member.frozen <= maxFrozen) {
             return;
         }
-        List<Order> candidates = new ArrayList<>();
-        orders.forEachOrder(member, order -> {
-            if (order.frozen > 0 && !order.isBeingCancelled() && order.epoch == epoch) {
-                candidates.add(order);
-            }
-        });
+        List<Order> candidates = orders.listOrders(member).stream()
+                .filter(order -> order.frozen > 0 && !order.isBeingCancelled() && order.epoch == epoch)
+                .sorted(Comparator.<Order>comparingLong(order -> order.key).reversed())
+                .toList();
         long frozen = candidates.stream().mapToLong(order -> order.frozen).sum();
         for (int index = 0; index < candidates.size() && frozen > maxFrozen; index++) {
             lifecycle.requestRemoval(candidates.get(index), Reason.SHORTFALL);
@@ -85,13 +87,11 @@ final class Cancellations {
     }
 
     /** Live orders go first, so that a parked replace that resumes meanwhile takes no credit for one of them. */
-    void cancelAll(Collection<MemberState> members, OrderFilter filter, Reason reason) {
-        for (MemberState member : members) {
-            orders.forEachOrder(member, order -> {
-                if (matchesOrder(filter, order)) {
-                    lifecycle.requestRemoval(order, reason);
-                }
-            });
+    private void cancelAll(List<Order> candidates, OrderFilter filter, Reason reason) {
+        for (Order order : candidates) {
+            if (matchesOrder(filter, order)) {
+                lifecycle.requestRemoval(order, reason);
+            }
         }
         parkedRequests.rejectAll((account, request) -> matchesRequest(filter, account, request), reason);
     }

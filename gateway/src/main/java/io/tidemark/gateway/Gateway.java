@@ -81,13 +81,10 @@ public final class Gateway implements StateMachine {
     private final GatewayCounters counters = new GatewayCounters();
     private final RequestDeduplicator deduplicator = new RequestDeduplicator();
 
-    private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final OrderFilledDecoder filled = new OrderFilledDecoder();
     private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
     private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
     private final MarkDecoder mark = new MarkDecoder();
-    private final RequestDeduplicator.RequestHandler batchHandler = this::applyBatchRequest;
-    private long batchClientId;
     private long nowNs;
     private long wallTimeUs;
 
@@ -118,9 +115,16 @@ public final class Gateway implements StateMachine {
                 new Admission(contracts, positions, orders, pendingRequests, credit, engines, lifecycle, events);
         parkedRequests = new ParkedRequests(admission, credit, policy.parkTimeoutNs());
         cancellations = new Cancellations(accounts, orders, pendingRequests, parkedRequests, lifecycle, events);
-        massCancels = new MassCancels(accounts, contracts, cancellations);
+        massCancels = new MassCancels(accounts, contracts, orders, cancellations);
         cancelOnDisconnect = new CancelOnDisconnect(cancellations);
-        dispatcher = new RequestDispatcher(accounts, parkedRequests, cancellations, massCancels, listener);
+        dispatcher = new RequestDispatcher(
+                deduplicator,
+                new Prefetcher(accounts, contracts, positions, orders),
+                accounts,
+                parkedRequests,
+                cancellations,
+                massCancels,
+                listener);
         reader = new GatewayReader(
                 settings, accounts, contracts, positions, orders, holder, credit, parkedRequests, counters);
     }
@@ -179,10 +183,7 @@ public final class Gateway implements StateMachine {
     public void onCommand(DirectBuffer buffer, int offset, int length) {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
-            case RequestBatchDecoder.TEMPLATE_ID -> {
-                batchClientId = wrapDecoder(batch, buffer, offset).clientId();
-                deduplicator.applyBatch(buffer, offset, length, batchHandler);
-            }
+            case RequestBatchDecoder.TEMPLATE_ID -> dispatcher.dispatchBatch(buffer, offset, length);
             case FixInputDecoder.TEMPLATE_ID -> fixAcceptor.onInput(buffer, offset);
             case FixDisconnectDecoder.TEMPLATE_ID ->
                 fixAcceptor.onDisconnect(
@@ -267,10 +268,6 @@ public final class Gateway implements StateMachine {
         fixAcceptor.readSnapshot(input);
     }
 
-    private void applyBatchRequest(long requestId, DirectBuffer buffer, int offset) {
-        dispatcher.dispatch(batchClientId, requestId, buffer, offset);
-    }
-
     private void onClaimResolved(long account, ClaimResult result) {
         parkedRequests.onClaimResolved(accounts.getAccount(Math.toIntExact(account)), result);
     }
@@ -345,7 +342,7 @@ public final class Gateway implements StateMachine {
 
         @Override
         public void applyRequest(long clientId, long requestId, DirectBuffer request) {
-            dispatcher.dispatch(clientId, requestId, request, 0);
+            dispatcher.dispatchRequest(clientId, requestId, request, 0);
         }
 
         @Override

@@ -206,11 +206,11 @@ public final class GatewayReader implements GroupView.GatewayView {
         TreeSet<Order> selection = new TreeSet<>(BY_ACCOUNT_AND_ID);
         MemberState state = accounts.findMember(member);
         if (state != null) {
-            orders.forEachOrder(state, order -> {
+            for (Order order : orders.listOrders(state)) {
                 if (filter.test(order) && selection.add(order) && selection.size() > maxCount) {
                     selection.pollLast();
                 }
-            });
+            }
         }
         return List.copyOf(selection);
     }

@@ -21,8 +21,7 @@ final class MemberState {
     /** Owned by {@link MassCancels}. */
     long massCancelChargeEndNs;
 
-    // Owned by OrderTable.
-    int newestOrderSlot;
+    /** Owned by {@link OrderTable}. */
     int orderCount;
 
     private final Holder holder;

@@ -50,10 +50,8 @@ final class Order {
     @Nullable
     PendingRequest firstPending;
 
-    // Slots, owned by OrderTable. A free order uses nextInBucket for the free list.
+    /** A slot, owned by {@link OrderTable}. A free order uses it for the free list. */
     int nextInBucket;
-    int olderOfMember;
-    int newerOfMember;
 
     private short cancelReason;
 

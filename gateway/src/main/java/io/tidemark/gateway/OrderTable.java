@@ -1,30 +1,32 @@
 package io.tidemark.gateway;
 
+import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.base.Invariant;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pool of live orders and its three indexes: by key, by account and order id, and by member in order of age.
+ * The pool of live orders, indexed by key and by account and order id.
  *
- * <p>Nothing is ever copied or rehashed. The pool grows by one small chunk at a time, a key holds the order's slot in
- * its low bits, and the hash table has a fixed number of buckets that chain through the orders.
+ * <p>Growth never pauses. The pool grows by one small chunk at a time, a key holds the order's slot in its low bits, and
+ * the hash table, whose buckets chain through the orders, grows by one bucket at a time. The rare operations on all
+ * orders of a member scan two bytes a slot, because a linked list would cost every order several cache misses.
  */
 final class OrderTable {
     private static final int SLOT_BITS = 20;
     private static final int NO_SLOT = 0;
+    private static final short NO_MEMBER = -1;
     static final int MAX_ORDER_COUNT = (1 << SLOT_BITS) - 1;
 
     private static final int CHUNK_BITS = 10;
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
-    private static final int BUCKET_BITS = 18;
+    private static final int BUCKETS_PER_ORDER = 4;
+    private static final int MAX_BUCKET_COUNT = 1 << 20;
 
     /** This many low bits of an order id are not mixed, so an account's consecutive ids share a cache line. */
     private static final int UNMIXED_BITS = 4;
@@ -35,7 +37,12 @@ final class OrderTable {
 
     private final AccountTable accounts;
     private final Order[][] chunks = new Order[1 << (SLOT_BITS - CHUNK_BITS)][];
-    private final int[] buckets = new int[1 << BUCKET_BITS];
+
+    /** By chunk and slot: the order's member, or {@link #NO_MEMBER}. */
+    private final short[][] members = new short[chunks.length][];
+
+    private final int[] buckets = new int[MAX_BUCKET_COUNT];
+    private int bucketCount = 1 << UNMIXED_BITS;
     private int chunkCount;
     private int highestUsedSlot;
     private int firstFreeSlot;
@@ -43,12 +50,18 @@ final class OrderTable {
     private long lastOrderNumber;
 
     OrderTable(AccountTable accounts) {
+        Invariant.check(Bounds.MAX_MEMBER_COUNT <= Short.MAX_VALUE, "a member index fits in a short");
         this.accounts = accounts;
         allocateChunks(Math.min(accounts.getAccounts().size() * INITIAL_ORDERS_PER_ACCOUNT, MAX_INITIAL_ORDER_COUNT));
     }
 
     int getOrderCount() {
         return orderCount;
+    }
+
+    /** Returns the number of slots that listing any orders has to scan. */
+    int getUsedSlotCount() {
+        return highestUsedSlot;
     }
 
     boolean isFull() {
@@ -89,7 +102,7 @@ final class OrderTable {
     void remove(Order order, MemberState member) {
         int slot = toSlot(order.key);
         unlinkFromBucket(order, slot);
-        unlinkFromMember(order, member);
+        setMember(slot, NO_MEMBER);
         order.key = 0;
         order.nextInBucket = firstFreeSlot;
         firstFreeSlot = slot;
@@ -97,19 +110,42 @@ final class OrderTable {
         orderCount--;
     }
 
-    /** Visits the member's orders, newest first. {@code action} must not add or remove any. */
-    void forEachOrder(MemberState member, Consumer<Order> action) {
-        for (int slot = member.newestOrderSlot; slot != NO_SLOT; slot = getBySlot(slot).olderOfMember) {
-            action.accept(getBySlot(slot));
-        }
+    /** Returns the member's orders in slot order. */
+    List<Order> listOrders(MemberState member) {
+        return scanMembers(member.index, member.index);
     }
 
-    /** Returns all orders, each member's from oldest to newest. */
+    /** Returns all orders in slot order. */
     List<Order> listOrders() {
-        List<Order> orders = new ArrayList<>(orderCount);
-        accounts.getMembers().forEach(member -> forEachOrder(member, orders::add));
-        Collections.reverse(orders);
-        return orders;
+        return scanMembers(0, Short.MAX_VALUE);
+    }
+
+    /** Linear hashing: the buckets from {@code bucketCount} on have not been split off yet. */
+    int toBucket(int account, long orderId) {
+        long mixed = ((orderId >>> UNMIXED_BITS) + account * GOLDEN_RATIO) * GOLDEN_RATIO;
+        int hash = (int) Long.reverseBytes(mixed) ^ ((int) orderId & ((1 << UNMIXED_BITS) - 1));
+        int halfLength = Integer.highestOneBit(bucketCount);
+        int bucket = hash & (2 * halfLength - 1);
+        return bucket < bucketCount ? bucket : bucket - halfLength;
+    }
+
+    /** For {@link Prefetcher}: reads the buckets, and returns a meaningless sum. */
+    long loadBuckets(int[] bucketIndexes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += buckets[bucketIndexes[index]];
+        }
+        return sum;
+    }
+
+    /** For {@link Prefetcher}: reads the start, the middle and the end of the first order in each bucket. */
+    long loadOrders(int[] bucketIndexes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            Order order = getBySlot(buckets[bucketIndexes[index]]);
+            sum += order.key + order.frozen + order.nextInBucket;
+        }
+        return sum;
     }
 
     /** Includes the free list, because it decides the keys of later orders. */
@@ -144,6 +180,19 @@ final class OrderTable {
         }
     }
 
+    private List<Order> scanMembers(int firstMember, int lastMember) {
+        List<Order> orders = new ArrayList<>();
+        for (int chunk = 0; chunk <= highestUsedSlot >>> CHUNK_BITS; chunk++) {
+            short[] chunkMembers = members[chunk];
+            for (int index = 0; index < CHUNK_LENGTH; index++) {
+                if (chunkMembers[index] >= firstMember && chunkMembers[index] <= lastMember) {
+                    orders.add(chunks[chunk][index]);
+                }
+            }
+        }
+        return orders;
+    }
+
     private int takeSlot() {
         int slot = firstFreeSlot;
         if (slot == NO_SLOT) {
@@ -158,23 +207,39 @@ final class OrderTable {
         while (chunkCount <= lastSlot >>> CHUNK_BITS) {
             Order[] chunk = new Order[CHUNK_LENGTH];
             Arrays.setAll(chunk, index -> new Order());
-            chunks[chunkCount++] = chunk;
+            chunks[chunkCount] = chunk;
+            members[chunkCount] = new short[CHUNK_LENGTH];
+            Arrays.fill(members[chunkCount++], NO_MEMBER);
         }
     }
 
     private void link(Order order, MemberState member) {
-        int slot = toSlot(order.key);
-        int bucket = toBucket(order.account, order.orderId);
-        order.nextInBucket = buckets[bucket];
-        buckets[bucket] = slot;
-
-        order.newerOfMember = NO_SLOT;
-        order.olderOfMember = member.newestOrderSlot;
-        // The order in NO_SLOT is a sentinel that absorbs the writes at the ends of the list.
-        getBySlot(order.olderOfMember).newerOfMember = slot;
-        member.newestOrderSlot = slot;
+        linkToBucket(order);
+        setMember(toSlot(order.key), (short) member.index);
         member.orderCount++;
         orderCount++;
+        while (bucketCount < Math.min(orderCount * BUCKETS_PER_ORDER, buckets.length)) {
+            addBucket();
+        }
+    }
+
+    /** Splits one bucket. The table stays as small as the order count allows, and so stays in the cache. */
+    private void addBucket() {
+        int splitBucket = bucketCount - Integer.highestOneBit(bucketCount);
+        int slot = buckets[splitBucket];
+        buckets[splitBucket] = NO_SLOT;
+        bucketCount++;
+        while (slot != NO_SLOT) {
+            Order order = getBySlot(slot);
+            slot = order.nextInBucket;
+            linkToBucket(order);
+        }
+    }
+
+    private void linkToBucket(Order order) {
+        int bucket = toBucket(order.account, order.orderId);
+        order.nextInBucket = buckets[bucket];
+        buckets[bucket] = toSlot(order.key);
     }
 
     private void unlinkFromBucket(Order order, int slot) {
@@ -190,12 +255,8 @@ final class OrderTable {
         previous.nextInBucket = order.nextInBucket;
     }
 
-    private void unlinkFromMember(Order order, MemberState member) {
-        getBySlot(order.olderOfMember).newerOfMember = order.newerOfMember;
-        getBySlot(order.newerOfMember).olderOfMember = order.olderOfMember;
-        if (order.newerOfMember == NO_SLOT) {
-            member.newestOrderSlot = order.olderOfMember;
-        }
+    private void setMember(int slot, short member) {
+        members[slot >>> CHUNK_BITS][slot & (CHUNK_LENGTH - 1)] = member;
     }
 
     private Order getBySlot(int slot) {
@@ -204,10 +265,5 @@ final class OrderTable {
 
     private static int toSlot(long key) {
         return (int) key & MAX_ORDER_COUNT;
-    }
-
-    private static int toBucket(int account, long orderId) {
-        long mixed = ((orderId >>> UNMIXED_BITS) + account * GOLDEN_RATIO) * GOLDEN_RATIO;
-        return (int) (mixed >>> (Long.SIZE - BUCKET_BITS)) ^ ((int) orderId & ((1 << UNMIXED_BITS) - 1));
     }
 }

@@ -1,16 +1,18 @@
 package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReplaceOrderDecoder;
+import io.tidemark.protocol.wire.RequestBatchDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the requests of clients and passes each on. */
+/** Decodes the requests of clients and passes each on once, however often it is sent. */
 final class RequestDispatcher {
     /** The server overwrites the account or member of a request that it has answered itself with this value. */
     private static final int ALREADY_ANSWERED = -1;
@@ -20,6 +22,10 @@ final class RequestDispatcher {
     private final Cancellations cancellations;
     private final MassCancels massCancels;
     private final GatewayListener listener;
+    private final RequestDeduplicator deduplicator;
+    private final Prefetcher prefetcher;
+    private final RequestDeduplicator.RequestHandler batchHandler = this::dispatchFromBatch;
+    private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
     private final CancelOrderDecoder cancel = new CancelOrderDecoder();
     private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
@@ -28,12 +34,21 @@ final class RequestDispatcher {
     /** Reused until it is parked. */
     private Request request = new Request();
 
+    // Of the current batch.
+    private long batchClientId;
+    private int batchEndOffset;
+    private int prefetchedEndOffset;
+
     RequestDispatcher(
+            RequestDeduplicator deduplicator,
+            Prefetcher prefetcher,
             AccountTable accounts,
             ParkedRequests parkedRequests,
             Cancellations cancellations,
             MassCancels massCancels,
             GatewayListener listener) {
+        this.deduplicator = deduplicator;
+        this.prefetcher = prefetcher;
         this.accounts = accounts;
         this.parkedRequests = parkedRequests;
         this.cancellations = cancellations;
@@ -41,7 +56,14 @@ final class RequestDispatcher {
         this.listener = listener;
     }
 
-    void dispatch(long clientId, long requestId, DirectBuffer buffer, int offset) {
+    void dispatchBatch(DirectBuffer buffer, int offset, int length) {
+        batchClientId = Messages.wrapDecoder(batch, buffer, offset).clientId();
+        batchEndOffset = offset + length;
+        prefetchedEndOffset = offset;
+        deduplicator.applyBatch(buffer, offset, length, batchHandler);
+    }
+
+    void dispatchRequest(long clientId, long requestId, DirectBuffer buffer, int offset) {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case NewOrderDecoder.TEMPLATE_ID -> {
@@ -68,6 +90,13 @@ final class RequestDispatcher {
             }
             default -> throw Invariant.createViolation("a gateway cannot handle request template " + templateId);
         }
+    }
+
+    private void dispatchFromBatch(long requestId, DirectBuffer buffer, int offset) {
+        if (offset >= prefetchedEndOffset) {
+            prefetchedEndOffset = prefetcher.prefetchRequests(buffer, offset, batchEndOffset);
+        }
+        dispatchRequest(batchClientId, requestId, buffer, offset);
     }
 
     private void submitRequest(long clientId, long requestId, int accountIndex) {

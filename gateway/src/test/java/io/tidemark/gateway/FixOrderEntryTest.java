@@ -160,7 +160,7 @@ class FixOrderEntryTest extends GatewayFixture {
 
         trader.expectMessages(
                 "150=0", "35=r|531=0|532=1", "35=r|531=0|58=unknown_account", "35=r|11=d|531=7", "150=4|11=a");
-        expectEvents("cancelled 1 x1 10.00 cancel_requested", "cancelled -1 x1 10.00 cancel_requested");
+        expectEvents("cancelled -1 x1 10.00 cancel_requested", "cancelled 1 x1 10.00 cancel_requested");
     }
 
     @Test

@@ -111,7 +111,7 @@ abstract class GatewayFixture {
         runLedger();
     }
 
-    private static Exchange createExchange() {
+    static Exchange createExchange() {
         ReferenceData referenceData = ReferenceData.builder()
                 .addProduct("INDEX", "0.1", "0", 1_000_000, 1_000_000)
                 .addProduct("METAL", "0.01", "0", 300, 200)

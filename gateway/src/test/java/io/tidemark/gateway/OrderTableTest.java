@@ -1,0 +1,43 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.ExchangeSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class OrderTableTest {
+    private record Entry(int account, long orderId, long key) {}
+
+    @Test
+    void findsExactlyTheLiveOrdersWhileThePoolAndTheHashTableGrow() {
+        AccountTable accounts = createAccounts();
+        OrderTable orders = new OrderTable(accounts);
+        SplittableRandom random = new SplittableRandom(1);
+        List<Entry> expected = new ArrayList<>();
+        long orderId = -10_000;
+
+        for (int step = 0; step < 30_000; step++) {
+            if (expected.isEmpty() || random.nextInt(3) > 0) {
+                int account = random.nextInt(GatewayFixture.REMOTE_ACCOUNT);
+                orderId += random.nextBoolean() ? 1 : 1L << random.nextInt(12);
+                expected.add(new Entry(account, orderId, orders.add(accounts.getAccount(account), orderId).key));
+            } else {
+                Entry entry = expected.remove(random.nextInt(expected.size()));
+                orders.remove(orders.getByKey(entry.key()), accounts.getAccount(entry.account()).member);
+                assertThat(orders.find(entry.account(), entry.orderId())).isNull();
+            }
+        }
+
+        assertThat(expected).allMatch(entry -> orders.find(entry.account(), entry.orderId()).key == entry.key());
+        assertThat(orders.listOrders().stream().map(order -> order.key).sorted().toList())
+                .isEqualTo(expected.stream().map(Entry::key).toList());
+    }
+
+    private static AccountTable createAccounts() {
+        var settings = new ExchangeSettings(GatewayFixture.createExchange().referenceData());
+        return new AccountTable(0, GatewayFixture.LAYOUT, settings, /* holder= */ null);
+    }
+}
