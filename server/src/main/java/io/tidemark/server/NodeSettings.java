@@ -1,6 +1,7 @@
 package io.tidemark.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.escrow.AllocationPolicy;
@@ -12,6 +13,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.LogImplementation;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ReplicaConfig;
+import io.tidemark.replication.channel.ChannelConfig;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Setting;
@@ -85,6 +87,17 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
         var implementation = LogImplementation.valueOf(
                 tuning.getText(Setting.LOG_IMPLEMENTATION).toUpperCase(Locale.ROOT));
         return ReplicaConfig.createDefault(
-                node.id(), topology.layout().getGroupCount(), implementation.createFactory(logConfig));
+                        node.id(), topology.layout().getGroupCount(), implementation.createFactory(logConfig))
+                .withMinEntryIntervalNs(MICROSECONDS.toNanos(getEntryIntervalUs()))
+                .withChannels(ChannelConfig.DEFAULT.withMinFlushIntervalNs(
+                        MICROSECONDS.toNanos(tuning.getLong(Setting.CHANNEL_FLUSH_INTERVAL_US))));
+    }
+
+    private long getEntryIntervalUs() {
+        return switch (topology.layout().getRole(node.getGroup())) {
+            case GATEWAY -> 0;
+            case ENGINE -> topology.tuning().getLong(Setting.ENGINE_ENTRY_INTERVAL_US);
+            case LEDGER -> topology.tuning().getLong(Setting.LEDGER_ENTRY_INTERVAL_US);
+        };
     }
 }

@@ -14,6 +14,16 @@ public enum Setting {
     LOG_RETENTION_KIB(256 << 10, 16, 1L << 40),
     LOG_PIPELINE_DEPTH(8, 1, 1_024),
     LOG_STANDBY("lazy", List.of("lazy", "eager")),
+
+    /** Saves packets between groups but delays fills and cancels. Set it where packets are scarce (journal/channels.md). */
+    CHANNEL_FLUSH_INTERVAL_US(0, 0, 100_000),
+
+    /** Saves syncs but delays fills and cancels. Set it where many nodes share a disk (journal/channels.md). */
+    ENGINE_ENTRY_INTERVAL_US(0, 0, 100_000),
+
+    /** Saves syncs but delays refills and transfers. Set it where many nodes share a disk (journal/channels.md). */
+    LEDGER_ENTRY_INTERVAL_US(0, 0, 100_000),
+
     METRICS_ACCESS("open_on_loopback", List.of("open_on_loopback", "token")),
     MAX_CONNECTIONS(1_024, 1, 65_536),
     MAX_CONNECTIONS_PER_MEMBER(64, 1, 65_536),
