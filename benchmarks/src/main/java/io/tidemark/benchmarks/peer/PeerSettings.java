@@ -21,7 +21,7 @@ final class PeerSettings {
             names = "--max-park-us",
             paramLabel = "N",
             description = "Longest park of an idle thread in microseconds; 0 yields instead.")
-    long maxParkUs = 1000;
+    long maxParkUs = 50;
 
     @Option(names = "--driver-threading", paramLabel = "MODE", description = "SHARED, SHARED_NETWORK or DEDICATED.")
     ThreadingMode driverThreading = ThreadingMode.SHARED;

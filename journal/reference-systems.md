@@ -1,0 +1,63 @@
+# Tuning the floor and the peer
+
+## Problem
+
+The latency targets are ratios to two references, so a badly tuned reference would flatter Tidemark.
+
+Conditions: one 32-vCPU AMD EPYC virtual machine with one disk, JDK 17, loopback, and the commands of
+docs/reference-systems.md: 300,000 new orders/s for 10 s, with `--warm-up 2` for the floor and 3 for the peer. **Builds and
+other clusters shared the machine**, at a load average of 20 or more. Treat a p99 difference under 2x as noise, and measure
+again beside any result. Every run answered all 3,000,000 orders. Each cell is one run: p50 / p99 / p99.9 in ms.
+
+## Floor
+
+| Groups | Change from the defaults | Run 1 | Run 2 |
+|---|---|---|---|
+| 1 | none; the very first run | 1.70 / 8.5 / 12 | |
+| 1 | none | 0.93 / 3.4 / 5.9 | 0.66 / 2.3 / 5.4 |
+| 1 | `--pipeline-depth 4` | 1.31 / 4.6 / 6.7 | 1.17 / 7.4 / 26 |
+| 1 | the optimizing compiler in the nodes | 0.93 / 3.6 / 6.7 | 1.02 / 5.4 / 11 |
+| 68 | none | 16 / 43 / 57 | 20 / 38 / 48 |
+| 68 | `--pipeline-depth 4` | 22 / 46 / 57 | 22 / 42 / 51 |
+| 68 | none; just before the next three | 14 / 57 / 83 | |
+| 68 | `--batch-interval-us 10000` | 11 / 33 / 55 | |
+| 68 | `--batch-interval-us 14000` | **13 / 23 / 25** | |
+| 68 | `--batch-interval-us 18000` | 13 / 31 / 67 | |
+
+- **Pacing is the one large gain.** Unpaced, 204 processes keep the disk's queue full. At 14 ms they ask for 14,600 syncs/s,
+  and p99 about halves. An unpaced 68-group floor is too easy a target.
+- Pipelining gains nothing on loopback, where the leader's own sync outlasts the round trip. It should matter between hosts,
+  which has not been measured.
+- The optimizing compiler gains nothing, as the time is in system calls. Nodes run with `-XX:TieredStopAtLevel=1`.
+- The floor is not a strict lower bound. It waits for the leader's own disk, syncs every batch on all three replicas, and
+  answers through the leader. A system that avoids any of these can get under it.
+
+## Peer
+
+The starting point came from earlier experiments: sync level 1, shared driver and archive threads, back-off idling up to
+1 ms, an 8 KiB MTU, 4 MiB socket buffers and a 1 MiB window. Non-sparse term buffers, pre-touched in the members, and no
+bounds checks there were added from the start, and not measured separately.
+
+| Longest park | Other change | Run 1 | Run 2 |
+|---|---|---|---|
+| 1 ms | none; the very first run | 5.21 / 18 / 36 | |
+| 1 ms | none | 1.73 / 7.5 / 25 | 1.73 / 7.1 / 23 |
+| 1 ms | `--send-interval-us 200` | 1.50 / 7.4 / 22 | 1.62 / 6.9 / 25 |
+| **50 µs, the default** | none | 1.54 / 7.4 / 36 | 1.37 / 5.9 / 29 |
+| 50 µs | `--driver-threading DEDICATED` | 2.17 / 7.7 / 12 | 1.76 / 5.6 / 30 |
+
+The shorter park lowers p50 by about 0.3 ms, and nothing moved p99 beyond the noise. The earlier experiments reached a p99
+of about 4 ms, so the peer has not been shown at its best here.
+
+**Open:** nearly every run has a stall of 20 to 35 ms. Suspects are the archive's 128 MB segment rollover and page faults in
+the client's new term buffers. One run each gave a p99 of 48 ms unchanged, 217 ms with
+`-Daeron.archive.segment.file.length=1g`, 79 ms with `-Daeron.pre.touch.mapped.memory=true` in the client, and 13 ms with
+both. The load average was 37 to 60 and the generator's own p99 lateness reached 10 ms, so they show nothing. Repeat them on
+a quiet machine.
+
+## Aeron's class path
+
+`aeron-all` embeds an Agrona that would shadow ours, so the module uses `aeron-cluster`. `jdeps` found no class missing from
+Agrona 2.4.1, and the guess was that it would run there. The archive failed at start (`versionCheck must not be null`).
+The members therefore put Agrona 2.0.1 first on their class path. The client has no archive, and runs on 2.4.1 in the
+generator's process. This needs neither relocation nor another module.
