@@ -119,7 +119,7 @@ public final class Gateway implements StateMachine {
         cancelOnDisconnect = new CancelOnDisconnect(cancellations);
         dispatcher = new RequestDispatcher(
                 deduplicator,
-                new Prefetcher(accounts, contracts, positions, orders),
+                new Prefetcher(accounts, orders),
                 accounts,
                 parkedRequests,
                 cancellations,

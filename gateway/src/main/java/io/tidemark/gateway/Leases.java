@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.escrow.LeaseTerms;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.wire.LeaseRequestEncoder;
@@ -16,8 +17,7 @@ import java.util.concurrent.TimeUnit;
  * depend on a lease. It bounds how stale the slices can be, and it runs out before the shard may fence the epoch.
  */
 final class Leases {
-    static final long DURATION_NS = TimeUnit.SECONDS.toNanos(6);
-    static final long RENEWAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long RENEWAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final GroupLayout layout;
     private final Outbox outbox;
@@ -80,7 +80,7 @@ final class Leases {
     /** The lease counts from the request, so a delayed grant never extends it. */
     void onGrant(int shard, long requestTimeNs) {
         if (requestTimeNs > dropTimeNs) {
-            expiryNs[shard] = requestTimeNs + DURATION_NS;
+            expiryNs[shard] = requestTimeNs + LeaseTerms.DURATION_NS;
         }
     }
 

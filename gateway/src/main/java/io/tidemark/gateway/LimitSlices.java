@@ -29,7 +29,7 @@ final class LimitSlices {
     }
 
     Slice getSlice(int product, boolean isLong) {
-        int index = toIndex(product, isLong);
+        int index = 2 * product + (isLong ? 1 : 0);
         if (slices.length == 0) {
             slices = new Slice[2 * productCount];
         }
@@ -40,15 +40,5 @@ final class LimitSlices {
                             : ResourceIds.getGroupLimit(owner, product, isLong));
         }
         return slices[index];
-    }
-
-    /** For {@link Prefetcher}: reads the slice if it has been used, and returns a meaningless value. */
-    long loadSlice(int product, boolean isLong) {
-        Slice slice = slices.length == 0 ? null : slices[toIndex(product, isLong)];
-        return slice == null ? 0 : slice.getIdle() + slice.getResource();
-    }
-
-    private static int toIndex(int product, boolean isLong) {
-        return 2 * product + (isLong ? 1 : 0);
     }
 }

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pool of live orders, indexed by key and by account and order id.
  *
- * <p>Growth never pauses. The pool grows by one small chunk at a time, a key holds the order's slot in its low bits, and
- * the hash table, whose buckets chain through the orders, grows by one bucket at a time. The rare operations on all
- * orders of a member scan two bytes a slot, because a linked list would cost every order several cache misses.
+ * <p>Nothing is ever copied or rehashed. The pool grows by one small chunk at a time, a key holds the order's slot in
+ * its low bits, and the hash table has a fixed number of buckets that chain through the orders. The rare operations on
+ * all orders of a member scan two bytes a slot, because a linked list would cost every order several cache misses.
  */
 final class OrderTable {
     private static final int SLOT_BITS = 20;
@@ -25,8 +25,7 @@ final class OrderTable {
 
     private static final int CHUNK_BITS = 10;
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
-    private static final int BUCKETS_PER_ORDER = 4;
-    private static final int MAX_BUCKET_COUNT = 1 << 20;
+    private static final int BUCKET_BITS = 20;
 
     /** This many low bits of an order id are not mixed, so an account's consecutive ids share a cache line. */
     private static final int UNMIXED_BITS = 4;
@@ -41,8 +40,7 @@ final class OrderTable {
     /** By chunk and slot: the order's member, or {@link #NO_MEMBER}. */
     private final short[][] members = new short[chunks.length][];
 
-    private final int[] buckets = new int[MAX_BUCKET_COUNT];
-    private int bucketCount = 1 << UNMIXED_BITS;
+    private final int[] buckets = new int[1 << BUCKET_BITS];
     private int chunkCount;
     private int highestUsedSlot;
     private int firstFreeSlot;
@@ -120,13 +118,9 @@ final class OrderTable {
         return scanMembers(0, Short.MAX_VALUE);
     }
 
-    /** Linear hashing: the buckets from {@code bucketCount} on have not been split off yet. */
     int toBucket(int account, long orderId) {
         long mixed = ((orderId >>> UNMIXED_BITS) + account * GOLDEN_RATIO) * GOLDEN_RATIO;
-        int hash = (int) Long.reverseBytes(mixed) ^ ((int) orderId & ((1 << UNMIXED_BITS) - 1));
-        int halfLength = Integer.highestOneBit(bucketCount);
-        int bucket = hash & (2 * halfLength - 1);
-        return bucket < bucketCount ? bucket : bucket - halfLength;
+        return (int) (mixed >>> (Long.SIZE - BUCKET_BITS)) ^ ((int) orderId & ((1 << UNMIXED_BITS) - 1));
     }
 
     /** For {@link Prefetcher}: reads the buckets, and returns a meaningless sum. */
@@ -214,32 +208,13 @@ final class OrderTable {
     }
 
     private void link(Order order, MemberState member) {
-        linkToBucket(order);
-        setMember(toSlot(order.key), (short) member.index);
-        member.orderCount++;
-        orderCount++;
-        while (bucketCount < Math.min(orderCount * BUCKETS_PER_ORDER, buckets.length)) {
-            addBucket();
-        }
-    }
-
-    /** Splits one bucket. The table stays as small as the order count allows, and so stays in the cache. */
-    private void addBucket() {
-        int splitBucket = bucketCount - Integer.highestOneBit(bucketCount);
-        int slot = buckets[splitBucket];
-        buckets[splitBucket] = NO_SLOT;
-        bucketCount++;
-        while (slot != NO_SLOT) {
-            Order order = getBySlot(slot);
-            slot = order.nextInBucket;
-            linkToBucket(order);
-        }
-    }
-
-    private void linkToBucket(Order order) {
+        int slot = toSlot(order.key);
         int bucket = toBucket(order.account, order.orderId);
         order.nextInBucket = buckets[bucket];
-        buckets[bucket] = toSlot(order.key);
+        buckets[bucket] = slot;
+        setMember(slot, (short) member.index);
+        member.orderCount++;
+        orderCount++;
     }
 
     private void unlinkFromBucket(Order order, int slot) {

@@ -26,16 +26,6 @@ final class Positions {
         return unreserved.getLots(account, contract, isLong);
     }
 
-    /** For {@link Prefetcher}: reads the entries with which a search starts, and returns a meaningless value. */
-    int loadUnreservedLots(int account) {
-        int entryCount = unreserved.getEntryCount(account);
-        return entryCount == 0
-                ? 0
-                : unreserved.getEntryContract(account, entryCount / 4)
-                        + unreserved.getEntryContract(account, entryCount / 2)
-                        + unreserved.getEntryContract(account, entryCount * 3 / 4);
-    }
-
     void reserveLots(Order closingOrder, int lots) {
         addLots(unreserved, closingOrder, -lots);
     }

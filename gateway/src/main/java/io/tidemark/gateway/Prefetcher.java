@@ -2,10 +2,8 @@ package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
-import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.ReplaceOrderDecoder;
-import io.tidemark.protocol.wire.Side;
 import org.agrona.DirectBuffer;
 
 /**
@@ -17,8 +15,6 @@ final class Prefetcher {
     private static final int WINDOW_LENGTH = 64;
 
     private final AccountTable accounts;
-    private final Contracts contracts;
-    private final Positions positions;
     private final OrderTable orders;
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
     private final CancelOrderDecoder cancel = new CancelOrderDecoder();
@@ -33,18 +29,12 @@ final class Prefetcher {
     private final int[] liveOrderBuckets = new int[WINDOW_LENGTH];
     private int liveOrderCount;
 
-    // By new order.
-    private final int[] newOrderOffsets = new int[WINDOW_LENGTH];
-    private int newOrderCount;
-
     /** Java has no prefetch instruction, and the compiler would remove a load whose value is not stored. */
     @SuppressWarnings("UnusedVariable")
     private long loadedValues;
 
-    Prefetcher(AccountTable accounts, Contracts contracts, Positions positions, OrderTable orders) {
+    Prefetcher(AccountTable accounts, OrderTable orders) {
         this.accounts = accounts;
-        this.contracts = contracts;
-        this.positions = positions;
         this.orders = orders;
     }
 
@@ -52,7 +42,6 @@ final class Prefetcher {
     int prefetchRequests(DirectBuffer buffer, int startOffset, int endOffset) {
         requestCount = 0;
         liveOrderCount = 0;
-        newOrderCount = 0;
         int offset = startOffset;
         for (; requestCount < WINDOW_LENGTH && offset < endOffset; offset += Messages.getFixedLength(buffer, offset)) {
             addRequest(buffer, offset);
@@ -62,18 +51,13 @@ final class Prefetcher {
             AccountState account = accounts.findAccount(accountIndexes[index]);
             loadedValues += account == null ? 0 : account.lastOrderId + account.member.frozen;
         }
-        for (int index = 0; index < newOrderCount; index++) {
-            loadLots(Messages.wrapDecoder(newOrder, buffer, newOrderOffsets[index]));
-        }
         return offset;
     }
 
     private void addRequest(DirectBuffer buffer, int offset) {
         switch (Messages.getTemplateId(buffer, offset)) {
-            case NewOrderDecoder.TEMPLATE_ID -> {
-                newOrderOffsets[newOrderCount++] = offset;
+            case NewOrderDecoder.TEMPLATE_ID ->
                 addOrderId(Messages.wrapDecoder(newOrder, buffer, offset).account(), newOrder.orderId());
-            }
             case CancelOrderDecoder.TEMPLATE_ID ->
                 liveOrderBuckets[liveOrderCount++] =
                         addOrderId(Messages.wrapDecoder(cancel, buffer, offset).account(), cancel.orderId());
@@ -89,21 +73,5 @@ final class Prefetcher {
         accountIndexes[requestCount] = account;
         buckets[requestCount] = orders.toBucket(account, orderId);
         return buckets[requestCount++];
-    }
-
-    private void loadLots(NewOrderDecoder order) {
-        AccountState account = accounts.findAccount(order.account());
-        if (account == null || !contracts.isKnown(order.contract())) {
-            return;
-        }
-        int product = contracts.getContract(order.contract()).product();
-        boolean isLong = order.sideRaw() == Side.BUY.value();
-        loadedValues += account.member.limits.loadSlice(product, isLong);
-        if (account.groupLimits != null) {
-            loadedValues += account.groupLimits.loadSlice(product, isLong);
-        }
-        if (order.effectRaw() != Effect.OPEN.value()) {
-            loadedValues += positions.loadUnreservedLots(account.index);
-        }
     }
 }

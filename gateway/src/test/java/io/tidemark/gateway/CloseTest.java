@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.escrow.LeaseTerms;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
@@ -70,7 +71,7 @@ class CloseTest extends GatewayFixture {
     void closePassesWithNoFreeFundsInAMarginCallAndWithoutALease() {
         placeOrder(ACCOUNT, 1, 100, 100);
         setMarginCall(true);
-        advanceTime(Duration.ofNanos(Leases.DURATION_NS).plusMillis(1));
+        advanceTime(Duration.ofNanos(LeaseTerms.DURATION_NS).plusMillis(1));
 
         sendSell(2, 10, Effect.CLOSE);
 

@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.escrow.LeaseTerms;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedEncoder;
@@ -10,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest extends GatewayFixture {
-    private static final Duration LEASE_DURATION = Duration.ofNanos(Leases.DURATION_NS);
+    private static final Duration LEASE_DURATION = Duration.ofNanos(LeaseTerms.DURATION_NS);
     private static final Duration LEASE_WAIT_TIMEOUT = Duration.ofNanos(CreditCheck.LEASE_WAIT_TIMEOUT_NS);
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.escrow.LeaseTerms;
 import io.tidemark.escrow.Pool;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.EpochFencedEncoder;
@@ -18,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * engine's barrier has arrived. Money depends on the barriers alone; the timers decide only when things happen.
  */
 final class Leases {
-    static final long LEASE_DURATION_NS = TimeUnit.SECONDS.toNanos(6);
+
     static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
     /** Replaces the silence timeout while the cluster may still be starting. */
@@ -223,7 +224,7 @@ final class Leases {
             shard.writer.send(
                     gateway.index, shard.writer.begin(new EpochFencedEncoder()).epoch(gateway.fencedEpoch));
         } else {
-            gateway.leaseEndNs = shard.getNowNs() + LEASE_DURATION_NS;
+            gateway.leaseEndNs = shard.getNowNs() + LeaseTerms.DURATION_NS;
             gateway.fenceTimeNs = runningTimeNs + SILENCE_TIMEOUT_NS;
             shard.writer.send(
                     gateway.index,
