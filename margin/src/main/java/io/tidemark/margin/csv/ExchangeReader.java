@@ -55,6 +55,7 @@ public final class ExchangeReader {
         readFile(ExchangeFile.POSITIONS, csv -> readPositions(csv, referenceData, positions));
         Exchange exchange = new Exchange(referenceData, positions.build());
         checkEquity(exchange);
+        checkNoTotalRow(referenceData.getMembers());
         return exchange;
     }
 
@@ -174,6 +175,21 @@ public final class ExchangeReader {
     private void checkNotEmpty(ExchangeFile file, int rowCount) {
         if (rowCount == 0) {
             throw new InvalidInputException(file.getPath(directory) + ": at least one data row is required");
+        }
+    }
+
+    /** A spreadsheet's total row is a valid row of {@code members.csv}, where it would create a funded member. */
+    private void checkNoTotalRow(List<Member> members) {
+        int lastIndex = members.size() - 1;
+        Member last = members.get(lastIndex);
+        long otherCents = members.subList(0, lastIndex).stream()
+                .mapToLong(Member::equityCents)
+                .sum();
+        if (last.name().equalsIgnoreCase("total") && last.equityCents() == otherCents) {
+            throw CsvReader.createError(
+                    ExchangeFile.MEMBERS.getPath(directory),
+                    memberLineNumbers.get(lastIndex),
+                    "member '" + last.name() + "' has the sum of the other equities: remove the total row");
         }
     }
 

@@ -63,6 +63,13 @@ class ExchangeReaderTest {
         assertThatThrownBy(() -> ExchangeReader.read(directory)).hasMessageEndingWith("members.csv: no such file");
     }
 
+    @Test
+    void refusesATotalRowAmongTheMembers() throws IOException {
+        Files.writeString(directory.resolve("members.csv"), FILES.get("members") + "N,1\nTotal,4401\n");
+
+        assertThatThrownBy(() -> ExchangeReader.read(directory)).hasMessageContaining("members.csv:4: member 'Total'");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             products  | 0.02     | 0.02001   | products.csv:2: margin_rate '0.02001' has more than 4 decimals

@@ -1,19 +1,40 @@
 package io.tidemark.workload.generate;
 
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The resting orders of one side of one contract, in price-time priority. A removal only invalidates the order's entry,
- * which is dropped when it reaches the head of its queue.
- */
+/** The resting orders of one side of one contract, in price-time priority. */
 final class ModelBookSide {
-    private record Entry(ModelOrder order, int removalCount) {}
+    /** The orders at one price. A removal clears the order's slot, so that finding the first reads no removed order. */
+    static final class Level {
+        final List<@Nullable ModelOrder> slots = new ArrayList<>();
+        long discardedCount;
+        int headIndex;
 
-    private final NavigableMap<Long, Queue<Entry>> levels;
+        @Nullable
+        ModelOrder findFirstOrder() {
+            skipEmptySlots();
+            return slots.isEmpty() ? null : slots.get(headIndex);
+        }
+
+        void skipEmptySlots() {
+            while (headIndex < slots.size() && slots.get(headIndex) == null) {
+                headIndex++;
+            }
+            if (headIndex > slots.size() / 2) {
+                slots.subList(0, headIndex).clear();
+                discardedCount += headIndex;
+                headIndex = 0;
+            }
+        }
+    }
+
+    private final NavigableMap<Long, Level> levels;
     private int orderCount;
 
     ModelBookSide(boolean buy) {
@@ -26,31 +47,29 @@ final class ModelBookSide {
 
     /** Returns the order with the highest priority. The side must not be empty. */
     ModelOrder getBestOrder() {
-        while (dropRemovedEntries(levels.firstEntry().getValue()).isEmpty()) {
+        while (true) {
+            ModelOrder order = levels.firstEntry().getValue().findFirstOrder();
+            if (order != null) {
+                return order;
+            }
             levels.pollFirstEntry();
         }
-        return levels.firstEntry().getValue().element().order();
     }
 
     void add(ModelOrder order) {
-        Queue<Entry> level = levels.computeIfAbsent(order.price, price -> new ArrayDeque<>());
-        level.add(new Entry(order, order.removalCount));
-        orderCount++;
-        if (level.size() > orderCount) {
-            dropRemovedEntries(level);
+        Level level = levels.computeIfAbsent(order.price, price -> new Level());
+        if (level.slots.size() > orderCount) {
+            level.skipEmptySlots();
         }
+        order.level = level;
+        order.queuePosition = level.discardedCount + level.slots.size();
+        level.slots.add(order);
+        orderCount++;
     }
 
     void remove(ModelOrder order) {
-        order.removalCount++;
+        Level level = Objects.requireNonNull(order.level);
+        level.slots.set((int) (order.queuePosition - level.discardedCount), null);
         orderCount--;
-    }
-
-    private static Queue<Entry> dropRemovedEntries(Queue<Entry> level) {
-        while (!level.isEmpty()
-                && level.element().removalCount() != level.element().order().removalCount) {
-            level.remove();
-        }
-        return level;
     }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.workload.generate;
 
+import org.jspecify.annotations.Nullable;
+
 /** An order in the generator's {@link Market}. */
 final class ModelOrder {
     final int account;
@@ -15,8 +17,9 @@ final class ModelOrder {
     long filledLots;
     long lotFreezeCents;
 
-    /** The number of times that the order has left its book. */
-    int removalCount;
+    // Where the order rests.
+    ModelBookSide.@Nullable Level level;
+    long queuePosition;
 
     ModelOrder(int account, int contract, boolean buy) {
         this.account = account;
