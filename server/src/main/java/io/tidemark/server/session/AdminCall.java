@@ -8,6 +8,7 @@ import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.loop.Worker;
 import java.util.function.Consumer;
+import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.LoggerFactory;
 
@@ -18,10 +19,17 @@ import org.slf4j.LoggerFactory;
  * @param replySink receives the one {@code AdminReply}, on the event loop
  */
 record AdminCall(
-        RoleService service, Worker worker, Identity identity, long correlationId, Consumer<byte[]> replySink) {
+        RoleService service,
+        Worker worker,
+        NanoClock clock,
+        Identity identity,
+        QueryBudget budget,
+        long correlationId,
+        Consumer<byte[]> replySink) {
     private static final byte[] NO_COMMAND = {};
 
     void start(byte[] json) {
+        budget.startQuery();
         worker.submit(() -> prepareRequest(json), Runnable::run);
     }
 
@@ -61,12 +69,14 @@ record AdminCall(
             sendError(AdminStatus.RETRY, "the node has lost the leadership");
             return;
         }
+        long startNs = clock.nanoTime();
         try {
             Object result = request.readResult(service.getView());
-            worker.submit(() -> AdminCodec.encodeResult(correlationId, result), replySink);
+            worker.submit(() -> AdminCodec.encodeResult(correlationId, result), this::sendReply);
         } catch (RuntimeException e) {
             sendFailure(e);
         }
+        budget.chargeLoopTime(startNs, clock.nanoTime());
     }
 
     /** Parsing and reading change no state, so even a bug in them fails only this call. */
@@ -81,6 +91,11 @@ record AdminCall(
     }
 
     private void sendError(AdminStatus status, String message) {
-        replySink.accept(AdminCodec.encodeError(correlationId, status, message));
+        sendReply(AdminCodec.encodeError(correlationId, status, message));
+    }
+
+    private void sendReply(byte[] reply) {
+        budget.finishQuery();
+        replySink.accept(reply);
     }
 }

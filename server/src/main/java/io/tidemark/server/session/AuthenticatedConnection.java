@@ -37,6 +37,7 @@ final class AuthenticatedConnection implements Poller {
     private final ClientConnection parent;
     private final ClientOutput output;
     private final Identity identity;
+    private final QueryBudget queryBudget;
     private final RateLimiter controlLimiter = new RateLimiter(CONTROL_UNITS_PER_SECOND);
     private @Nullable Session session;
     private long sessionClientId;
@@ -61,6 +62,7 @@ final class AuthenticatedConnection implements Poller {
         this.parent = parent;
         this.output = output;
         this.identity = identity;
+        queryBudget = registry.getQueryBudget(identity);
     }
 
     /** Returns false if the frame must be offered again later. */
@@ -74,7 +76,10 @@ final class AuthenticatedConnection implements Poller {
             isStatusDue |= session == null;
             return session == null || session.onRequest(buffer, offset, length, nowNs);
         }
-        if (!controlLimiter.isAvailable(nowNs) || pendingCallCount == MAX_PENDING_CALLS) {
+        boolean isMemberQuery = templateId == AdminCallDecoder.TEMPLATE_ID && identity.isMember();
+        if (!controlLimiter.isAvailable(nowNs)
+                || pendingCallCount == MAX_PENDING_CALLS
+                || (isMemberQuery && !queryBudget.canStartQuery(nowNs))) {
             return false;
         }
         controlLimiter.charge(getControlUnits(templateId), nowNs);
@@ -91,7 +96,7 @@ final class AuthenticatedConnection implements Poller {
             }
             statusReporter.sendStatus(output, identity);
         }
-        long deadlineNs = controlLimiter.getDeadlineNs(nowNs);
+        long deadlineNs = Math.min(controlLimiter.getDeadlineNs(nowNs), queryBudget.getDeadlineNs(nowNs));
         if (session == null) {
             return deadlineNs;
         }

@@ -95,7 +95,7 @@ final class BatchIntake {
             window.addRequests(requestId - firstUnsubmittedId);
             firstUnsubmittedId = requestId;
         }
-        rateLimiter.charge((int) (requestId - firstRequestId), nowNs);
+        rateLimiter.charge(requestId - firstRequestId, nowNs);
         for (int i = 0; i < batchRefusals.size(); i++) {
             unansweredRefusals.addLong(batchRefusals.getLong(i));
         }

@@ -1,5 +1,6 @@
 package io.tidemark.server.session;
 
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.LogonAcceptedEncoder;
@@ -10,7 +11,9 @@ import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.ThrottledLog;
 import io.tidemark.server.loop.Worker;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.concurrent.NanoClock;
@@ -31,6 +34,7 @@ public final class ClientRegistry implements Poller {
     private final StatusReporter statusReporter;
     private final ThrottledLog violationLog;
     private final List<AuthenticatedConnection> connections = new ArrayList<>();
+    private final Map<Principal, QueryBudget> queryBudgets = new HashMap<>();
     private long nextTokenCheckNs;
     private long protocolErrorCount;
 
@@ -121,7 +125,11 @@ public final class ClientRegistry implements Poller {
     }
 
     void startAdminCall(Identity identity, long correlationId, byte[] json, Consumer<byte[]> replySink) {
-        new AdminCall(service, worker, identity, correlationId, replySink).start(json);
+        new AdminCall(service, worker, clock, identity, getQueryBudget(identity), correlationId, replySink).start(json);
+    }
+
+    QueryBudget getQueryBudget(Identity identity) {
+        return queryBudgets.computeIfAbsent(identity.getPrimaryPrincipal(), user -> new QueryBudget());
     }
 
     void recordProtocolError(String remoteAddress, String message) {

@@ -22,7 +22,7 @@ public final class RateLimiter {
         return isAvailable(nowNs) ? Long.MAX_VALUE : availableTimeNs;
     }
 
-    public void charge(int unitCount, long nowNs) {
+    public void charge(long unitCount, long nowNs) {
         availableTimeNs =
                 Math.max(availableTimeNs, nowNs - BURST_NS) + TimeUnit.SECONDS.toNanos(unitCount) / unitsPerSecond;
     }

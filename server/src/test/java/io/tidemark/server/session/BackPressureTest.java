@@ -5,12 +5,19 @@ import static io.tidemark.server.session.SimulatedServers.BETA_ACCOUNT;
 import static io.tidemark.server.session.SimulatedServers.GATEWAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.wire.AdminReplyDecoder;
+import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.session.TestClient.Event;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -20,6 +27,31 @@ import org.junit.jupiter.api.io.TempDir;
 class BackPressureTest {
     @TempDir
     Path directory;
+
+    @Test
+    void queriesOfOneMemberRunOneAtATimeWithinItsLoopTime() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of());
+        TestClient first = servers.openSession(GATEWAY, "ALPHA");
+        TestClient second = servers.openSession(GATEWAY, "ALPHA");
+        TestClient otherMember = servers.openSession(GATEWAY, "BETA");
+        var alpha = new Identity(List.of(new Principal("ALPHA", UserRole.MEMBER)), List.of(), new BitSet());
+        long startNs = servers.getTimeNs();
+        // The simulated clock stands still during a query, so the test charges one of 10 ms.
+        servers.getServer(servers.awaitLeader(GATEWAY))
+                .registry()
+                .getQueryBudget(alpha)
+                .chargeLoopTime(startNs - 10_000_000, startNs);
+        first.send(AdminCodec.encodeCall(1, new AdminRequest.GetHeldFunds("ALPHA")));
+        second.send(AdminCodec.encodeCall(1, new AdminRequest.GetHeldFunds("ALPHA")));
+        otherMember.send(AdminCodec.encodeCall(1, new AdminRequest.GetHeldFunds("BETA")));
+
+        otherMember.awaitFrame(new AdminReplyDecoder());
+        assertThat(first.hasUnreadRequests()).isTrue();
+        servers.runUntil(() -> !first.hasUnreadRequests());
+        assertThat(Duration.ofNanos(servers.getTimeNs() - startNs)).isEqualTo(Duration.ofMillis(400));
+        assertThat(second.hasUnreadRequests()).isTrue();
+        assertThat(second.awaitFrame(new AdminReplyDecoder()).status()).isEqualTo(AdminStatus.OK);
+    }
 
     @Test
     void floodOverManyConnectionsPutsOneWindowAheadOfAnotherMember() throws IOException {

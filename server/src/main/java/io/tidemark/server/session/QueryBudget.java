@@ -1,0 +1,34 @@
+package io.tidemark.server.session;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits one member's queries, over all its connections, to one at a time and to 2% of the event loop. A count would not
+ * do, because the cost of a query grows with the member's orders.
+ */
+final class QueryBudget {
+    private static final int LOOP_MICROS_PER_SECOND = 20_000;
+
+    private final RateLimiter loopTime = new RateLimiter(LOOP_MICROS_PER_SECOND);
+    private boolean isQueryRunning;
+
+    boolean canStartQuery(long nowNs) {
+        return !isQueryRunning && loopTime.isAvailable(nowNs);
+    }
+
+    void startQuery() {
+        isQueryRunning = true;
+    }
+
+    void chargeLoopTime(long startNs, long endNs) {
+        loopTime.charge(TimeUnit.NANOSECONDS.toMicros(endNs - startNs), endNs);
+    }
+
+    void finishQuery() {
+        isQueryRunning = false;
+    }
+
+    long getDeadlineNs(long nowNs) {
+        return loopTime.getDeadlineNs(nowNs);
+    }
+}
