@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class OutcomeUnknownException extends IOException {
     private static final long serialVersionUID = 1;
 
-    OutcomeUnknownException(String message, @Nullable Throwable cause) {
+    public OutcomeUnknownException(String message, @Nullable Throwable cause) {
         super("outcome unknown: " + message, cause);
     }
 }
