@@ -13,6 +13,9 @@ final class SessionOutput {
     private static final String SKIPPED_TYPES = "" + FIX44MsgTypes.Heartbeat + FIX44MsgTypes.TestRequest
             + FIX44MsgTypes.ResendRequest + FIX44MsgTypes.Logout + FIX44MsgTypes.Logon;
 
+    /** Bounds the retained messages that are read for one gap fill, and with that the work of one loop iteration. */
+    private static final int MAX_SKIPPED_COUNT = 32;
+
     private final MessageStore store;
     private final MessageFramer framer;
     private final FieldWriter gapFill = new FieldWriter();
@@ -78,10 +81,11 @@ final class SessionOutput {
         }
     }
 
-    /** Returns the first number of the range that is neither evicted nor administrative, or the range's end. */
+    /** Returns the number behind the evicted and administrative messages with which the range starts. */
     private long findGapEnd() {
         long seqNum = Math.max(resendSeqNum, Math.min(store.getFirstSeqNum(), resendEndSeqNum));
-        while (seqNum < resendEndSeqNum
+        long endSeqNum = Math.min(resendEndSeqNum, seqNum + MAX_SKIPPED_COUNT);
+        while (seqNum < endSeqNum
                 && SKIPPED_TYPES.indexOf(store.getMessage(seqNum).type()) >= 0) {
             seqNum++;
         }
