@@ -138,7 +138,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     /** Returns the length of the messages that other groups have not acknowledged. */
     public long getChannelBacklogBytes() {
-        return state.getChannels().getBacklogBytes();
+        return state.getChannels().getBacklogBytes() - channels.getUnloggedAckBytes();
     }
 
     public long getAppliedIndex() {

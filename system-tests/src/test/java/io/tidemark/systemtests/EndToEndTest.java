@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.client.core.NodeProbe;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.Reason;
@@ -53,6 +54,7 @@ class EndToEndTest {
         try (TestCluster cluster = TestCluster.start(directory, workload.exchange())) {
             NodeReport killedNode = cluster.awaitLeader("gateway-0");
             replayThroughFailover(cluster, workload.tape(), killedNode);
+            awaitEmptyChannels(cluster);
             assertStatusShowsStoppedNode(cluster, killedNode);
 
             IoUtil.delete(new File(killedNode.dataDirectory()), /* ignoreFailures= */ false);
@@ -94,6 +96,18 @@ class EndToEndTest {
             }
         }
         assertThat(sideCountsByTrade.values()).containsOnly(2);
+    }
+
+    /** A replay relies on this signal to know that no fill is under way. */
+    private static void awaitEmptyChannels(TestCluster cluster) throws Exception {
+        try (NodeProbe probe = cluster.getDirectory().openProbe()) {
+            TestCluster.waitUntil(
+                    "all four leaders report no backlog",
+                    () -> probe.queryLeaders(TestCluster.TIMEOUT).values().stream()
+                                    .filter(leader -> leader.channelBacklogBytes() == 0)
+                                    .count()
+                            == 4);
+        }
     }
 
     private static void assertStatusShowsStoppedNode(TestCluster cluster, NodeReport stoppedNode) {

@@ -28,6 +28,10 @@ final class ChannelLink {
         receiver = new ChannelReceiver(peerGroup, context);
     }
 
+    long getUnloggedAckBytes() {
+        return sender.getUnloggedAckBytes();
+    }
+
     /** Handles a packet from {@code source}, the latest known leader of the peer group. */
     void onPacket(PeerLeader source, ChannelPacket packet) {
         sender.onAck(packet.getAckPosition());

@@ -44,6 +44,10 @@ final class ChannelSender {
         nextPosition = Math.max(nextPosition, ackPosition);
     }
 
+    long getUnloggedAckBytes() {
+        return Math.max(0, ackPosition - backlog.getStartPosition());
+    }
+
     void rewind() {
         nextPosition = ackPosition;
     }

@@ -42,6 +42,17 @@ public final class ChannelTransport implements Network.Listener {
         return counters;
     }
 
+    /** Returns how much of the replicated backlog this leader knows to be acknowledged. */
+    public long getUnloggedAckBytes() {
+        long byteCount = 0;
+        for (ChannelLink link : links) {
+            if (link != null) {
+                byteCount += link.getUnloggedAckBytes();
+            }
+        }
+        return byteCount;
+    }
+
     /** Makes a leader find the leader of {@code group} without waiting for the first message to it. */
     public void openChannel(int group) {
         opened[group] = true;
