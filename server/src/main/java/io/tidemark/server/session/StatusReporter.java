@@ -1,6 +1,7 @@
 package io.tidemark.server.session;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.wire.NodeStatusEncoder;
 import io.tidemark.replication.Replica;
@@ -40,8 +41,8 @@ final class StatusReporter {
 
     void sendStatus(ClientOutput output, Identity identity) {
         Replica<?> replica = service.getReplica();
-        Counters counters =
-                identity.isMember() ? NO_COUNTERS : service.getView().getCounters();
+        boolean hasCounters = !identity.isMember() && service.getRole() == Role.GATEWAY;
+        Counters counters = hasCounters ? service.getView().getCounters() : NO_COUNTERS;
         long sliceHitCount = counters.getValue(Counters.SLICE_HITS);
         output.sendReply(output.beginReply(status)
                 .term(replica.getTerm())
