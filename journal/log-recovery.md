@@ -30,6 +30,7 @@ that term overwrites what the old leader has committed since.
 **Candidates deposed each other for ever.** Without split votes there seemed to be no need for any delay. Seeds 9 and 296 of
 the first 1,000 went through more than 4,000 terms in 10 s: each candidate granted the other's pre-vote, then won, appended
 one entry and was deposed. A candidate now refuses pre-votes for one election timeout, as a voter already did.
+After that fix seeds 0 to 19,999 passed.
 
 **Damage on all three disks would have been silent.** Each replica cuts its log at the damaged record, and the three then
 agree on the short log. That is outside the fault model, but the evidence is cheap: every record carries the commit index, so

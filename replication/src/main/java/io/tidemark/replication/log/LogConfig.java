@@ -12,7 +12,9 @@ import java.util.concurrent.TimeUnit;
  * @param bufferBytes the memory for recent entries, a power of two. It bounds how far a disk may lag
  * @param electionTimeoutNs how long a leader may be silent before it is replaced
  * @param pipelineDepth the largest number of uncommitted entries
- * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches
+ * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches.
+ *     Turning it off gains the faster of two answers, for 1.5 times the syncs and twice the packets, which pays only where
+ *     neither is scarce (journal/commit-pipeline.md)
  * @param preferredLeader the replica that campaigns first when the whole group starts
  * @param lostReplica the replica that an operator has declared lost, or {@link #NO_REPLICA}. Recovery does not wait for
  *     it. The declaration asserts that the other two disks are intact

@@ -9,17 +9,23 @@ final class FailureDetector {
     private static final int FIRST_CHECK_INTERVALS = 2;
 
     private final long intervalNs;
+    private final DelayHistory delays;
+    private long firstCheckNs = Long.MAX_VALUE;
     private long nextCheckNs;
     private int remainingCheckCount;
 
-    FailureDetector(long heartbeatIntervalNs, long nowNs) {
+    FailureDetector(long heartbeatIntervalNs, DelayHistory delays, long nowNs) {
         intervalNs = heartbeatIntervalNs;
+        this.delays = delays;
         recordContact(nowNs);
     }
 
     void recordContact(long nowNs) {
-        nextCheckNs = nowNs + FIRST_CHECK_INTERVALS * intervalNs;
-        remainingCheckCount = RaftContext.HEARTBEATS_PER_TIMEOUT - FIRST_CHECK_INTERVALS + 1;
+        int timeoutIntervalCount =
+                RaftContext.HEARTBEATS_PER_TIMEOUT + delays.recordContact(nowNs > firstCheckNs, nowNs);
+        firstCheckNs = nowNs + FIRST_CHECK_INTERVALS * intervalNs;
+        nextCheckNs = firstCheckNs;
+        remainingCheckCount = timeoutIntervalCount - FIRST_CHECK_INTERVALS + 1;
     }
 
     void recordFailure() {

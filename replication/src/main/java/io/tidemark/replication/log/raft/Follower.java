@@ -43,7 +43,7 @@ final class Follower {
         this.snapshotTransfer = snapshotTransfer;
         this.leader = leader;
         this.catchUpIndex = catchUpIndex;
-        failureDetector = new FailureDetector(context.heartbeatIntervalNs, nowNs);
+        failureDetector = new FailureDetector(context.heartbeatIntervalNs, context.delays, nowNs);
         nextResponseNs = nowNs;
     }
 

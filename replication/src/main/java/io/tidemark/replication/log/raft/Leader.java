@@ -31,7 +31,7 @@ final class Leader {
         this.applier = applier;
         this.snapshotTransfer = snapshotTransfer;
         pipeline = new Pipeline(context, nowNs);
-        quorumDetector = new FailureDetector(context.heartbeatIntervalNs, nowNs);
+        quorumDetector = new FailureDetector(context.heartbeatIntervalNs, context.delays, nowNs);
         // Groups with equal load must not all write their snapshots at the same time.
         long meanIntervalBytes = context.config.getSnapshotIntervalBytes();
         snapshotIntervalBytes = meanIntervalBytes / 2 + context.random.nextLong(meanIntervalBytes);

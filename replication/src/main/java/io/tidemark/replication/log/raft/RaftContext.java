@@ -17,6 +17,7 @@ final class RaftContext {
     final int[] peers;
     final LogConfig config;
     final long heartbeatIntervalNs;
+    final DelayHistory delays;
     final RandomGenerator random;
     final MessageSender sender;
     final TermStore terms;
@@ -29,6 +30,7 @@ final class RaftContext {
         self = NodeIds.getReplica(node);
         peers = new int[] {(self + 1) % NodeIds.REPLICA_COUNT, (self + 2) % NodeIds.REPLICA_COUNT};
         heartbeatIntervalNs = config.electionTimeoutNs() / HEARTBEATS_PER_TIMEOUT;
+        delays = new DelayHistory(heartbeatIntervalNs);
         random = environment.random();
         sender = new MessageSender(NodeIds.getGroup(node), environment.network());
         terms = new TermStore(environment.disk());

@@ -114,6 +114,22 @@ class RaftElectionTest {
     }
 
     @Test
+    void repeatedDelaysExtendTimeoutTemporarily() {
+        for (int pauseMs : new int[] {120, 120, 120, 120, 120, 120, 700}) {
+            group.getNode(0).pauseProcess();
+            group.runForMs(pauseMs);
+            group.getNode(0).resumeProcess();
+            group.runLoad(50, 100);
+        }
+        assertThat(group.getTerm()).isEqualTo(initialTerm);
+
+        group.runForMs(10_000);
+        group.getNode(0).pauseProcess();
+
+        assertThat(group.commitCommand()).isLessThan(370);
+    }
+
+    @Test
     void stallOfAllDisksCausesNoElection() {
         group.cluster.getNodes().forEach(node -> node.getDisk().setLatency(2_000_000_000, 2_000_000_000));
         group.runLoad(5000, 100);
