@@ -5,6 +5,7 @@ import io.tidemark.benchmarks.check.CheckCommand;
 import io.tidemark.benchmarks.correction.CorrectionCommand;
 import io.tidemark.benchmarks.fix.FixCommand;
 import io.tidemark.benchmarks.floor.FloorCommand;
+import io.tidemark.benchmarks.load.LoadCommand;
 import io.tidemark.benchmarks.peer.PeerCommand;
 import io.tidemark.cli.Tidemark;
 import picocli.CommandLine;
@@ -22,6 +23,7 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         usageHelpWidth = 100,
         subcommands = {
+            LoadCommand.class,
             CorrectionCommand.class,
             FixCommand.class,
             FloorCommand.class,

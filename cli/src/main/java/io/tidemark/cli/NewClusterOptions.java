@@ -16,7 +16,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
 /** The options that shape a new cluster's topology. */
-final class NewClusterOptions {
+public final class NewClusterOptions {
     @Option(
             names = "--base-port",
             paramLabel = "N",
@@ -38,7 +38,7 @@ final class NewClusterOptions {
             description = "A setting of the topology file's [tuning] table. Repeatable.")
     Map<String, String> settings = new LinkedHashMap<>();
 
-    ClusterPlan createPlan(Exchange exchange, List<String> hosts, boolean usesTls) {
+    public ClusterPlan createPlan(Exchange exchange, List<String> hosts, boolean usesTls) {
         return new ClusterPlan(
                 ClusterDirectory.selectLayout(exchange, shardCount),
                 hosts,

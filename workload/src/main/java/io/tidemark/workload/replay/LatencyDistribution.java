@@ -2,6 +2,7 @@ package io.tidemark.workload.replay;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.DataFormatException;
@@ -34,6 +35,13 @@ public final class LatencyDistribution {
                 .mapToLong(second -> second.getValueAtPercentile(99))
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns the median of the requests scheduled in the last second, which shows a backlog, or 0 if there are none. */
+    public long getLastSecondMedianUs() {
+        return histogramsBySecond.isEmpty()
+                ? 0
+                : getSecond(Collections.max(histogramsBySecond.keySet())).getValueAtPercentile(50);
     }
 
     /** Both times count from the start of the replay. A request belongs to the second in which it was scheduled. */

@@ -1,0 +1,19 @@
+package io.tidemark.benchmarks.load;
+
+import java.time.Duration;
+
+/**
+ * What the nodes did during a tape.
+ *
+ * @param coreCount the mean CPU use of the nodes that ran from its start to its end
+ * @param maxResidentBytes the largest peak RSS of a node
+ * @param changedLeaderCount the groups that ended in another term than they started in
+ * @param longestCorrection the longest of the correction passes that were sampled, one a second at each shard
+ * @param channelBacklogBytes the unacknowledged messages between groups when the tape ended
+ */
+public record ClusterFigures(
+        double coreCount,
+        long maxResidentBytes,
+        long changedLeaderCount,
+        Duration longestCorrection,
+        long channelBacklogBytes) {}

@@ -1,0 +1,39 @@
+package io.tidemark.benchmarks.load;
+
+import io.tidemark.cli.NewClusterOptions;
+import io.tidemark.cli.ReplaySchedule;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of every command that makes a {@link LoadRun}. */
+public final class LoadOptions {
+    @Option(
+            names = "--data",
+            paramLabel = "DIR",
+            description = "Where to create the run's temporary directory. It must be on a disk, not in memory.")
+    Path parentDirectory = Path.of("target");
+
+    @Mixin
+    NewClusterOptions cluster = new NewClusterOptions();
+
+    @Option(names = "--tls", description = "Use TLS on every connection.")
+    boolean usesTls;
+
+    @Option(
+            names = "--java-option",
+            paramLabel = "OPTION",
+            description = "A further JVM option for the nodes. Repeatable.")
+    List<String> javaOptions = new ArrayList<>();
+
+    @Mixin
+    ReplaySchedule schedule = new ReplaySchedule();
+
+    @Option(names = "--skip-audit", description = "Record no history and skip the audit. Such a run does not count.")
+    boolean skipsAudit;
+
+    @Option(names = "--keep", description = "Keep the temporary directory with the logs and the history.")
+    boolean keepsFiles;
+}
