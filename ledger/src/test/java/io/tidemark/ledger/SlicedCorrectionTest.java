@@ -10,7 +10,9 @@ import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TransferType;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,28 @@ class SlicedCorrectionTest {
 
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(exchange.getFunds("WIDE").requirement()).isEqualTo(ACCOUNT_COUNT * 100_00L);
+    }
+
+    @Test
+    void withdrawalIsDecidedAtATradePriceThatArrivedDuringItsRecall() {
+        exchange.executeTrade("S1", "X2", Side.BUY, 2, "100");
+        exchange.sendMark("X1", "99");
+        cluster.runFor(Duration.ofMillis(20));
+        cluster.cutChannel(1, cluster.layout.getShardGroup(0));
+        exchange.sendTransfer(0, 1, TransferType.WITHDRAW, 800_00);
+        exchange.sendOrder("L", "X2", Side.SELL, Effect.OPEN, 1, "99.5");
+        exchange.sendOrder("W0", "X2", Side.BUY, Effect.OPEN, 1, "99.5");
+        cluster.runFor(Duration.ofMillis(20));
+        assertThat(exchange.getFunds("SMALL").markedEquity())
+                .as("before the periodic pass")
+                .isEqualTo(1_000_00);
+
+        cluster.healChannels();
+        cluster.runFor(Duration.ofMillis(20));
+
+        assertThat(exchange.transferOutcomes)
+                .extracting(TestExchange.TransferOutcome::reason)
+                .containsExactly(Reason.INSUFFICIENT_FUNDS);
     }
 
     /** The first half of the accounts is long one lot of X1, and the second half is short one. */
