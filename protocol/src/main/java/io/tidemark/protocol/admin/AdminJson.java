@@ -74,6 +74,7 @@ public final class AdminJson {
             read(
                     write(new LedgerRequest.Submit("key", new Command.SetKillSwitch(Scope.MEMBER, "id", false))),
                     AdminRequest.class);
+            write(new Change(0, "actor", "key", "description", Change.Status.COMPLETED, ""));
             for (Class<?> command : Command.class.getPermittedSubclasses()) {
                 MAPPER.readerFor(command);
                 MAPPER.writerFor(command);
