@@ -15,7 +15,6 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.server.config.Topology;
-import io.tidemark.workload.history.HistoryRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,17 +98,19 @@ public final class ClusterAudit {
 
     private void readHistory(Path file) {
         try {
-            HistoryPipeline.readFile(file, List.of(history, this::countFalseRejects));
+            HistoryPipeline.readFile(
+                    file, List.of(history::addBatch, batch -> countFalseRejects(() -> falseRejects.addBatch(batch))));
+            countFalseRejects(falseRejects::awaitBatches);
         } catch (Violation violation) {
             throw violation.withLocation(file.toString());
         }
     }
 
     /** The counter assumes possible values. An impossible one is for the comparison with the logs to report. */
-    private void countFalseRejects(HistoryRow row) {
+    private void countFalseRejects(Runnable step) {
         try {
             if (countingFailure == null) {
-                falseRejects.accept(row);
+                step.run();
             }
         } catch (ArithmeticException | AssertionError failure) {
             countingFailure = failure;

@@ -1,6 +1,7 @@
 package io.tidemark.audit.history;
 
 import io.tidemark.audit.history.IdealExchange.Order;
+import io.tidemark.audit.promise.Tasks;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Effect;
@@ -10,11 +11,15 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -39,18 +44,26 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     private final Queue<Step> steps = new ArrayDeque<>();
     private final AccountOrders[] accounts;
     private final MemberCounters[] members;
-    private boolean isHistoryPartial;
+    private volatile boolean isHistoryPartial;
+
+    /** Applies the steps that the previous batch resolved. It alone uses the ideal exchange while it runs. */
+    private CompletableFuture<Void> applicationTask = CompletableFuture.completedFuture(null);
+
     private @Nullable HistoryRow firstUnusableDepositReject;
 
     /** A row, and its effect on the ideal exchange, which is null until a sent row is answered. */
     private static final class Step {
         final HistoryRow row;
 
+        /** A copy, which saves a cache miss when the step is applied. */
+        final long timeUs;
+
         @Nullable
         Runnable effect;
 
         Step(HistoryRow row) {
             this.row = row;
+            timeUs = row.timeUs();
         }
     }
 
@@ -78,12 +91,15 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         final Long2ObjectHashMap<ReceivedOrder> liveOrders = new Long2ObjectHashMap<>();
         long lastOrderId;
         long lastSequence;
+        long orderCount;
+
+        /** Of orders that an engine cancelled with {@code credit_unavailable}. */
+        long falseCancelCount;
     }
 
     private static final class MemberCounters {
         final UnansweredRequests<Step> transfers = new UnansweredRequests<>(step -> step.row);
         final LongHashSet appliedTransferIds = new LongHashSet();
-        long orderCount;
         long falseRejectCount;
         long contendedRejectCount;
     }
@@ -101,19 +117,27 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
 
     @Override
     public void accept(HistoryRow row) {
-        if (isHistoryPartial) {
-            return;
+        if (!isHistoryPartial) {
+            steps.add(createStep(row));
+            removeResolvedSteps().forEach(this::applyStep);
         }
-        Step step = new Step(row);
-        step.effect = switch (row.type()) {
-            case MARK -> createMarkEffect(row);
-            case DEPOSIT, WITHDRAW, DEPOSITED, WITHDRAWN, DEPOSIT_REJECTED, WITHDRAW_REJECTED -> addTransferStep(step);
-            default -> addOrderStep(step);
-        };
-        steps.add(step);
-        while (!steps.isEmpty() && steps.element().effect != null) {
-            applyStep(steps.remove());
+    }
+
+    /** Like {@link #accept} for each row. Answers are matched with their requests on several threads. Use only one of the two. */
+    public void addBatch(HistoryBatch batch) {
+        if (!isHistoryPartial) {
+            Step[] batchSteps = new Step[batch.getRowCount()];
+            batch.forEachByAccount((row, index) -> batchSteps[index] = createStep(row));
+            Collections.addAll(steps, batchSteps);
+            List<Step> resolvedSteps = removeResolvedSteps();
+            Tasks.awaitResult(applicationTask);
+            applicationTask = CompletableFuture.runAsync(() -> resolvedSteps.forEach(this::applyStep));
         }
+    }
+
+    /** Waits until the rows of {@link #addBatch} are applied as far as possible, and throws if that failed. */
+    public void awaitBatches() {
+        Tasks.awaitResult(applicationTask);
     }
 
     /**
@@ -121,24 +145,61 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
      * or orders that neither the exchange files nor its sent rows explain.
      */
     public Optional<FalseRejectReport> finish() {
+        awaitBatches();
         if (isHistoryPartial) {
             return Optional.empty();
         }
         while (!steps.isEmpty()) {
             applyStep(steps.remove());
         }
+        long[] orderCounts = new long[members.length];
+        long[] falseCancelCounts = new long[members.length];
+        for (int account = 0; account < accounts.length; account++) {
+            orderCounts[referenceData.getAccountMember(account)] += accounts[account].orderCount;
+            falseCancelCounts[referenceData.getAccountMember(account)] += accounts[account].falseCancelCount;
+        }
         Map<String, RejectCounts> countsByMember = new LinkedHashMap<>();
         for (int member = 0; member < members.length; member++) {
             MemberCounters counters = members[member];
             countsByMember.put(
                     referenceData.getMember(member).name(),
-                    new RejectCounts(counters.orderCount, counters.falseRejectCount, counters.contendedRejectCount));
+                    new RejectCounts(
+                            orderCounts[member],
+                            counters.falseRejectCount + falseCancelCounts[member],
+                            counters.contendedRejectCount));
         }
         return Optional.of(new FalseRejectReport(countsByMember, Optional.ofNullable(firstUnusableDepositReject)));
     }
 
+    /** Changes only the state of the row's account, or for a transfer that of its member. */
+    private Step createStep(HistoryRow row) {
+        Step step = new Step(row);
+        if (row.type().isOrderType()) {
+            step.effect = addOrderStep(step);
+        } else {
+            step.effect = row.type() == HistoryType.MARK ? createMarkEffect(row) : addTransferStep(step);
+        }
+        return step;
+    }
+
+    private List<Step> removeResolvedSteps() {
+        List<Step> resolvedSteps = new ArrayList<>();
+        while (!isHistoryPartial && !steps.isEmpty() && steps.element().effect != null) {
+            Step step = steps.remove();
+            if (step.effect != NO_EFFECT) {
+                resolvedSteps.add(step);
+            }
+        }
+        return resolvedSteps;
+    }
+
+    private Runnable markHistoryPartial() {
+        isHistoryPartial = true;
+        return NO_EFFECT;
+    }
+
     private void applyStep(Step step) {
-        ideal.setTime(step.row.timeUs());
+        ideal.setTime(step.timeUs);
         Objects.requireNonNullElse(step.effect, NO_EFFECT).run();
     }
 
@@ -172,26 +233,24 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         int account = referenceData.findAccount(row.account());
         boolean hasSequence = row.sequence() != HistoryRow.ABSENT;
         if (account == ReferenceData.NOT_FOUND) {
-            isHistoryPartial |= hasSequence;
-            return NO_EFFECT;
+            return hasSequence ? markHistoryPartial() : NO_EFFECT;
         }
         AccountOrders orders = accounts[account];
         if (row.type().isSent()) {
-            getCounters(account).orderCount += row.type() == HistoryType.NEW ? 1 : 0;
+            orders.orderCount += row.type() == HistoryType.NEW ? 1 : 0;
             orders.requests.add(step);
             return null;
         }
-        isHistoryPartial |= hasSequence && row.sequence() != ++orders.lastSequence;
+        if (hasSequence && row.sequence() != ++orders.lastSequence) {
+            return markHistoryPartial();
+        }
         Step request = orders.requests.removeAnswered(row);
         if (request != null) {
             request.effect = NO_EFFECT;
         }
         ReceivedOrder received = orders.liveOrders.get(row.orderId());
-        if (isHistoryPartial) {
-            return NO_EFFECT;
-        } else if (row.type() == HistoryType.ACCEPTED || row.type() == HistoryType.REJECTED) {
-            isHistoryPartial = request == null;
-            return request == null ? NO_EFFECT : resolveNewOrder(account, request, row);
+        if (row.type() == HistoryType.ACCEPTED || row.type() == HistoryType.REJECTED) {
+            return request == null ? markHistoryPartial() : resolveNewOrder(account, request, row);
         }
         return received == null ? NO_EFFECT : resolveOrderChange(received, request, row);
     }
@@ -237,7 +296,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
             }
             case CANCELLED -> {
                 endOrder(received, row.orderId());
-                getCounters(order.account).falseRejectCount += row.reason() == Reason.CREDIT_UNAVAILABLE ? 1 : 0;
+                accounts[order.account].falseCancelCount += row.reason() == Reason.CREDIT_UNAVAILABLE ? 1 : 0;
                 return received.iocStep != null
                         ? NO_EFFECT
                         : backdateEffect(request, () -> ideal.removeLots(order, row.quantity()));

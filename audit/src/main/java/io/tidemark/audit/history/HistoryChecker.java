@@ -16,6 +16,9 @@ import io.tidemark.workload.history.HistoryType;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -25,14 +28,14 @@ import org.jspecify.annotations.Nullable;
 /** Checks a client history row by row, without the logs. {@link #accept} throws a {@link Violation}. Not thread-safe. */
 public final class HistoryChecker implements Consumer<HistoryRow> {
     private final ReferenceData referenceData;
-    private final Map<String, AccountHistory> accounts = new LinkedHashMap<>();
+    private final Map<String, AccountHistory> accounts = new ConcurrentHashMap<>();
     private final Map<String, UnansweredRequests<HistoryRow>> transfersByMember = new HashMap<>();
     private final Map<TransferKey, Long> transferredCents = new LinkedHashMap<>();
     private final Long2ObjectHashMap<HistoryRow> oneSidedTrades = new Long2ObjectHashMap<>();
     private final LongHashSet completeTradeIds = new LongHashSet();
-    private long eventCount;
+    private final LongAdder eventCount = new LongAdder();
+    private final LongAdder unansweredCount = new LongAdder();
     private long markCount;
-    private long unansweredCount;
 
     private static final class AccountHistory {
         final UnansweredRequests<HistoryRow> requests = new UnansweredRequests<>(Function.identity());
@@ -47,24 +50,29 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
 
     @Override
     public void accept(HistoryRow row) {
-        switch (row.type()) {
-            case MARK -> markCount++;
-            case DEPOSIT, WITHDRAW, DEPOSITED, WITHDRAWN, DEPOSIT_REJECTED, WITHDRAW_REJECTED -> addTransferRow(row);
-            default -> addOrderRow(row);
+        addRow(row);
+        if (row.type() == HistoryType.FILLED) {
+            addTradeSide(row);
         }
     }
 
+    /** Like {@link #accept} for each row, on several threads. */
+    public void addBatch(HistoryBatch batch) {
+        batch.forEachByAccount((row, index) -> addRow(row));
+        batch.getFills().forEach(this::addTradeSide);
+    }
+
     public long getUnansweredCount() {
-        return unansweredCount;
+        return unansweredCount.sum();
     }
 
     public Activity getActivity() {
-        return new Activity(eventCount, transferredCents.size(), markCount);
+        return new Activity(eventCount.sum(), transferredCents.size(), markCount);
     }
 
     /** Checks that the logs contain every event and every transfer that the clients were told of. */
     public void checkAgainstLogs(ClusterChecker logs) {
-        accounts.forEach((name, account) -> {
+        new TreeMap<>(accounts).forEach((name, account) -> {
             if (account.events != null) {
                 account.events.checkAgainstLog(logs.getEventStream(name));
             }
@@ -77,6 +85,16 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
                                 + Money.format(cents));
             }
         });
+    }
+
+    private void addRow(HistoryRow row) {
+        if (row.type().isOrderType()) {
+            addOrderRow(row);
+        } else if (row.type() == HistoryType.MARK) {
+            markCount++;
+        } else {
+            addTransferRow(row);
+        }
     }
 
     private void addTransferRow(HistoryRow row) {
@@ -105,12 +123,17 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         if (account.events == null) {
             account.events = new EventStream(row.account(), Math.max(1, row.sequence()), row.sequence() <= 1);
         }
-        OrderEvent event = OrderEvent.fromRow(row, ReferenceData.NOT_FOUND, referenceData.findContract(row.contract()));
-        account.events.addEvent(event);
-        eventCount++;
-        if (row.type() == HistoryType.FILLED && !tryAddTradeSide(row)) {
-            throw account.events.createViolation(
-                    Promise.EXACTLY_ONCE, event, "repeats or contradicts an earlier fill of trade " + row.tradeId());
+        account.events.addEvent(
+                OrderEvent.fromRow(row, ReferenceData.NOT_FOUND, referenceData.findContract(row.contract())));
+        eventCount.increment();
+    }
+
+    private void addTradeSide(HistoryRow fill) {
+        if (!tryAddTradeSide(fill)) {
+            throw new Violation(
+                    Promise.EXACTLY_ONCE,
+                    "event %d of account %s (filled, order %d) repeats or contradicts an earlier fill of trade %d"
+                            .formatted(fill.sequence(), fill.account(), fill.orderId(), fill.tradeId()));
         }
     }
 
@@ -118,9 +141,9 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     private void matchRequest(UnansweredRequests<HistoryRow> requests, HistoryRow row) {
         if (row.type().isSent()) {
             requests.add(row);
-            unansweredCount++;
+            unansweredCount.increment();
         } else if (requests.removeAnswered(row) != null) {
-            unansweredCount--;
+            unansweredCount.decrement();
         } else if (row.scheduledUs() != HistoryRow.ABSENT
                 && (row.type() == HistoryType.ACCEPTED || row.type() == HistoryType.REPLACED)) {
             throw new Violation(

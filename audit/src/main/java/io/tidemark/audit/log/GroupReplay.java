@@ -13,6 +13,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -162,14 +163,24 @@ final class GroupReplay {
         for (ReplicaLog log : logs) {
             if (log != reference
                     && log.covers(reference.entryIndex)
-                    && (log.entryIndex != reference.entryIndex
-                            || !log.getPayload().equals(payload))) {
+                    && (log.entryIndex != reference.entryIndex || !hasEqualBytes(log.getPayload(), payload))) {
                 throw new Violation(
                         Promise.DURABILITY,
                         "%s and %s have committed different entries at index %d"
                                 .formatted(reference.name, log.name, reference.entryIndex));
             }
         }
+    }
+
+    /** Agrona's {@code equals} compares one byte at a time, which took a third of the replay. */
+    private static boolean hasEqualBytes(UnsafeBuffer first, UnsafeBuffer second) {
+        return Arrays.equals(copyBytes(first), copyBytes(second));
+    }
+
+    private static byte[] copyBytes(UnsafeBuffer buffer) {
+        byte[] bytes = new byte[buffer.capacity()];
+        buffer.getBytes(0, bytes);
+        return bytes;
     }
 
     /** Compares the replayed state with the snapshots that replicas took before the entry {@code nextIndex}. */

@@ -48,7 +48,10 @@ public final class CsvReader {
     private final RowBuffer row = new RowBuffer();
     private final Iterator<RowBuffer> rows;
 
-    private CsvReader(Path file, InputStream input, List<String> requiredColumns) throws IOException {
+    /** The number of lines of the file that precede this reader's input. */
+    private final long precedingLineCount;
+
+    CsvReader(Path file, InputStream input, List<String> requiredColumns) throws IOException {
         this.file = file;
         byte[] prefix = input.readNBytes(CsvHeader.MAX_PREFIX_LENGTH);
         header = CsvHeader.locate(prefix, requiredColumns);
@@ -57,22 +60,46 @@ public final class CsvReader {
             throw createError(
                     file, header.lineNumber(), "the header has no column " + String.join(", ", missingColumns));
         }
+        precedingLineCount = 0;
         numberParser = new NumberParser(header.separator());
         var wholeInput =
                 new BufferedInputStream(new SequenceInputStream(new ByteArrayInputStream(prefix), input), BUFFER_SIZE);
         rows = CsvHeader.parseRows(wholeInput, header.separator(), row);
     }
 
+    private CsvReader(Path file, CsvHeader header, byte[] block, long precedingLineCount) {
+        this.file = file;
+        this.header = header;
+        this.precedingLineCount = precedingLineCount;
+        numberParser = new NumberParser(header.separator());
+        rows = CsvHeader.parseRows(new ByteArrayInputStream(block), header.separator(), row);
+    }
+
     /** Opens {@code file}, checks that it has {@code requiredColumns}, passes it to {@code body} and closes it. */
     public static void read(Path file, List<String> requiredColumns, Consumer<CsvReader> body) {
+        readStream(file, input -> body.accept(new CsvReader(file, input, requiredColumns)));
+    }
+
+    @FunctionalInterface
+    interface StreamConsumer {
+        void accept(InputStream input) throws IOException;
+    }
+
+    /** Passes the decompressed contents of {@code file} to {@code body}. */
+    static void readStream(Path file, StreamConsumer body) {
         try (InputStream stored = Files.newInputStream(file);
                 InputStream input = isCompressed(file) ? new GZIPInputStream(stored, BUFFER_SIZE) : stored) {
-            body.accept(new CsvReader(file, input, requiredColumns));
+            body.accept(input);
         } catch (NoSuchFileException error) {
             throw new InvalidInputException(file + ": no such file", error);
         } catch (IOException error) {
             throw new InvalidInputException(file + ": cannot be read: " + error, error);
         }
+    }
+
+    /** Returns a reader of later lines of the same file. */
+    CsvReader openBlock(byte[] block, long precedingLineCount) {
+        return new CsvReader(file, header, block, precedingLineCount);
     }
 
     /** Returns an error in the form {@code FILE:LINE: problem}. */
@@ -103,7 +130,7 @@ public final class CsvReader {
     }
 
     public long getLineNumber() {
-        return row.getLineNumber();
+        return precedingLineCount + row.getLineNumber();
     }
 
     /** Returns the column with the lower-case {@code name}. One that the file lacks is empty in every row. */

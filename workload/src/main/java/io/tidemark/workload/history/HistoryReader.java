@@ -4,6 +4,7 @@ import io.tidemark.margin.Bounds;
 import io.tidemark.margin.NameTable;
 import io.tidemark.margin.csv.CsvReader;
 import io.tidemark.margin.csv.CsvReader.Column;
+import io.tidemark.margin.csv.ParallelCsvReader;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Streams the rows of a history file. Equal names share one {@code String}. */
 public final class HistoryReader {
@@ -38,6 +40,23 @@ public final class HistoryReader {
             HistoryReader reader = new HistoryReader(csv);
             csv.forEachRow(() -> consumer.accept(reader.readRow()));
         });
+    }
+
+    /** Like {@link #read}, but parses on several threads. {@code consumer} runs on the calling thread, in file order. */
+    public static void readBatches(Path file, Consumer<List<HistoryRow>> consumer) {
+        readBatches(file, Function.identity(), consumer);
+    }
+
+    /** Like {@link #readBatches(Path, Consumer)}, and applies {@code mapper} to each batch on the thread that parsed it. */
+    public static <T> void readBatches(Path file, Function<List<HistoryRow>, T> mapper, Consumer<T> consumer) {
+        ParallelCsvReader.read(file, HistoryWriter.COLUMNS, mapper.compose(HistoryReader::readRows), consumer);
+    }
+
+    private static List<HistoryRow> readRows(CsvReader csv) {
+        List<HistoryRow> rows = new ArrayList<>();
+        HistoryReader reader = new HistoryReader(csv);
+        csv.forEachRow(() -> rows.add(reader.readRow()));
+        return rows;
     }
 
     /** Reads the fields in the order of {@link HistoryWriter#COLUMNS}. */

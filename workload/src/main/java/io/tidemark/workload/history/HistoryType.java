@@ -27,6 +27,14 @@ public enum HistoryType {
         return compareTo(MARK) <= 0;
     }
 
+    /** Returns whether a row of this type belongs to an account, unlike a transfer or a mark. */
+    public boolean isOrderType() {
+        return switch (this) {
+            case MARK, DEPOSIT, WITHDRAW, DEPOSITED, WITHDRAWN, DEPOSIT_REJECTED, WITHDRAW_REJECTED -> false;
+            default -> true;
+        };
+    }
+
     /** Returns the {@code direction} column. */
     public String getDirection() {
         return isSent() ? "sent" : "received";

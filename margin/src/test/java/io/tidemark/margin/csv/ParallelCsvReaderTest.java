@@ -1,0 +1,57 @@
+package io.tidemark.margin.csv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.base.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ParallelCsvReaderTest {
+    private static final String PADDING = "x".repeat(1_000);
+    private static final int ROW_COUNT = 3 * ParallelCsvReader.BLOCK_SIZE / PADDING.length();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void rowsOfAllBlocksArriveOnceAndInOrder() throws IOException {
+        assertThat(readIds(writeFile(ROW_COUNT + ",unterminated")))
+                .isEqualTo(IntStream.rangeClosed(0, ROW_COUNT).boxed().toList());
+    }
+
+    @Test
+    void errorInLaterBlockNamesItsLineInTheFile() throws IOException {
+        Path file = writeFile("one,\n");
+
+        assertThatThrownBy(() -> readIds(file))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageStartingWith(file + ":" + (ROW_COUNT + 2) + ": id");
+    }
+
+    private Path writeFile(String lastRow) throws IOException {
+        String text = IntStream.range(0, ROW_COUNT)
+                .mapToObj(id -> id + "," + PADDING + "\r\n")
+                .collect(Collectors.joining("", "id,text\r\n", lastRow));
+        return Files.writeString(directory.resolve("rows.csv"), text);
+    }
+
+    private static List<Integer> readIds(Path file) {
+        List<Integer> ids = new ArrayList<>();
+        ParallelCsvReader.read(file, List.of("id"), ParallelCsvReaderTest::parseIds, ids::addAll);
+        return ids;
+    }
+
+    private static List<Integer> parseIds(CsvReader csv) {
+        List<Integer> ids = new ArrayList<>();
+        csv.forEachRow(() -> ids.add(csv.getColumn("id").getInt()));
+        return ids;
+    }
+}
