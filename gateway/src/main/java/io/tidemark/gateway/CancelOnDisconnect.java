@@ -5,7 +5,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
@@ -17,15 +19,24 @@ import java.util.concurrent.TimeUnit;
 final class CancelOnDisconnect {
     static final long GRACE_PERIOD_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** The pause after a scan, for each order in it, so that a client that keeps reconnecting cannot occupy the gateway. */
+    static final long SCAN_PAUSE_PER_ORDER_NS = 500;
+
+    private final OrderTable orders;
     private final Cancellations cancellations;
     private final Set<Long> connectedClients = new TreeSet<>();
 
     /** Clients that were connected to an earlier leader. */
     private final Set<Long> missingClients = new TreeSet<>();
 
-    private long graceEndNs;
+    /** The clients whose orders the next scan cancels, each with {@link OrderTable#getKeyBound} at its disconnect. */
+    private final Map<Long, Long> keyBoundsByClient = new TreeMap<>();
 
-    CancelOnDisconnect(Cancellations cancellations) {
+    private long graceEndNs;
+    private long nextScanTimeNs;
+
+    CancelOnDisconnect(OrderTable orders, Cancellations cancellations) {
+        this.orders = orders;
         this.cancellations = cancellations;
     }
 
@@ -36,7 +47,7 @@ final class CancelOnDisconnect {
 
     void onDisconnected(long clientId) {
         if (connectedClients.remove(clientId) || missingClients.remove(clientId)) {
-            cancellations.cancelDisconnectedClient(clientId);
+            scheduleCancels(clientId);
         }
     }
 
@@ -47,18 +58,31 @@ final class CancelOnDisconnect {
     }
 
     void endEntry(long nowNs) {
-        if (nowNs >= getNextDeadlineNs()) {
-            missingClients.forEach(cancellations::cancelDisconnectedClient);
+        if (!missingClients.isEmpty() && nowNs >= graceEndNs) {
+            missingClients.forEach(this::scheduleCancels);
             missingClients.clear();
+        }
+        if (!keyBoundsByClient.isEmpty() && nowNs >= nextScanTimeNs) {
+            cancellations.cancelDisconnectedClients(keyBoundsByClient);
+            keyBoundsByClient.clear();
+            nextScanTimeNs = nowNs + orders.getOrderCount() * SCAN_PAUSE_PER_ORDER_NS;
         }
     }
 
     long getNextDeadlineNs() {
-        return missingClients.isEmpty() ? StateMachine.NO_DEADLINE : graceEndNs;
+        return Math.min(
+                missingClients.isEmpty() ? StateMachine.NO_DEADLINE : graceEndNs,
+                keyBoundsByClient.isEmpty() ? StateMachine.NO_DEADLINE : nextScanTimeNs);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(graceEndNs);
+        output.writeLong(nextScanTimeNs);
+        output.writeInt(keyBoundsByClient.size());
+        for (Map.Entry<Long, Long> entry : keyBoundsByClient.entrySet()) {
+            output.writeLong(entry.getKey());
+            output.writeLong(entry.getValue());
+        }
         for (Set<Long> clients : List.of(connectedClients, missingClients)) {
             output.writeInt(clients.size());
             for (long clientId : clients) {
@@ -69,10 +93,19 @@ final class CancelOnDisconnect {
 
     void readSnapshot(DataInput input) throws IOException {
         graceEndNs = input.readLong();
+        nextScanTimeNs = input.readLong();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            keyBoundsByClient.put(input.readLong(), input.readLong());
+        }
         for (Set<Long> clients : List.of(connectedClients, missingClients)) {
             for (int remaining = input.readInt(); remaining > 0; remaining--) {
                 clients.add(input.readLong());
             }
         }
+    }
+
+    private void scheduleCancels(long clientId) {
+        cancellations.rejectParkedRequests(clientId);
+        keyBoundsByClient.put(clientId, orders.getKeyBound());
     }
 }

@@ -4,6 +4,8 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.Reason;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Selects the orders to cancel. A cancel needs neither credit nor a lease, and never waits in a queue. */
 final class Cancellations {
@@ -11,7 +13,7 @@ final class Cancellations {
     /** Selects live and parked orders. */
     @FunctionalInterface
     interface OrderFilter {
-        boolean matches(AccountState account, long clientId, int contract, boolean isBuy);
+        boolean matches(AccountState account, int contract, boolean isBuy);
     }
 
     private final AccountTable accounts;
@@ -57,13 +59,22 @@ final class Cancellations {
     }
 
     void cancelBlockedAccounts() {
-        cancelAll(orders.listOrders(), (account, clientId, contract, isBuy) -> account.isBlocked, Reason.KILL_SWITCH);
+        cancelAll(orders.listOrders(), (account, contract, isBuy) -> account.isBlocked, Reason.KILL_SWITCH);
     }
 
-    /** Cancels the orders that the client entered. */
-    void cancelDisconnectedClient(long disconnectedId) {
-        OrderFilter filter = (account, clientId, contract, isBuy) -> clientId == disconnectedId;
-        cancelAll(orders.listOrders(), filter, Reason.DISCONNECTED);
+    void rejectParkedRequests(long disconnectedClientId) {
+        parkedRequests.rejectAll((account, request) -> request.clientId == disconnectedClientId, Reason.DISCONNECTED);
+    }
+
+    /** Cancels the orders that each client entered, if their keys are below that client's bound. */
+    void cancelDisconnectedClients(Map<Long, Long> keyBoundsByClient) {
+        Long2LongHashMap keyBounds = new Long2LongHashMap(/* missingValue= */ 0);
+        keyBounds.putAll(keyBoundsByClient);
+        for (Order order : orders.listOrders()) {
+            if (order.key < keyBounds.get(order.clientId)) {
+                lifecycle.requestRemoval(order, Reason.DISCONNECTED);
+            }
+        }
     }
 
     /**
@@ -97,12 +108,12 @@ final class Cancellations {
     }
 
     private boolean matchesOrder(OrderFilter filter, Order order) {
-        return filter.matches(accounts.getAccount(order.account), order.clientId, order.contract, order.isBuy);
+        return filter.matches(accounts.getAccount(order.account), order.contract, order.isBuy);
     }
 
     private boolean matchesRequest(OrderFilter filter, AccountState account, Request request) {
         if (!request.isReplace) {
-            return filter.matches(account, request.clientId, request.contract, request.isBuy);
+            return filter.matches(account, request.contract, request.isBuy);
         }
         Order order = orders.find(account.index, request.orderId);
         return order != null && matchesOrder(filter, order);

@@ -116,7 +116,7 @@ public final class Gateway implements StateMachine {
         parkedRequests = new ParkedRequests(admission, credit, policy.parkTimeoutNs());
         cancellations = new Cancellations(accounts, orders, pendingRequests, parkedRequests, lifecycle, events);
         massCancels = new MassCancels(accounts, contracts, orders, cancellations);
-        cancelOnDisconnect = new CancelOnDisconnect(cancellations);
+        cancelOnDisconnect = new CancelOnDisconnect(orders, cancellations);
         dispatcher = new RequestDispatcher(
                 deduplicator,
                 new Prefetcher(accounts, orders),

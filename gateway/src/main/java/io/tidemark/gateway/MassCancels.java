@@ -53,7 +53,7 @@ final class MassCancels {
                 + orders.getUsedSlotCount() * CHARGE_PER_SLOT_NS
                 + member.orderCount * CHARGE_PER_ORDER_NS;
         member.massCancelChargeEndNs = Math.max(member.massCancelChargeEndNs, nowNs) + chargeNs;
-        Cancellations.OrderFilter filter = (account, clientId, contract, isBuy) -> account.member == member
+        Cancellations.OrderFilter filter = (account, contract, isBuy) -> account.member == member
                 && (selectedAccount == OrderEntry.ALL || account.index == selectedAccount)
                 && (selectedContract == OrderEntry.ALL || contract == selectedContract)
                 && selectedSide != (isBuy ? Side.SELL : Side.BUY);

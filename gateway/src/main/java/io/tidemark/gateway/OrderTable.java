@@ -62,6 +62,11 @@ final class OrderTable {
         return highestUsedSlot;
     }
 
+    /** Returns a value above the keys of all orders so far, and below those of all later ones. */
+    long getKeyBound() {
+        return (lastOrderNumber + 1) << SLOT_BITS;
+    }
+
     boolean isFull() {
         return orderCount == MAX_ORDER_COUNT;
     }

@@ -143,7 +143,7 @@ class CancellationsTest extends GatewayFixture {
         clientId = 2 * CLIENT_ID;
         sendOrder(ACCOUNT, 3, 1, 100);
 
-        applyCommand(Messages.encode(new ClientDisconnectedEncoder(), command -> command.clientId(CLIENT_ID)));
+        disconnectClient();
         runEngine();
 
         expectEvents("accepted 3 x1 10.00", "rejected 2 disconnected", "cancelled 1 x1 10.00 disconnected");
@@ -174,6 +174,28 @@ class CancellationsTest extends GatewayFixture {
         runEngine();
 
         expectEvents();
+    }
+
+    @Test
+    void disconnectRightAfterAScanWaitsAndSparesTheOrdersOfTheNextConnection() {
+        connectClient();
+        placeOrder(ACCOUNT, 1, 1, 100);
+        disconnectClient();
+        connectClient();
+        placeOrder(ACCOUNT, 2, 1, 100);
+        disconnectClient();
+        connectClient();
+        placeOrder(ACCOUNT, 3, 1, 100);
+        assertThat(engine.listUnreadTemplateIds()).hasSize(1);
+
+        advanceTime(Duration.ofNanos(CancelOnDisconnect.SCAN_PAUSE_PER_ORDER_NS));
+        runEngine();
+
+        expectEvents("cancelled 1 x1 10.00 disconnected", "cancelled 2 x1 10.00 disconnected");
+    }
+
+    private void disconnectClient() {
+        applyCommand(Messages.encode(new ClientDisconnectedEncoder(), command -> command.clientId(CLIENT_ID)));
     }
 
     private void connectClient() {

@@ -70,12 +70,17 @@ final class OrderRequests {
     }
 
     void onNewOrder(FixSession session, InboundMessage message) throws InvalidFieldException {
-        FixOrder order = readOrder(message, message.getId(FIX44Tags.Account));
+        String accountName = message.getId(FIX44Tags.Account);
+        int account = findAccount(session, accountName);
+        FixOrder order = readOrder(
+                message,
+                account == ReferenceData.NOT_FOUND
+                        ? accountName
+                        : orderEntry.getReferenceData().getAccountName(account));
         order.quantity = message.getDecimal(FIX44Tags.OrderQty, 0);
         order.price = readPrice(message);
         TimeInForce timeInForce = readTimeInForce(message);
         Effect effect = readEffect(message);
-        int account = findAccount(session, order.account);
 
         FixOrder earlierOrder = findDuplicate(session, order.clOrdId);
         if (earlierOrder != null && message.getFlag(FIX44Tags.PossResend)) {
@@ -193,11 +198,17 @@ final class OrderRequests {
         return isUsable ? account : ReferenceData.NOT_FOUND;
     }
 
-    private static FixOrder readOrder(InboundMessage message, String account) throws InvalidFieldException {
+    /** An order shares its names with the reference data, because the collector copies every object that it retains. */
+    private FixOrder readOrder(InboundMessage message, String account) throws InvalidFieldException {
+        ReferenceData referenceData = orderEntry.getReferenceData();
+        String symbol = message.getId(FIX44Tags.Symbol);
+        int contract = referenceData.findContract(symbol);
         return new FixOrder(
                 message.getId(FIX44Tags.ClOrdID),
                 account,
-                message.getId(FIX44Tags.Symbol),
+                contract == ReferenceData.NOT_FOUND
+                        ? symbol
+                        : referenceData.getContract(contract).name(),
                 message.getChoice(FIX44Tags.Side, SIDES));
     }
 
