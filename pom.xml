@@ -22,6 +22,7 @@
     <module>audit</module>
     <module>simulation</module>
     <module>model</module>
+    <module>verifier</module>
     <module>cli</module>
     <module>benchmarks</module>
     <module>system-tests</module>

@@ -30,6 +30,7 @@ class ModuleDependencyTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
             protocol    | protocol
+            verifier    | verifier
             margin      | protocol
             escrow      | protocol margin
             replication | protocol

@@ -1,0 +1,89 @@
+package io.tidemark.verifier;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+
+/** One line of a CSV file as the tools write it: commas, no quotes and a header row. */
+record CsvRow(Map<String, Integer> columnIndexes, List<String> fields) {
+    /** Streams the rows of {@code file}, which is gzip if its name ends in {@code .gz}. */
+    static void readFile(Path file, Consumer<CsvRow> consumer) throws IOException {
+        try (InputStream bytes = Files.newInputStream(file);
+                var reader = new BufferedReader(new InputStreamReader(
+                        file.toString().endsWith(".gz") ? new GZIPInputStream(bytes, 1 << 16) : bytes,
+                        StandardCharsets.UTF_8))) {
+            Map<String, Integer> columnIndexes = new HashMap<>();
+            long lineNumber = 0;
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                List<String> fields = Arrays.asList(line.split(",", -1));
+                if (++lineNumber == 1) {
+                    fields.forEach(column -> columnIndexes.put(column, columnIndexes.size()));
+                    continue;
+                }
+                try {
+                    consumer.accept(new CsvRow(columnIndexes, fields));
+                } catch (IllegalArgumentException | ArithmeticException error) {
+                    throw new IOException(file + ":" + lineNumber + ": " + error.getMessage(), error);
+                }
+            }
+        }
+    }
+
+    String getText(String column) {
+        int index = columnIndexes.getOrDefault(column, fields.size());
+        if (index >= fields.size()) {
+            throw new IllegalArgumentException("column " + column + " is missing");
+        }
+        return fields.get(index);
+    }
+
+    /** Returns 0 for an empty field. */
+    long getLong(String column) {
+        String text = getText(column);
+        return text.isEmpty() ? 0 : Long.parseLong(text);
+    }
+
+    BigDecimal getDecimal(String column) {
+        return findDecimal(column).orElseThrow(() -> new IllegalArgumentException("column " + column + " is empty"));
+    }
+
+    /** Equal numbers give equal results, whatever their trailing zeros. */
+    Optional<BigDecimal> findDecimal(String column) {
+        String text = getText(column);
+        return text.isEmpty() ? Optional.empty() : Optional.of(new BigDecimal(text).stripTrailingZeros());
+    }
+
+    long getCents(String column) {
+        return getDecimal(column).movePointRight(2).longValueExact();
+    }
+
+    /** Returns the entry of {@code table} that {@code column} names. */
+    <T> T resolveName(String column, Map<String, T> table) {
+        T value = table.get(getText(column));
+        if (value == null) {
+            throw new IllegalArgumentException(column + " '" + getText(column) + "' is not in the exchange directory");
+        }
+        return value;
+    }
+
+    boolean hasText(String column, String expected) {
+        return getText(column).equals(expected);
+    }
+
+    @Override
+    public String toString() {
+        return String.join(",", fields);
+    }
+}

@@ -1,0 +1,227 @@
+package io.tidemark.verifier;
+
+import io.tidemark.verifier.ExchangeFiles.Contract;
+import io.tidemark.verifier.ExchangeFiles.Position;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Follows the orders and positions of each account in the order of its events, and checks each event against them. */
+final class OrderCheck {
+    private static final class AccountState {
+        final Map<Long, LiveOrder> liveOrders = new HashMap<>();
+        long lastSequence;
+        long lastAcceptedOrderId;
+    }
+
+    private final ExchangeFiles exchange;
+    private final Trades trades;
+    private final CreditCheck credit;
+    private final Findings findings;
+    private final Map<String, AccountState> accounts = new HashMap<>();
+    private final Map<Position, Long> heldLots;
+    private final Map<Position, Long> closingLots = new HashMap<>();
+
+    OrderCheck(ExchangeFiles exchange, Trades trades, CreditCheck credit, Findings findings) {
+        this.exchange = exchange;
+        this.trades = trades;
+        this.credit = credit;
+        this.findings = findings;
+        heldLots = new HashMap<>(exchange.carriedLots);
+    }
+
+    Map<Position, Long> getHeldLots() {
+        return heldLots;
+    }
+
+    Stream<LiveOrder> streamLiveOrders() {
+        return accounts.values().stream().flatMap(account -> account.liveOrders.values().stream());
+    }
+
+    /** {@code request} is what {@code event} answers, or the event itself if it is unsolicited. */
+    void addEvent(CsvRow event, CsvRow request) {
+        AccountState account = getAccount(event);
+        long orderId = event.getLong("order_id");
+        LiveOrder order = account.liveOrders.get(orderId);
+        String type = event.getText("type");
+        if (type.equals("accepted")) {
+            acceptOrder(account, event, request);
+        } else if (type.endsWith("rejected")) {
+            findings.checkRule(
+                    Promise.DURABILITY,
+                    order == null || !event.hasText("reason", "unknown_order"),
+                    "an accepted order is known until it ends",
+                    event);
+        } else {
+            findings.checkRule(Promise.EVENT_ORDER, order != null, "the order is accepted and has not ended", event);
+            if (order != null) {
+                switch (type) {
+                    case "replaced" -> replaceOrder(order, event, request);
+                    case "filled" -> fillOrder(order, event);
+                    default -> cancelOrder(order, event, request);
+                }
+                if (order.openLots == 0) {
+                    account.liveOrders.remove(orderId);
+                }
+            }
+        }
+    }
+
+    void checkSequence(CsvRow event) {
+        AccountState account = getAccount(event);
+        long sequence = event.getLong("sequence");
+        findings.checkRule(
+                Promise.EVENT_ORDER,
+                sequence == account.lastSequence + 1,
+                "sequence counts from 1 without a gap",
+                event);
+        account.lastSequence = sequence;
+    }
+
+    /** Ends the history. The live orders keep their reservations for ever. */
+    void finishOrders() {
+        streamLiveOrders().forEach(order -> {
+            findings.checkRule(
+                    Promise.DURABILITY,
+                    order.limitPrice.isPresent() && !order.acceptance.hasText("time_in_force", "ioc"),
+                    "an accepted ioc order is filled or cancelled",
+                    order.acceptance);
+            order.openLots = 0;
+            releaseCredit(order, Long.MAX_VALUE);
+        });
+    }
+
+    private AccountState getAccount(CsvRow event) {
+        return accounts.computeIfAbsent(event.getText("account"), name -> new AccountState());
+    }
+
+    private void acceptOrder(AccountState account, CsvRow event, CsvRow request) {
+        long orderId = event.getLong("order_id");
+        findings.checkRule(
+                Promise.EXACTLY_ONCE, orderId > account.lastAcceptedOrderId, "accepted order ids increase", event);
+        account.lastAcceptedOrderId = orderId;
+        boolean isAsRequested = event.hasText("contract", request.getText("contract"))
+                && event.hasText("side", request.getText("side"))
+                && (request.hasText("effect", "auto") || event.hasText("effect", request.getText("effect")));
+        findings.checkRule(Promise.MATCHING, isAsRequested, "contract, side and effect are as requested", event);
+
+        var order = new LiveOrder(event, exchange);
+        account.liveOrders.put(orderId, order);
+        confirmVersion(order, event, request);
+        findings.checkRule(
+                Promise.MARGIN_FORMULA,
+                event.getCents("amount") == order.getFrozenCents(),
+                "an opening order freezes quantity * lot_margin, and a closing order nothing",
+                event);
+        if (order.isOpening) {
+            credit.startReservations(order);
+        }
+    }
+
+    private void replaceOrder(LiveOrder order, CsvRow event, CsvRow request) {
+        confirmVersion(order, event, request);
+        // The amount also covers the replaces that are still in flight.
+        findings.checkRule(
+                Promise.MARGIN_FORMULA,
+                event.getCents("amount") >= order.getFrozenCents(),
+                "a replaced order's freeze covers its open lots",
+                event);
+        releaseCredit(order, order.versionSentUs);
+    }
+
+    private void confirmVersion(LiveOrder order, CsvRow event, CsvRow request) {
+        long quantity = event.getLong("quantity");
+        order.limitPrice = event.findDecimal("price");
+        order.versionSentUs = request.getLong("time_us");
+        order.versionConfirmedUs = event.getLong("time_us");
+        findings.checkRule(
+                Promise.MATCHING,
+                quantity == request.getLong("quantity")
+                        && quantity > order.filledLots
+                        && order.limitPrice.equals(request.findDecimal("price")),
+                "quantity and price are as requested, and leave open lots",
+                event);
+        if (order.isOpening) {
+            Contract contract = order.position.contract();
+            BigDecimal freezePrice = event.getDecimal("freeze_price");
+            findings.checkRule(
+                    Promise.MARGIN_FORMULA,
+                    freezePrice
+                                    .abs()
+                                    .compareTo(order.limitPrice
+                                            .orElse(contract.marketOrderPrice())
+                                            .abs())
+                            >= 0,
+                    "freeze_price is at least the limit price, or the daily limit for a market order",
+                    event);
+            order.lotFreeze = contract.computeLotMargin(freezePrice);
+        }
+        setOpenLots(order, Math.max(0, quantity - order.filledLots), event);
+    }
+
+    private void fillOrder(LiveOrder order, CsvRow event) {
+        long lots = event.getLong("quantity");
+        BigDecimal price = event.getDecimal("price");
+        findings.checkRule(
+                Promise.EXACTLY_ONCE, lots > 0 && lots <= order.openLots, "fills do not exceed the order", event);
+        Optional<Integer> limitComparison = order.limitPrice.map(price::compareTo);
+        findings.checkRule(
+                Promise.MATCHING,
+                limitComparison.orElse(0) * (order.isBuy() ? 1 : -1) <= 0,
+                "a fill is within the limit price",
+                event);
+        long collected = order.isOpening
+                ? Math.multiplyExact(lots, order.position.contract().computeLotMargin(price))
+                : 0;
+        findings.checkRule(
+                Promise.MARGIN_FORMULA,
+                event.getCents("amount") == collected,
+                "an opening fill collects lots * lot_margin, and a closing fill nothing",
+                event);
+
+        heldLots.merge(order.position, order.isOpening ? lots : -lots, Long::sum);
+        order.filledLots += lots;
+        setOpenLots(order, Math.max(0, order.openLots - lots), event);
+        trades.addFill(new Fill(
+                event.getLong("trade_id"),
+                order.position,
+                order.isOpening,
+                lots,
+                price,
+                limitComparison.equals(Optional.of(0)),
+                order.versionSentUs,
+                order.versionConfirmedUs,
+                event.getLong("time_us"),
+                credit.updateReservations(order)));
+    }
+
+    /** A fence cancels an order long before its client can hear of it, so only a requested cancel has a known start. */
+    private void cancelOrder(LiveOrder order, CsvRow event, CsvRow request) {
+        findings.checkRule(
+                Promise.EXACTLY_ONCE,
+                event.getLong("quantity") == order.openLots,
+                "a cancel removes exactly the unfilled lots",
+                event);
+        setOpenLots(order, 0, event);
+        boolean isRequested = request.hasText("type", "cancel") && event.hasText("reason", "cancel_requested");
+        releaseCredit(order, isRequested ? request.getLong("time_us") : order.versionSentUs);
+    }
+
+    private void releaseCredit(LiveOrder order, long earliestReleaseUs) {
+        credit.updateReservations(order).forEach(use -> use.recordEnd(earliestReleaseUs));
+    }
+
+    private void setOpenLots(LiveOrder order, long openLots, CsvRow event) {
+        if (!order.isOpening) {
+            long reservedLots = closingLots.merge(order.position, openLots - order.openLots, Long::sum);
+            findings.checkRule(
+                    Promise.CLOSE_WITHIN_POSITION,
+                    reservedLots <= heldLots.getOrDefault(order.position, 0L),
+                    "the position covers its live closing orders",
+                    event);
+        }
+        order.openLots = openLots;
+    }
+}

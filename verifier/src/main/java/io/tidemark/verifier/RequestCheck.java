@@ -1,0 +1,79 @@
+package io.tidemark.verifier;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Pairs each request with its one answer. They have the same owner, order id and {@code scheduled_us}. */
+final class RequestCheck {
+    private record RequestKey(String action, String owner, long orderId, long scheduledUs) {
+        RequestKey(String action, CsvRow row) {
+            this(
+                    action,
+                    row.getText(row.hasText("account", "") ? "member" : "account"),
+                    row.getLong("order_id"),
+                    row.getLong("scheduled_us"));
+        }
+    }
+
+    private final Map<RequestKey, Deque<CsvRow>> unansweredRequests = new HashMap<>();
+    private final Findings findings;
+
+    RequestCheck(Findings findings) {
+        this.findings = findings;
+    }
+
+    void addRequest(CsvRow request) {
+        unansweredRequests
+                .computeIfAbsent(new RequestKey(request.getText("type"), request), key -> new ArrayDeque<>(1))
+                .add(request);
+    }
+
+    /** Returns whether the received {@code row} must answer a request. */
+    static boolean isAnswer(CsvRow row) {
+        return switch (row.getText("type")) {
+            case "filled" -> false;
+            case "cancelled" -> !row.hasText("scheduled_us", "");
+            default -> true;
+        };
+    }
+
+    /** Returns the request of {@code answer}, or nothing after reporting that there is none. */
+    Optional<CsvRow> takeRequest(CsvRow answer) {
+        var key = new RequestKey(getAction(answer.getText("type")), answer);
+        Deque<CsvRow> requests = unansweredRequests.get(key);
+        findings.checkRule(Promise.EXACTLY_ONCE, requests != null, "an answer has an unanswered request", answer);
+        if (requests == null) {
+            return Optional.empty();
+        }
+        if (requests.size() == 1) {
+            unansweredRequests.remove(key);
+        }
+        return Optional.of(requests.remove());
+    }
+
+    void checkAllAnswered() {
+        List<CsvRow> requests =
+                unansweredRequests.values().stream().flatMap(Deque::stream).toList();
+        findings.checkRule(
+                Promise.EVERY_REQUEST_ANSWERED,
+                requests.isEmpty(),
+                "no request is left at the end",
+                requests.size() + " unanswered, such as "
+                        + requests.stream().limit(1).toList());
+    }
+
+    private static String getAction(String answerType) {
+        return switch (answerType) {
+            case "accepted", "rejected" -> "new";
+            case "replaced", "replace_rejected" -> "replace";
+            case "cancelled", "cancel_rejected" -> "cancel";
+            case "deposited", "deposit_rejected" -> "deposit";
+            case "withdrawn", "withdraw_rejected" -> "withdraw";
+            default -> throw new IllegalArgumentException("type '" + answerType + "' is not an answer");
+        };
+    }
+}

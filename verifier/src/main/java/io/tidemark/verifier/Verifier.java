@@ -1,0 +1,116 @@
+package io.tidemark.verifier;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Checks what the clients of a cluster sent and received against the promises. It is written from the documentation
+ * alone and shares no code with the system, so that the two are unlikely to share a mistake.
+ *
+ * <p>The history must start with the cluster, include all of its clients and end when it is idle. Of the operators'
+ * actions it can follow transfers and marks.
+ */
+public final class Verifier {
+    private record TransferKey(String member, long transferId) {}
+
+    private final Findings findings = new Findings();
+    private final Trades trades = new Trades();
+    private final RequestCheck requests = new RequestCheck(findings);
+    private final Map<TransferKey, Long> appliedTransfers = new HashMap<>();
+    private final ExchangeFiles exchange;
+    private final CreditCheck credit;
+    private final OrderCheck orders;
+    private final DepositCheck deposits;
+    private final FiguresCheck figures;
+
+    /** {@code clockSkew} bounds the difference between the clocks of the clients that recorded the history. */
+    public Verifier(Path exchangeDirectory, Duration clockSkew) throws IOException {
+        exchange = new ExchangeFiles(exchangeDirectory);
+        credit = new CreditCheck(exchange, trades, TimeUnit.MICROSECONDS.convert(clockSkew));
+        orders = new OrderCheck(exchange, trades, credit, findings);
+        deposits = new DepositCheck(exchange);
+        figures = new FiguresCheck(exchange, trades, findings);
+    }
+
+    /** Reads a history that continues those read before. */
+    public void readHistory(Path file) throws IOException {
+        CsvRow.readFile(file, this::addRow);
+    }
+
+    /** Compares the final output of {@code tidemark members --json} with the histories. */
+    public void checkFigures(String membersJson) {
+        figures.checkFigures(membersJson, orders);
+    }
+
+    /** Checks the one promise about time. It does not hold while a gateway is cut off or a group has no majority. */
+    public void checkDepositTime() {
+        deposits.checkRejections(findings);
+    }
+
+    /** Runs the checks that need the whole history. Must be the last call. */
+    public Findings finishVerification() {
+        requests.checkAllAnswered();
+        orders.finishOrders();
+        trades.checkSides(findings);
+        credit.checkResources(findings);
+        return findings;
+    }
+
+    private void addRow(CsvRow row) {
+        if (row.hasText("type", "mark")) {
+            trades.addOperatorMark(row.resolveName("contract", exchange.contracts), row);
+        } else if (row.hasText("direction", "sent")) {
+            requests.addRequest(row);
+        } else {
+            if (isAccountEvent(row)) {
+                orders.checkSequence(row);
+            }
+            Optional<CsvRow> cause = RequestCheck.isAnswer(row) ? requests.takeRequest(row) : Optional.of(row);
+            cause.ifPresent(request -> addReceivedRow(row, request));
+        }
+    }
+
+    private boolean isAccountEvent(CsvRow row) {
+        return exchange.accounts.containsKey(row.getText("account"));
+    }
+
+    private void addReceivedRow(CsvRow row, CsvRow request) {
+        if (row.hasText("type", "deposited") || row.hasText("type", "withdrawn")) {
+            addTransfer(row, request);
+            return;
+        }
+        if (isAccountEvent(row)) {
+            orders.addEvent(row, request);
+        }
+        deposits.addReceivedRow(row, request);
+    }
+
+    /** A retry is acknowledged again, and moves no money. */
+    private void addTransfer(CsvRow answer, CsvRow request) {
+        String member = request.getText("member");
+        long cents = request.getCents("amount");
+        long signedCents = request.hasText("type", "deposit") ? cents : -cents;
+        Long earlierCents =
+                appliedTransfers.putIfAbsent(new TransferKey(member, request.getLong("order_id")), signedCents);
+        if (earlierCents != null) {
+            findings.checkRule(
+                    Promise.EXACTLY_ONCE,
+                    earlierCents == signedCents,
+                    "a transfer id is acknowledged for one transfer only",
+                    answer);
+            return;
+        }
+        if (signedCents > 0) {
+            credit.addDeposit(member, cents, request.getLong("time_us"));
+        } else {
+            credit.addWithdrawal(member, cents, answer.getLong("time_us"));
+        }
+        figures.addTransfer(member, signedCents);
+        deposits.addReceivedRow(answer, request);
+    }
+}

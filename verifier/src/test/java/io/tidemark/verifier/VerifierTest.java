@@ -1,0 +1,255 @@
+package io.tidemark.verifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each test shows that a correct history passes, and then plants one violation in it. */
+class VerifierTest {
+    private final HistoryScript script = new HistoryScript();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void moneySpentAtTwoGatewaysIsFound() throws IOException {
+        script.placeOrder("A1", 6, "");
+        script.placeOrder("A2", 4, "contract=X2");
+        assertPlantedViolation(() -> script.placeOrder("A2", 1, ""), Promise.MARGIN_WITHIN_EQUITY);
+    }
+
+    @Test
+    void collectedMarginSpentAgainIsFound() throws IOException {
+        script.buyLots("A1", 6);
+        script.placeOrder("A2", 4, "");
+        assertPlantedViolation(() -> script.placeOrder("A2", 1, ""), Promise.MARGIN_WITHIN_EQUITY);
+    }
+
+    @Test
+    void unfundedReplaceIsFound() throws IOException {
+        Map<String, String> order = script.placeOrder("A1", 6, "");
+        script.receiveRow(script.sendRequest(order, "type=replace quantity=10"), "type=replaced amount=100");
+        assertPlantedViolation(
+                () -> script.receiveRow(
+                        script.sendRequest(order, "type=replace quantity=11"), "type=replaced amount=110"),
+                Promise.MARGIN_WITHIN_EQUITY);
+    }
+
+    @Test
+    void marginIsReusableFromTheSendingOfItsCancelAndNotBefore() throws IOException {
+        Map<String, String> cancel = script.sendRequest(script.placeOrder("A1", 10, ""), "type=cancel");
+        Map<String, String> second = script.placeOrder("A2", 10, "");
+        script.confirmCancel(cancel);
+        assertPlantedViolation(
+                () -> {
+                    script.placeOrder("A1", 10, "");
+                    script.confirmCancel(script.sendRequest(second, "type=cancel"));
+                },
+                Promise.MARGIN_WITHIN_EQUITY);
+
+        assertThat(script.createVerifier(directory, Duration.ofMillis(2))
+                        .finishVerification()
+                        .listViolatedPromises())
+                .as("with a clock skew that exceeds the overlap")
+                .isEmpty();
+    }
+
+    @Test
+    void reclaimedSliceSpentByTheWokenGatewayIsFound() throws IOException {
+        Map<String, String> lostOrder = script.placeOrder("A1", 10, "");
+        script.placeOrder("A2", 10, "");
+        script.receiveRow(lostOrder, "type=cancelled reason=gateway_fenced scheduled_us=");
+        assertPlantedViolation(
+                () -> script.receiveRow(
+                        script.placeOrder("A1", 1, ""), "type=cancelled reason=gateway_fenced scheduled_us="),
+                Promise.MARGIN_WITHIN_EQUITY);
+    }
+
+    @Test
+    void sliceSpentAfterAnAcknowledgedWithdrawalIsFound() throws IOException {
+        script.transferFunds("A", 1, -60);
+        script.placeOrder("A1", 4, "");
+        assertPlantedViolation(() -> script.placeOrder("A2", 1, ""), Promise.MARGIN_WITHIN_EQUITY);
+    }
+
+    @Test
+    void withdrawalOfFrozenMoneyIsFound() throws IOException {
+        script.placeOrder("A1", 4, "");
+        script.transferFunds("A", 1, -60);
+        assertPlantedViolation(() -> script.transferFunds("A", 2, -1), Promise.MARGIN_WITHIN_EQUITY);
+    }
+
+    @Test
+    void retriedDepositAppliedTwiceIsFound() throws IOException {
+        script.transferFunds("P", 1, 10);
+        script.transferFunds("P", 1, 10);
+        script.placeOrder("P1", 1, "");
+        assertPlantedViolation(() -> script.placeOrder("P1", 1, ""), Promise.MARGIN_WITHIN_EQUITY);
+    }
+
+    @Test
+    void memberLimitExceededAcrossEnginesIsFound() throws IOException {
+        script.buyLots("B2", 10);
+        script.placeOrder("B1", 20, "contract=X2");
+        assertPlantedViolation(() -> script.placeOrder("B1", 1, ""), Promise.POSITION_LIMITS);
+    }
+
+    @Test
+    void groupLimitExceededAcrossMembersIsFound() throws IOException {
+        script.placeOrder("B2", 10, "");
+        script.placeOrder("C2", 5, "contract=X2");
+        script.placeOrder("C2", 15, "side=sell");
+        assertPlantedViolation(() -> script.placeOrder("C2", 1, ""), Promise.POSITION_LIMITS);
+    }
+
+    @Test
+    void twoClosesOfOnePositionAreFound() throws IOException {
+        script.buyLots("A1", 3);
+        script.placeOrder("A1", 3, "side=sell effect=close");
+        assertPlantedViolation(
+                () -> script.placeOrder("A1", 1, "side=sell effect=close"), Promise.CLOSE_WITHIN_POSITION);
+    }
+
+    @Test
+    void forgottenOrderIsFound() throws IOException {
+        Map<String, String> order = script.placeOrder("A1", 1, "");
+        assertPlantedViolation(
+                () -> script.receiveRow(
+                        script.sendRequest(order, "type=cancel"), "type=cancel_rejected reason=unknown_order"),
+                Promise.DURABILITY);
+    }
+
+    @Test
+    void iocOrderThatNeverEndsIsFound() throws IOException {
+        assertPlantedViolation(() -> script.placeOrder("A1", 1, "time_in_force=ioc"), Promise.DURABILITY);
+    }
+
+    @Test
+    void fillLostOnOneSideIsFound() throws IOException {
+        Map<String, String> order = script.placeOrder("A1", 2, "");
+        assertPlantedViolation(() -> script.fillOrder(order, 1, 1), Promise.DURABILITY);
+    }
+
+    @Test
+    void fillAppliedTwiceIsFound() throws IOException {
+        Map<String, String> order = script.placeOrder("A1", 2, "");
+        script.fillOrder(script.placeOrder("B1", 1, "side=sell"), 1, 1);
+        script.fillOrder(order, 1, 1);
+        assertPlantedViolation(() -> script.fillOrder(order, 1, 1), Promise.EXACTLY_ONCE);
+    }
+
+    @Test
+    void secondAnswerToOneRequestIsFound() throws IOException {
+        Map<String, String> order = script.placeOrder("A1", 1, "");
+        assertPlantedViolation(
+                () -> script.receiveRow(order, "type=rejected reason=duplicate_order_id"), Promise.EXACTLY_ONCE);
+    }
+
+    @Test
+    void unansweredRequestIsFound() throws IOException {
+        assertPlantedViolation(() -> script.sendOrder("A1", 1, ""), Promise.EVERY_REQUEST_ANSWERED);
+    }
+
+    @Test
+    void fillAfterTheCancelIsFound() throws IOException {
+        Map<String, String> order = script.placeOrder("A1", 1, "");
+        script.confirmCancel(script.sendRequest(order, "type=cancel"));
+        assertPlantedViolation(() -> script.fillOrder(order, 1, 1), Promise.EVENT_ORDER);
+    }
+
+    @Test
+    void depositUnusableAfterOneSecondIsFound() throws IOException {
+        String rejection = "type=rejected reason=insufficient_funds freeze_price=100";
+        script.transferFunds("P", 1, 10);
+        script.advanceTimeMs(990);
+        script.receiveRow(script.sendOrder("P1", 1, ""), rejection);
+        script.advanceTimeMs(10);
+        script.receiveRow(script.sendOrder("P1", 2, ""), rejection);
+        assertPlantedViolation(
+                () -> script.receiveRow(script.sendOrder("P1", 1, ""), rejection), Promise.DEPOSIT_USABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "accepted, amount, 19.99, MARGIN_FORMULA",
+        "accepted, freeze_price, 99, MARGIN_FORMULA",
+        "accepted, contract, X2, MATCHING",
+        "filled, amount, 9.99, MARGIN_FORMULA",
+        "filled, price, 99.99, MATCHING",
+        "cancelled, quantity, 2, EXACTLY_ONCE",
+        "cancelled, sequence, 4, EVENT_ORDER",
+        "cancelled, sequence, 2, EVENT_ORDER"
+    })
+    void wrongFieldIsFound(String type, String column, String value, Promise expected) throws IOException {
+        Map<String, String> order = script.placeOrder("A1", 2, "");
+        script.fillOrder(script.placeOrder("B1", 1, "side=sell"), 1, 1);
+        Map<String, Map<String, String>> events = Map.of(
+                "accepted",
+                order,
+                "filled",
+                script.fillOrder(order, 1, 1),
+                "cancelled",
+                script.confirmCancel(script.sendRequest(order, "type=cancel quantity=1")));
+        assertPlantedViolation(() -> events.get(type).put(column, value), expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cash, EXACTLY_ONCE",
+        "marked_equity, EXACTLY_ONCE",
+        "requirement, EXACTLY_ONCE",
+        "frozen, DURABILITY",
+        "collected, MARGIN_FORMULA",
+        "recorded_equity, MARGIN_FORMULA",
+        "margin_call, MARGIN_FORMULA",
+        "available, CREDIT_RECLAIMED",
+        "in_doubt, CREDIT_RECLAIMED"
+    })
+    void finalFigureThatIsOneCentOffIsFound(String figure, Promise expected) throws IOException {
+        script.buyLots("A1", 3);
+        script.placeOrder("A2", 2, "");
+        script.transferFunds("A", 1, 5);
+        String members = List.of(
+                        formatFigures("A", 105, 20, 30),
+                        formatFigures("B", 1_000, 0, 30),
+                        formatFigures("C", 1_000, 0, 0),
+                        formatFigures("P", 0, 0, 0))
+                .toString();
+
+        assertThat(listViolations(verifier -> verifier.checkFigures(members))).isEmpty();
+        String wrongMembers = members.replaceFirst("(\"" + figure + "\": \"[0-9]+)", "$1.01");
+        assertThat(listViolations(verifier -> verifier.checkFigures(wrongMembers)))
+                .contains(expected);
+    }
+
+    private static String formatFigures(String member, int cash, int frozen, int requirement) {
+        return """
+                {"member": "%1$s", "cash": "%2$d", "recorded_equity": "%2$d", "marked_equity": "%2$d", "frozen": "%3$d",
+                 "collected": "%4$d", "requirement": "%4$d", "available": "%5$d", "margin_call": "0",
+                 "pending_loss": "0", "pending_margin": "0", "in_doubt": "0"}
+                """.formatted(member, cash, frozen, requirement, cash - frozen - requirement);
+    }
+
+    private void assertPlantedViolation(Runnable violation, Promise expected) throws IOException {
+        assertThat(listViolations(Verifier::checkDepositTime))
+                .as("violations of the correct history")
+                .isEmpty();
+        violation.run();
+        assertThat(listViolations(Verifier::checkDepositTime)).containsExactly(expected);
+    }
+
+    private List<Promise> listViolations(Consumer<Verifier> optionalCheck) throws IOException {
+        Verifier verifier = script.createVerifier(directory, Duration.ZERO);
+        optionalCheck.accept(verifier);
+        return verifier.finishVerification().listViolatedPromises();
+    }
+}
