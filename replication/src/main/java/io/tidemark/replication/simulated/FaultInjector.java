@@ -50,6 +50,8 @@ public final class FaultInjector {
         isStopped = true;
         cluster.getNodes().forEach(FaultInjector::repairDisk);
         cluster.healFaults();
+        // A process whose sync failed while it was paused stops only when it resumes.
+        cluster.getScheduler().schedule(MILLISECONDS.toNanos(1), cluster::startStoppedNodes);
     }
 
     /** Prefers the leader, whose failure exercises the most code. */
