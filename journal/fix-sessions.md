@@ -1,0 +1,45 @@
+# Where a FIX session lives
+
+`ClOrdID`, `ExecID` and both sequence numbers have to survive a failover, and a client has to get by resend the fills that
+happened while it was away.
+
+## Options
+
+Only the third was built. The others were ruled out on paper.
+
+| Option | Problem |
+|---|---|
+| A session on the leader, reset at each logon | A stock client loses the reports in between, and cannot know which orders arrived |
+| A session on the leader that logs its sequence numbers | Heartbeats number themselves on the leader while fills are numbered by the log. Each needs a reservation in the other, and each crash point its own repair |
+| The whole session layer in the state machine | Three replicas parse text, a heartbeat is a log entry, and an order takes about three times the log space |
+
+The acceptor is part of `Gateway` and not a wrapper around it, so the audit, the event archive and the simulator replay a
+log with FIX in it unchanged. The test that kills the leader under load with QuickFIX/J passed on its first run.
+
+## What the library does and does not do
+
+We use Philadelphia 2.0.0 for messages, values, timestamps, checksums and the FIX 4.4 constants. From its source:
+
+- `FIXConnection` answers every resend request with a gap fill, and keeps the sequence numbers per connection. It is not used.
+- Its parser reads any byte of `BodyLength` or a tag as a digit, so a negative length moves it backwards. We check both first.
+- `asInt` overflows silently and `asFloat` is a double, so numbers go through our exact `Decimals`.
+
+## Smaller decisions
+
+- **Followers do not listen.** FIX has no redirect, and a refused connection is what moves an initiator to its next address.
+- **Negative order ids.** The first plan took the account's next id. A binary client on that account would then have had its
+  next order rejected as a duplicate, and its cancel of that id would have hit the FIX order.
+- **Messages behind a gap are kept.** Dropping them is simpler, but a client that keeps sending during its resend would open
+  a new gap each time.
+- **One budget for all sessions, evicted from the largest.** A shared ring lets a busy session displace the fills of a
+  disconnected one, and a useful budget for each of 1,024 sessions does not fit in the process.
+
+## Speed: not good yet
+
+`docs/fix.md` has the figures. At 6,250 orders/s FIX had 2 to 17 times the binary p50, and at 25,000/s it fell behind
+(20,500/s). The guess that ordinary strings and maps would do on this path was wrong. A profile of a freshly started leader at
+25,000/s, at a load average of up to 100, was flat, with `HashMap` on top, but showed eight young collections of 38 to 56 ms.
+The retained messages and `ClOrdID`s survive each collection and are copied.
+
+Orders now share their account and contract names with the reference data, which removes four retained objects an order. That
+gain is not measured. Still to try: pooled store chunks, and `ClOrdID`s in primitive arrays.
