@@ -85,7 +85,9 @@ public final class ClusterReplay {
      * records a history as a replay does, and discards it. The cluster receives nothing.
      */
     public ReplayReport playAgainstEcho(Tape tape, ReplayOptions options) throws IOException, InterruptedException {
-        return playEchoedRows(tape, tape.getRowCount(), options, Path.of(SystemUtil.tmpDirName(), "history"));
+        Path historyFile = Path.of(SystemUtil.tmpDirName(), "history");
+        warmUp(tape, options, historyFile);
+        return playEchoedRows(tape, tape.getRowCount(), options, historyFile);
     }
 
     /** Plays the start of the tape against an {@link EchoNode}. The cluster receives nothing, and stays cold. */
