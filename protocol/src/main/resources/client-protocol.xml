@@ -123,6 +123,7 @@
     <field name="creditCheckCount" id="9" type="int64" description="Orders checked against slices"/>
     <field name="sliceHitCount" id="10" type="int64" description="Those of them answered without waiting for the ledger"/>
     <field name="ledgerRequestCount" id="11" type="int64"/>
+    <field name="offersEvents" id="12" type="Flag" description="A follower that commits before its leader invites a Subscribe"/>
   </sbe:message>
 
   <!-- To a leader, before any RequestBatch or Transfer. Answered by SessionOpened, or by the NodeStatus redirect. It
@@ -143,6 +144,18 @@
        another role. -->
   <sbe:message name="EventBatch" id="16">
     <field name="nextPosition" id="1" type="int64" description="The resumePosition that follows this batch"/>
+  </sbe:message>
+
+  <!-- To a follower whose NodeStatus has offersEvents. It replaces any earlier subscription of the connection. -->
+  <sbe:message name="Subscribe" id="23">
+    <field name="position" id="1" type="int64" description="The last nextPosition received"/>
+    <field name="eventIndex" id="2" type="int64" description="The number of events that the client has received before it"/>
+  </sbe:message>
+
+  <!-- An EventBatch of a subscription. Its events also arrive from the other replicas, in batches of other sizes. -->
+  <sbe:message name="FollowerBatch" id="24">
+    <field name="nextPosition" id="1" type="int64"/>
+    <field name="eventIndex" id="2" type="int64" description="Of the first event, counted on from that of the Subscribe"/>
   </sbe:message>
 
   <!-- The events from firstMissedPosition up to nextPosition are no longer retained. Followed by accountCount

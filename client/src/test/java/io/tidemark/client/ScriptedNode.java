@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -51,6 +52,7 @@ final class ScriptedNode implements AutoCloseable {
     private final Consumer<DirectoryEncoder> writeDirectory;
     private Socket lastSource;
     private long leaderTerm;
+    private boolean offersEvents;
 
     ScriptedNode(Consumer<DirectoryEncoder> writeDirectory) throws IOException {
         this.writeDirectory = writeDirectory;
@@ -59,6 +61,11 @@ final class ScriptedNode implements AutoCloseable {
 
     Endpoint getEndpoint() {
         return new Endpoint(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
+    }
+
+    /** Makes the next status, and only that, invite a {@code Subscribe}. */
+    synchronized void offerEvents() {
+        offersEvents = true;
     }
 
     synchronized void becomeLeader(long term) {
@@ -83,6 +90,13 @@ final class ScriptedNode implements AutoCloseable {
                 lastSource,
                 Messages.encode(new EventBatchEncoder(), batch -> batch.nextPosition(nextPosition)),
                 Messages.encode(new AccountEventEncoder(), writeFields));
+    }
+
+    /** Sends {@code batchHeader}, followed by an event for each of {@code sequences}. */
+    void sendBatch(byte[] batchHeader, long... sequences) {
+        Stream<byte[]> events = LongStream.of(sequences)
+                .mapToObj(sequence -> Messages.encode(new AccountEventEncoder(), event -> event.sequence(sequence)));
+        sendFrame(lastSource, Stream.concat(Stream.of(batchHeader), events).toArray(byte[][]::new));
     }
 
     @Override
@@ -134,7 +148,10 @@ final class ScriptedNode implements AutoCloseable {
                 client,
                 Messages.encode(
                         new NodeStatusEncoder(),
-                        status -> status.term(leaderTerm).isLeader(Messages.toFlag(leaderTerm > 0))));
+                        status -> status.term(leaderTerm)
+                                .isLeader(Messages.toFlag(leaderTerm > 0))
+                                .offersEvents(Messages.toFlag(offersEvents))));
+        offersEvents = false;
     }
 
     private synchronized void sendFrame(Socket client, byte[]... messages) {

@@ -126,6 +126,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return log.isRecovering();
     }
 
+    /** Returns whether this replica is a follower that learns of commits before its leader. */
+    public boolean commitsEarly() {
+        return log.commitsEarly();
+    }
+
     /** Starts a planned transfer of leadership. Does nothing unless this node leads. */
     public void startHandover() {
         log.startHandover();

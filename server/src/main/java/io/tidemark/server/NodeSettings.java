@@ -9,6 +9,7 @@ import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.LogImplementation;
 import io.tidemark.replication.NodeEnvironment;
@@ -81,6 +82,8 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                 .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
                 .setPipelineDepth(tuning.getInt(Setting.LOG_PIPELINE_DEPTH))
                 .setStandbyLazy(tuning.getText(Setting.LOG_STANDBY).equals("lazy"))
+                .setAllowsEarlyCommit(topology.layout().getRole(node.getGroup()) == Role.GATEWAY
+                        && tuning.getText(Setting.FOLLOWER_ANSWERS).equals("auto"))
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
                 .setLostReplica(lostReplica)
                 .build();

@@ -8,10 +8,12 @@ import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.EventBatchDecoder;
+import io.tidemark.protocol.wire.FollowerBatchDecoder;
 import io.tidemark.protocol.wire.OpenSessionEncoder;
 import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.ResumeGapDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
+import io.tidemark.protocol.wire.SubscribeEncoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -30,6 +32,7 @@ final class GroupSession implements LeaderTracker.Listener {
     }
 
     private final EventBatchDecoder eventBatch = new EventBatchDecoder();
+    private final FollowerBatchDecoder followerBatch = new FollowerBatchDecoder();
     private final AccountEventDecoder event = new AccountEventDecoder();
     private final RequestResultDecoder requestResult = new RequestResultDecoder();
     private final int group;
@@ -41,6 +44,12 @@ final class GroupSession implements LeaderTracker.Listener {
     private final CallQueue calls;
     private State state = State.NOT_REQUIRED;
     private long eventPosition;
+
+    /** The number of delivered events. All replicas send the same ones in the same order, so it identifies duplicates. */
+    private long eventCount;
+
+    private long leaderEventCount;
+
     /** Becomes {@code eventPosition} after the last snapshot of a gap, so that a failover repeats them all. */
     private long positionAfterGap;
 
@@ -136,6 +145,24 @@ final class GroupSession implements LeaderTracker.Listener {
         }
     }
 
+    @Override
+    public void onEventsOffered(NodeConnection follower) {
+        if (state == State.OPEN && missingSnapshotCount == 0) {
+            follower.sendNow(Messages.encode(
+                    new SubscribeEncoder(),
+                    request -> request.position(eventPosition).eventIndex(eventCount)));
+        }
+    }
+
+    /** Between two sessions the batch is dropped, so that the next session starts exactly at {@code eventCount}. */
+    @Override
+    public void onFollowerBatch(UnsafeBuffer buffer, int offset, int length) {
+        long eventIndex = Messages.wrapDecoder(followerBatch, buffer, offset).eventIndex();
+        if (state == State.OPEN && eventIndex <= eventCount) {
+            deliverEvents(eventIndex, followerBatch.nextPosition(), buffer, offset, length);
+        }
+    }
+
     private byte[] encodeOpenSession() {
         return Messages.encode(
                 new OpenSessionEncoder(),
@@ -147,20 +174,36 @@ final class GroupSession implements LeaderTracker.Listener {
 
     private void onSessionOpened(SessionOpenedDecoder opened) {
         state = State.OPEN;
+        leaderEventCount = eventCount;
+        missingSnapshotCount = 0;
         requests.rewindTo(opened.nextRequestId());
         if (isGateway) {
             advancePosition(eventPosition == SessionProtocol.LATEST_POSITION ? opened.nextPosition() : eventPosition);
+            tracker.forEachFollower(NodeConnection::sendHeartbeat);
         }
     }
 
     private void onEventBatch(UnsafeBuffer buffer, int offset, int length) {
         long nextPosition = Messages.wrapDecoder(eventBatch, buffer, offset).nextPosition();
+        leaderEventCount = deliverEvents(leaderEventCount, nextPosition, buffer, offset, length);
+    }
+
+    /** Delivers the events of a batch that no other replica has sent yet, and returns the index after its last. */
+    private long deliverEvents(long firstEventIndex, long nextPosition, UnsafeBuffer buffer, int offset, int length) {
+        long eventIndex = firstEventIndex;
         int eventOffset = offset + Messages.getFixedLength(buffer, offset);
         for (; eventOffset < offset + length; eventOffset += Messages.getFixedLength(buffer, eventOffset)) {
-            long requestId = Messages.wrapDecoder(event, buffer, eventOffset).requestId();
-            listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
+            if (eventIndex++ == eventCount) {
+                eventCount++;
+                long requestId =
+                        Messages.wrapDecoder(event, buffer, eventOffset).requestId();
+                listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
+            }
         }
-        advancePosition(nextPosition);
+        if (nextPosition > eventPosition) {
+            advancePosition(nextPosition);
+        }
+        return eventIndex;
     }
 
     private void onRequestResult(RequestResultDecoder result) {
@@ -185,7 +228,12 @@ final class GroupSession implements LeaderTracker.Listener {
         }
     }
 
-    private void onResumeGap(ResumeGapDecoder gap) {
+    private void onResumeGap(ResumeGapDecoder gap) throws IOException {
+        if (leaderEventCount < eventCount || gap.nextPosition() < eventPosition) {
+            throw new IOException("the session has a gap in events that a follower has delivered");
+        }
+        // Their subscriptions count the events in the gap, and eventCount does not.
+        tracker.forEachFollower(NodeConnection::close);
         positionAfterGap = gap.nextPosition();
         listener.onResumeGap(group, gap.accountCount());
         expectSnapshots(gap.accountCount());

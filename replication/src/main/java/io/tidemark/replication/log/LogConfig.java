@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
  * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches.
  *     Turning it off gains the faster of two answers, for 1.5 times the syncs and twice the packets, which pays only where
  *     neither is scarce (journal/commit-pipeline.md)
+ * @param allowsEarlyCommit whether the leader reports its syncs where the network is slower than the disk, so that
+ *     followers commit before it does
  * @param preferredLeader the replica that campaigns first when the whole group starts
  * @param lostReplica the replica that an operator has declared lost, or {@link #NO_REPLICA}. Recovery does not wait for
  *     it. The declaration asserts that the other two disks are intact
@@ -25,6 +27,7 @@ public record LogConfig(
         long electionTimeoutNs,
         int pipelineDepth,
         boolean isStandbyLazy,
+        boolean allowsEarlyCommit,
         int preferredLeader,
         int lostReplica) {
     public static final int NO_REPLICA = -1;
@@ -70,6 +73,7 @@ public record LogConfig(
         private long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(350);
         private int pipelineDepth = 8;
         private boolean isStandbyLazy = true;
+        private boolean allowsEarlyCommit = true;
         private int preferredLeader;
         private int lostReplica = NO_REPLICA;
 
@@ -100,6 +104,11 @@ public record LogConfig(
             return this;
         }
 
+        public Builder setAllowsEarlyCommit(boolean allowsEarlyCommit) {
+            this.allowsEarlyCommit = allowsEarlyCommit;
+            return this;
+        }
+
         public Builder setPreferredLeader(int preferredLeader) {
             this.preferredLeader = preferredLeader;
             return this;
@@ -117,6 +126,7 @@ public record LogConfig(
                     electionTimeoutNs,
                     pipelineDepth,
                     isStandbyLazy,
+                    allowsEarlyCommit,
                     preferredLeader,
                     lostReplica);
         }

@@ -49,6 +49,11 @@ public interface ReplicatedLog extends Network.Listener {
     /** Returns true from a restart until this replica has caught up and counts toward majorities again. */
     boolean isRecovering();
 
+    /** Returns whether this replica is a follower that learns of commits before its leader. */
+    default boolean commitsEarly() {
+        return false;
+    }
+
     long getCommitIndex();
 
     /** Starts to transfer leadership to the most up-to-date follower. Does nothing unless this replica leads. */

@@ -14,6 +14,7 @@ public enum Setting {
     LOG_RETENTION_KIB(256 << 10, 16, 1L << 40),
     LOG_PIPELINE_DEPTH(8, 1, 1_024),
     LOG_STANDBY("lazy", List.of("lazy", "eager")),
+    FOLLOWER_ANSWERS("auto", List.of("auto", "off")),
 
     /** Saves packets between groups but delays fills and cancels. Set it where packets are scarce (journal/channels.md). */
     CHANNEL_FLUSH_INTERVAL_US(0, 0, 100_000),

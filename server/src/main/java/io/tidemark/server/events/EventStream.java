@@ -74,12 +74,17 @@ public final class EventStream {
             if (isAwaitingChunk || !sink.canSend()) {
                 return NO_DEADLINE;
             }
-            if (position < ring.getStartPosition()) {
+            if (isBehindRing()) {
                 return requestChunk(nowNs);
             }
             leaveArchive();
             sendFromRing(nowNs);
             return position < ring.getEndPosition() && sink.canSend() ? nowNs : NO_DEADLINE;
+        }
+
+        /** Returns whether the next event has left the ring, so that {@link #poll} would read the archive. */
+        public boolean isBehindRing() {
+            return position < ring.getStartPosition();
         }
 
         /** Reports the progress over other members' events, so that a quiet member later resumes within the ring. */

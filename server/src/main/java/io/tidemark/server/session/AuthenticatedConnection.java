@@ -11,6 +11,7 @@ import io.tidemark.protocol.wire.HandoverRequestDecoder;
 import io.tidemark.protocol.wire.HeartbeatDecoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.protocol.wire.SubscribeDecoder;
 import io.tidemark.protocol.wire.TransferDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.loop.Poller;
@@ -38,6 +39,7 @@ final class AuthenticatedConnection implements Poller {
     private final ClientOutput output;
     private final Identity identity;
     private final QueryBudget queryBudget;
+    private final FollowerFeed followerFeed;
     private final RateLimiter controlLimiter = new RateLimiter(CONTROL_UNITS_PER_SECOND);
     private @Nullable Session session;
     private long sessionClientId;
@@ -63,6 +65,7 @@ final class AuthenticatedConnection implements Poller {
         this.output = output;
         this.identity = identity;
         queryBudget = registry.getQueryBudget(identity);
+        followerFeed = new FollowerFeed(service, identity, output);
     }
 
     /** Returns false if the frame must be offered again later. */
@@ -94,11 +97,11 @@ final class AuthenticatedConnection implements Poller {
             if (session != null) {
                 session.onHeartbeat();
             }
-            statusReporter.sendStatus(output, identity);
+            statusReporter.sendStatus(output, identity, followerFeed.isOffered());
         }
         long deadlineNs = Math.min(controlLimiter.getDeadlineNs(nowNs), queryBudget.getDeadlineNs(nowNs));
         if (session == null) {
-            return deadlineNs;
+            return Math.min(deadlineNs, followerFeed.poll(nowNs));
         }
         deadlineNs = Math.min(deadlineNs, session.poll(nowNs));
         return Math.min(deadlineNs, scheduleHeartbeat(nowNs));
@@ -140,7 +143,7 @@ final class AuthenticatedConnection implements Poller {
 
     private int getControlUnits(int templateId) {
         return switch (templateId) {
-            case OpenSessionDecoder.TEMPLATE_ID -> OPEN_SESSION_UNITS;
+            case OpenSessionDecoder.TEMPLATE_ID, SubscribeDecoder.TEMPLATE_ID -> OPEN_SESSION_UNITS;
             case DirectoryRequestDecoder.TEMPLATE_ID -> DIRECTORY_UNITS;
             case AdminCallDecoder.TEMPLATE_ID -> identity.isMember() ? MEMBER_QUERY_UNITS : 1;
             default -> 1;
@@ -156,6 +159,8 @@ final class AuthenticatedConnection implements Poller {
             }
             case OpenSessionDecoder.TEMPLATE_ID ->
                 onOpenSession(SessionOptions.parse(wrapFrame(new OpenSessionDecoder(), buffer, offset, length)));
+            case SubscribeDecoder.TEMPLATE_ID ->
+                followerFeed.onSubscribe(wrapFrame(new SubscribeDecoder(), buffer, offset, length));
             case DirectoryRequestDecoder.TEMPLATE_ID -> {
                 wrapFrame(new DirectoryRequestDecoder(), buffer, offset, length);
                 pendingCallCount++;

@@ -97,7 +97,7 @@ public final class ClientRegistry implements Poller {
                 .replica(NodeIds.getReplica(node))
                 .idleTimeoutMs(getIdleTimeoutMs())
                 .userRole(identity.getRole()));
-        statusReporter.sendStatus(output, identity);
+        statusReporter.sendStatus(output, identity, service.getReplica().commitsEarly());
         var connection = new AuthenticatedConnection(this, service, statusReporter, parent, output, identity);
         connections.add(connection);
         return connection;

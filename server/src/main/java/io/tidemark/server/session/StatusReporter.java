@@ -39,7 +39,7 @@ final class StatusReporter {
         return hasChanged;
     }
 
-    void sendStatus(ClientOutput output, Identity identity) {
+    void sendStatus(ClientOutput output, Identity identity, boolean offersEvents) {
         Replica<?> replica = service.getReplica();
         boolean hasCounters = !identity.isMember() && service.getRole() == Role.GATEWAY;
         Counters counters = hasCounters ? service.getView().getCounters() : NO_COUNTERS;
@@ -51,6 +51,7 @@ final class StatusReporter {
                 .leaderReplica(replica.getLeaderReplica())
                 .isLeader(Messages.toFlag(replica.isLeader()))
                 .isReady(Messages.toFlag(service.isReady()))
+                .offersEvents(Messages.toFlag(offersEvents))
                 .channelBacklogBytes(identity.isMember() ? 0 : replica.getChannelBacklogBytes())
                 .eventPosition(identity.isMember() ? 0 : service.getEventPosition())
                 .creditCheckCount(sliceHitCount + counters.getValue(Counters.SLICE_MISSES))

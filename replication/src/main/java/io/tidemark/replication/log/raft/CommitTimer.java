@@ -15,6 +15,8 @@ final class CommitTimer {
     private long deviationNs;
     private long syncedIndex;
     private long meanSyncLatencyNs;
+    private long minLatencyNs = Long.MAX_VALUE;
+    private long minSyncLatencyNs = Long.MAX_VALUE;
 
     /** Creates a timer for the entries from {@code firstIndex} on. */
     CommitTimer(long firstIndex, int pipelineDepth) {
@@ -30,7 +32,9 @@ final class CommitTimer {
     }
 
     void recordCommit(long index, long nowNs) {
-        long errorNs = nowNs - appendTimesNs[toSlot(index)] - meanLatencyNs;
+        long latencyNs = nowNs - appendTimesNs[toSlot(index)];
+        minLatencyNs = Math.min(minLatencyNs, latencyNs);
+        long errorNs = latencyNs - meanLatencyNs;
         meanLatencyNs += errorNs / MEAN_SMOOTHING;
         deviationNs += (Math.abs(errorNs) - deviationNs) / DEVIATION_SMOOTHING;
     }
@@ -39,13 +43,20 @@ final class CommitTimer {
     void recordSync(long index, long nowNs) {
         if (index > syncedIndex && hasAppendTime(index)) {
             syncedIndex = index;
-            meanSyncLatencyNs += (nowNs - appendTimesNs[toSlot(index)] - meanSyncLatencyNs) / MEAN_SMOOTHING;
+            long latencyNs = nowNs - appendTimesNs[toSlot(index)];
+            minSyncLatencyNs = Math.min(minSyncLatencyNs, latencyNs);
+            meanSyncLatencyNs += (latencyNs - meanSyncLatencyNs) / MEAN_SMOOTHING;
         }
     }
 
     /** Returns whether a sync takes more than half of the time of a commit. */
     boolean isDiskBound() {
         return 2 * meanSyncLatencyNs > meanLatencyNs;
+    }
+
+    /** Returns whether one network hop outlasts a sync. It compares minima, so the load does not change the result. */
+    boolean isHopSlowerThanSync() {
+        return minLatencyNs != Long.MAX_VALUE && (minLatencyNs - minSyncLatencyNs) / 2 > minSyncLatencyNs;
     }
 
     long getMeanLatencyNs() {

@@ -3,6 +3,7 @@ package io.tidemark.replication.log.raft;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.raft.wire.AppendAcceptedEncoder;
 import io.tidemark.replication.log.raft.wire.AppendDecoder;
+import io.tidemark.replication.log.raft.wire.LeaderSyncedDecoder;
 import io.tidemark.replication.log.store.RecordBatch;
 import io.tidemark.replication.log.store.SegmentStore;
 
@@ -22,6 +23,9 @@ final class Follower {
     private long acknowledgedIndex;
     private long nextResponseNs;
     private boolean isResponseDue;
+    private boolean receivesSyncReports;
+    private long termFirstIndex = Long.MAX_VALUE;
+    private long leaderSyncedIndex;
 
     /**
      * Starts to follow {@code leader}.
@@ -66,6 +70,7 @@ final class Follower {
         // unsynced entries still answers once per heartbeat interval.
         isResponseDue |= recordsLength == 0 || (nowNs >= nextResponseNs && acknowledgedIndex < matchIndex);
         streamId = append.streamId();
+        receivesSyncReports = append.flags().reportsSyncs();
         matchIndex = Math.max(matchIndex, Math.max(append.previousIndex(), context.getCommitIndex()));
         records.copyFrom(append.buffer(), append.limit(), recordsLength);
         appendRecords();
@@ -77,6 +82,15 @@ final class Follower {
         }
     }
 
+    void onLeaderSynced(LeaderSyncedDecoder report) {
+        termFirstIndex = report.firstIndex();
+        leaderSyncedIndex = report.syncedIndex();
+    }
+
+    boolean commitsEarly() {
+        return receivesSyncReports && recovery.isComplete();
+    }
+
     /** Returns the time of the next check of the leader. */
     long poll(long nowNs) {
         context.log.startSync();
@@ -84,10 +98,23 @@ final class Follower {
         if (syncedIndex >= catchUpIndex) {
             recovery.markCaughtUp();
         }
+        commitSyncedEntries(syncedIndex);
         if (isResponseDue || syncedIndex > acknowledgedIndex) {
             sendAcknowledgement(syncedIndex, nowNs);
         }
         return failureDetector.poll(nowNs);
+    }
+
+    /**
+     * Applies the leader's commit rule to the pair of the leader and this replica: an entry of this term that both have
+     * synced during the term is committed, whether or not the leader ever learns it. If the leader loses its copy, it is
+     * recovering, and every election then needs the vote of this replica.
+     */
+    private void commitSyncedEntries(long syncedIndex) {
+        long majorityIndex = Math.min(syncedIndex, leaderSyncedIndex);
+        if (majorityIndex >= termFirstIndex && recovery.isComplete()) {
+            context.raiseCommitIndex(majorityIndex);
+        }
     }
 
     /** Stops at a damaged record or a full buffer. The next message then leaves a gap, and the leader rewinds. */

@@ -32,6 +32,11 @@ final class MessageSender {
         return sendBuffer(replica, headerLength);
     }
 
+    /** Sends the message at the end of this loop iteration, so that it shares a packet with any that follows. */
+    void queueMessage(int replica) {
+        network.send(NodeIds.getNode(group, replica), buffer, 0, headerLength);
+    }
+
     /** Sends the message, followed by the first {@code bodyLength} bytes of {@code body}. */
     boolean sendMessage(int replica, DirectBuffer body, int bodyLength) {
         buffer.putBytes(headerLength, body, 0, bodyLength);

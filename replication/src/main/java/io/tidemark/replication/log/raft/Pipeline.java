@@ -12,8 +12,14 @@ import org.agrona.DirectBuffer;
  * syncs its own copy. The <em>standby</em> receives entries in batches, with the heartbeat, which saves a third of the syncs
  * and half of the packets. When the primary or the leader's own disk is overdue, the standby receives everything at once,
  * and if it overtakes the primary the two swap roles (journal/commit-pipeline.md).
+ *
+ * <p>Between machines the leader also reports each of its syncs. A follower that has synced the same entry then knows of
+ * two copies, and answers clients without the hop back to the leader (journal/follower-answers.md).
  */
 final class Pipeline {
+    /** Experiment: entries wait for the leader's sync, and share one packet with its report. */
+    private static final boolean SYNCS_BEFORE_SENDING = Boolean.getBoolean("tidemark.syncBeforeSending");
+
     private final RaftContext context;
     private final SegmentStore log;
     private final long firstIndex;
@@ -109,14 +115,23 @@ final class Pipeline {
      */
     long replicateEntries(int snapshotFollower, long nowNs) {
         log.startSync();
-        primary.releaseEntries();
+        boolean reportsSyncs = context.config.allowsEarlyCommit() && timer.isHopSlowerThanSync();
+        boolean isHeld = SYNCS_BEFORE_SENDING && reportsSyncs && log.isSyncing();
+        if (!isHeld) {
+            primary.releaseEntries();
+        }
         long overdueNs = timer.getOverdueTimeNs(Math.min(log.getSyncedIndex(), primary.getCountedIndex()) + 1);
-        if (nowNs >= overdueNs || !context.config.isStandbyLazy()) {
+        if (nowNs >= overdueNs || (!context.config.isStandbyLazy() && !isHeld)) {
+            primary.releaseEntries();
             standby.releaseEntries();
             overdueNs = Long.MAX_VALUE;
         }
-        long primarySendNs = primary.poll(primary.getFollower() == snapshotFollower, nowNs);
-        long standbySendNs = standby.poll(standby.getFollower() == snapshotFollower, nowNs);
+        long primarySendNs = primary.poll(primary.getFollower() == snapshotFollower, reportsSyncs, nowNs);
+        long standbySendNs = standby.poll(standby.getFollower() == snapshotFollower, reportsSyncs, nowNs);
+        if (reportsSyncs) {
+            primary.reportLeaderSync(firstIndex);
+            standby.reportLeaderSync(firstIndex);
+        }
         return Math.min(overdueNs, Math.min(primarySendNs, standbySendNs));
     }
 }

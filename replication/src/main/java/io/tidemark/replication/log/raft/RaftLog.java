@@ -12,6 +12,7 @@ import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.raft.wire.AppendAcceptedDecoder;
 import io.tidemark.replication.log.raft.wire.AppendDecoder;
 import io.tidemark.replication.log.raft.wire.AppendRejectedDecoder;
+import io.tidemark.replication.log.raft.wire.LeaderSyncedDecoder;
 import io.tidemark.replication.log.raft.wire.ResignationDecoder;
 import io.tidemark.replication.log.raft.wire.ResignationEncoder;
 import io.tidemark.replication.log.raft.wire.SnapshotChunkDecoder;
@@ -44,6 +45,7 @@ public final class RaftLog implements ReplicatedLog {
     private final SnapshotTransfer snapshotTransfer;
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final AppendAcceptedDecoder acceptedDecoder = new AppendAcceptedDecoder();
+    private final LeaderSyncedDecoder syncedDecoder = new LeaderSyncedDecoder();
     private @Nullable Leader leader;
     private @Nullable Follower follower;
     private int reportedLeader = NO_LEADER;
@@ -119,6 +121,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean commitsEarly() {
+        return follower != null && follower.commitsEarly();
+    }
+
+    @Override
     public long getCommitIndex() {
         return context.getCommitIndex();
     }
@@ -173,6 +180,7 @@ public final class RaftLog implements ReplicatedLog {
                 onAppend(peer, wrapDecoder(appendDecoder, buffer, offset), bodyLength, nowNs);
             case AppendAcceptedDecoder.TEMPLATE_ID ->
                 onAccepted(peer, wrapDecoder(acceptedDecoder, buffer, offset), nowNs);
+            case LeaderSyncedDecoder.TEMPLATE_ID -> onLeaderSynced(wrapDecoder(syncedDecoder, buffer, offset));
             case AppendRejectedDecoder.TEMPLATE_ID ->
                 onRejected(peer, wrapDecoder(new AppendRejectedDecoder(), buffer, offset), nowNs);
             case VoteRequestDecoder.TEMPLATE_ID ->
@@ -296,6 +304,12 @@ public final class RaftLog implements ReplicatedLog {
             follower = new Follower(context, recovery, applier, snapshotTransfer, peer, append.lastIndex(), nowNs);
         }
         follower.onAppend(append, recordsLength, nowNs);
+    }
+
+    private void onLeaderSynced(LeaderSyncedDecoder report) {
+        if (follower != null && report.term() == context.getTerm()) {
+            follower.onLeaderSynced(report);
+        }
     }
 
     private void onAccepted(int peer, AppendAcceptedDecoder response, long nowNs) {

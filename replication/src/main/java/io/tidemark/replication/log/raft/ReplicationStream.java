@@ -4,6 +4,7 @@ import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.log.raft.wire.AppendAcceptedDecoder;
 import io.tidemark.replication.log.raft.wire.AppendEncoder;
 import io.tidemark.replication.log.raft.wire.AppendRejectedDecoder;
+import io.tidemark.replication.log.raft.wire.LeaderSyncedEncoder;
 import io.tidemark.replication.log.store.RecordBatch;
 import io.tidemark.replication.log.store.SegmentStore;
 
@@ -27,11 +28,14 @@ final class ReplicationStream {
     private final long windowBytes;
     private final RecordBatch records = new RecordBatch();
     private final AppendEncoder appendEncoder = new AppendEncoder();
+    private final LeaderSyncedEncoder syncedEncoder = new LeaderSyncedEncoder();
     private int streamId = NO_STREAM_ID;
     private boolean isProbing;
     private boolean isHeartbeatDue;
     private long nextIndex;
     private long releasedIndex;
+    private long reportedIndex;
+    private boolean reportsSyncs;
     private long nextSendNs = Long.MIN_VALUE;
     private long lastResponseNs;
     private long syncedIndex;
@@ -66,8 +70,10 @@ final class ReplicationStream {
      * Sends at most one message, and returns the time at which there is another.
      *
      * @param isSnapshotDue whether this follower is to save the group's next snapshot
+     * @param reportsSyncs whether the caller uses {@link #reportLeaderSync}
      */
-    long poll(boolean isSnapshotDue, long nowNs) {
+    long poll(boolean isSnapshotDue, boolean reportsSyncs, long nowNs) {
+        this.reportsSyncs = reportsSyncs;
         if (nextIndex < log.getFirstIndex()) {
             probeAt(log.getFirstIndex());
         }
@@ -82,6 +88,20 @@ final class ReplicationStream {
         }
         isHeartbeatDue = false;
         return canSendEntries() ? Math.max(nowNs, nextSendNs) : Long.MAX_VALUE;
+    }
+
+    /** Reports the leader's synced index if it covers more of the sent entries. The term starts at {@code firstIndex}. */
+    void reportLeaderSync(long firstIndex) {
+        long index = Math.min(log.getSyncedIndex(), nextIndex - 1);
+        if (index > reportedIndex && !isProbing) {
+            reportedIndex = index;
+            context.sender
+                    .beginMessage(syncedEncoder)
+                    .term(context.getTerm())
+                    .firstIndex(firstIndex)
+                    .syncedIndex(index);
+            context.sender.queueMessage(follower);
+        }
     }
 
     void onAccepted(AppendAcceptedDecoder response, long nowNs) {
@@ -168,6 +188,7 @@ final class ReplicationStream {
                 .flags()
                 .clear()
                 .logStart(nextIndex == log.getFirstIndex())
-                .snapshotDue(isSnapshotDue);
+                .snapshotDue(isSnapshotDue)
+                .reportsSyncs(reportsSyncs);
     }
 }

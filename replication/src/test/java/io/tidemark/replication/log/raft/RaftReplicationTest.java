@@ -43,6 +43,35 @@ class RaftReplicationTest {
         assertThat(group.commitCommand()).isBetween(20, 25);
     }
 
+    @Test
+    void followerCommitsOneHopBeforeTheLeaderAndTheEntrySurvivesItsDisk() {
+        RaftGroup distantGroup = startDistantGroup();
+        distantGroup.getLeader().getDisk().setLatency(2_000_000, 2_000_000);
+        assertThat(distantGroup.commitCommand())
+                .as("the leader's sync and one hop")
+                .isBetween(12, 13);
+
+        var leader = distantGroup.getLeader();
+        assertThat(leader.getReplica().getStateMachine().entryCount).isLessThan(distantGroup.getCommittedEntryCount());
+        leader.crashProcess();
+        leader.getDisk().wipe();
+        leader.startProcess();
+        distantGroup.waitForConvergence();
+    }
+
+    @Test
+    void followerDoesNotCommitOnItsOwnSync() {
+        RaftGroup distantGroup = startDistantGroup();
+        distantGroup.getLeader().getDisk().setLatency(200_000_000, 200_000_000);
+        assertThat(distantGroup.commitCommand()).isGreaterThanOrEqualTo(20);
+    }
+
+    @Test
+    void fastNetworkCarriesNoSyncReports() {
+        group.runLoad(200, 100);
+        assertThat(group.cluster.getNodes()).noneMatch(node -> node.getReplica().commitsEarly());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void oneSlowDiskDoesNotDelayCommits(int replica) {
@@ -101,6 +130,16 @@ class RaftReplicationTest {
         assertThat(leader.getStorageFailure()).hasMessageContainingAll("snapshot-", "is damaged");
         leader.startProcess();
         group.waitForConvergence();
+    }
+
+    /** Returns an idle group whose hops take 10 ms. */
+    private static RaftGroup startDistantGroup() {
+        var distantGroup = new RaftGroup(1, LogConfig.builder(), 0);
+        distantGroup.cluster.getNetwork().setLatency(10_000_000, 0);
+        distantGroup.cluster.startStoppedNodes();
+        distantGroup.waitForConvergence();
+        distantGroup.runForMs(1000);
+        return distantGroup;
     }
 
     private long countSyncs() {
