@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.Messages;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.client.core.SessionRefusedException;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.EventBatchEncoder;
 import io.tidemark.protocol.wire.EventType;

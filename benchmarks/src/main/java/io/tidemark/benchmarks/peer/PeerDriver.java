@@ -32,12 +32,12 @@ final class PeerDriver implements ReplayTarget.Driver {
         try {
             cluster = AeronCluster.connect(new AeronCluster.Context()
                     .aeronDirectoryName(mediaDriver.aeronDirectoryName())
-                    .ingressChannel("aeron:udp")
+                    .ingressChannel(settings.formatDataChannel())
                     .ingressEndpoints(placement
                             .getNodes()
                             .mapToObj(node -> node + "=" + PeerEndpoint.INGRESS.getAddress(placement, node))
                             .collect(joining(",")))
-                    .egressChannel("aeron:udp?endpoint=" + settings.clientHost + ":0")
+                    .egressChannel(settings.formatDataChannel() + "|endpoint=" + settings.clientHost + ":0")
                     .egressListener((session, timestamp, buffer, offset, length, header) ->
                             Reservation.reportAnswer(buffer, offset, listener))
                     .messageTimeoutNs(CONNECT_TIMEOUT_NS));

@@ -14,8 +14,14 @@ final class PeerSettings {
     private static final int SOCKET_BUFFER_LENGTH = 4 << 20;
     private static final int WINDOW_LENGTH = 1 << 20;
 
-    @Option(names = "--mtu", paramLabel = "N", description = "Largest UDP payload in bytes.")
+    @Option(
+            names = "--mtu",
+            paramLabel = "N",
+            description = "Largest UDP payload of requests, answers and the log, in bytes.")
     int mtuLength = 8192;
+
+    @Option(names = "--term-length", paramLabel = "SIZE", description = "Length of their term buffers.")
+    String termLength = "16m";
 
     @Option(
             names = "--max-park-us",
@@ -31,6 +37,11 @@ final class PeerSettings {
             paramLabel = "HOST",
             description = "The address at which the members reach the replay.")
     String clientHost = "127.0.0.1";
+
+    /** Only these channels get the MTU, because the term buffers of the control channels allow at most 8 KiB. */
+    String formatDataChannel() {
+        return "aeron:udp?mtu=" + mtuLength + "|term-length=" + termLength;
+    }
 
     IdleStrategy createIdleStrategy() {
         if (maxParkUs == 0) {
@@ -54,7 +65,6 @@ final class PeerSettings {
                 .sharedNetworkIdleStrategy(createIdleStrategy())
                 .senderIdleStrategy(createIdleStrategy())
                 .receiverIdleStrategy(createIdleStrategy())
-                .mtuLength(mtuLength)
                 .socketSndbufLength(SOCKET_BUFFER_LENGTH)
                 .socketRcvbufLength(SOCKET_BUFFER_LENGTH)
                 .initialWindowLength(WINDOW_LENGTH);
