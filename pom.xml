@@ -130,7 +130,10 @@
             <!-- Agrona 2 reads jdk.internal.misc.Unsafe. -->
             <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED -Xmx3g</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- One JVM for every eight cores, and at least one. -->
+            <forkCount>0.125C</forkCount>
             <systemPropertyVariables>
+              <test.forkName>fork-${surefire.forkNumber}</test.forkName>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
             </systemPropertyVariables>

@@ -3,7 +3,6 @@ package io.tidemark.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
-import io.tidemark.cli.cluster.LocalPorts;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.csv.ExchangeWriter;
 import io.tidemark.protocol.GroupLayout;
@@ -43,7 +42,7 @@ class ClusterCommandTest {
 
     @Test
     void busyPortIsNamedAndNothingIsCreated() throws IOException {
-        int basePort = LocalPorts.findFreeRange(new GroupLayout(1, 1, 1));
+        int basePort = ForkPorts.findFreeRange(new GroupLayout(1, 1, 1));
         try (var socket = new ServerSocket(basePort + 4, 1, InetAddress.getLoopbackAddress())) {
             CommandResult result = runClusterCommand("start", "--exchange", exchangeDirectory, "--base-port", basePort);
 
@@ -147,7 +146,7 @@ class ClusterCommandTest {
         GroupLayout layout = ClusterDirectory.selectLayout(exchange, null);
         ClusterDirectory.create(
                 dataDirectory,
-                ClusterPlan.createLocal(layout, LocalPorts.findFreeRange(layout), Tuning.DEFAULTS),
+                ClusterPlan.createLocal(layout, ForkPorts.findFreeRange(layout), Tuning.DEFAULTS),
                 exchange);
     }
 

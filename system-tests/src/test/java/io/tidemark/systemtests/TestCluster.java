@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
-import io.tidemark.cli.cluster.LocalPorts;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.margin.Exchange;
@@ -38,7 +37,7 @@ public final class TestCluster implements AutoCloseable {
         Path exchangeDirectory = workDirectory.resolve("exchange");
         Path dataDirectory = workDirectory.resolve("data");
         ExchangeWriter.write(exchange, Files.createDirectories(exchangeDirectory));
-        int basePort = LocalPorts.findFreeRange(ClusterDirectory.selectLayout(exchange, /* shardCount= */ 4));
+        int basePort = ForkPorts.findFreeRange(ClusterDirectory.selectLayout(exchange, /* shardCount= */ 4));
         List<Object> arguments = new ArrayList<>(List.of(
                 "cluster", "start", "--exchange", exchangeDirectory, "--data", dataDirectory, "--base-port", basePort));
         arguments.addAll(List.of(startOptions));

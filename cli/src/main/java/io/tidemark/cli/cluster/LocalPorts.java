@@ -21,8 +21,13 @@ public final class LocalPorts {
 
     /** Returns a random base port for a temporary cluster of {@code layout}. */
     public static int findFreeRange(GroupLayout layout) throws IOException {
+        return findFreeRange(layout, MIN_RANDOM_PORT, MAX_RANDOM_PORT);
+    }
+
+    /** The same, from {@code minBasePort} up to but excluding {@code maxBasePort}. */
+    public static int findFreeRange(GroupLayout layout, int minBasePort, int maxBasePort) throws IOException {
         for (int attempt = 1; ; attempt++) {
-            int basePort = ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, MAX_RANDOM_PORT);
+            int basePort = ThreadLocalRandom.current().nextInt(minBasePort, maxBasePort);
             try {
                 checkRangeIsFree(layout, basePort);
                 return basePort;
