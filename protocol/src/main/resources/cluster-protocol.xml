@@ -100,6 +100,8 @@
     <field name="resource" id="1" type="int64"/>
     <field name="amount" id="2" type="int64"/>
     <field name="allowance" id="3" type="int64" description="The most that the holder may keep idle"/>
+    <field name="availableElsewhere" id="7" type="int64" description="An upper bound on the credit in the pool and at holders without a recent grant, or 2^63 - 1"/>
+    <field name="returnedTotal" id="8" type="int64" description="The sum of the returns of this holder that the bound includes"/>
     <field name="epoch" id="4" type="int32"/>
     <field name="answersRequest" id="5" type="Flag"/>
     <field name="requiresReturn" id="6" type="Flag" description="The holder answers with a CreditReturn, even of 0"/>

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides how much credit sits idle at each holder. Safety never depends on these amounts; false rejects and ledger load
- * do. Every node of a cluster must use the same {@link #getShare}, because both tiers derive the opening slices from it.
+ * do. Every node of a cluster must use the same shares, because both tiers derive the opening slices from them.
  */
 public interface AllocationPolicy {
     long DEFAULT_PARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -23,6 +23,11 @@ public interface AllocationPolicy {
 
     /** Returns what each of {@code holderCount} holders receives of {@code free} without having asked. */
     long getShare(long free, int holderCount);
+
+    /** Like {@link #getShare}, for a position limit. */
+    default long getLimitShare(long resource, long free, int holderCount) {
+        return getShare(free, holderCount);
+    }
 
     /** Returns the idle amount to which a requesting holder is refilled, at most {@code free}. */
     long getRefillLevel(long free, int holderCount, long desiredIdle);

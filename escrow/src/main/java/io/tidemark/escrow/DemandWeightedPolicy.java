@@ -13,6 +13,15 @@ public record DemandWeightedPolicy(long parkTimeoutNs) implements AllocationPoli
         return free / (2L * holderCount);
     }
 
+    /** A limit needs no reserve for losses. A sole gateway gets all of it, and the few gateways of a group three quarters. */
+    @Override
+    public long getLimitShare(long resource, long free, int holderCount) {
+        if (holderCount == 1) {
+            return free;
+        }
+        return getShare(ResourceIds.isGroupLimit(resource) ? free + free / 2 : free, holderCount);
+    }
+
     @Override
     public long getRefillLevel(long free, int holderCount, long desiredIdle) {
         return Math.max(getShare(free, holderCount), Math.min(desiredIdle, free / 3));

@@ -40,6 +40,15 @@ public final class Holder {
     /** A refill is sized as this multiple of the forecast. */
     private static final int REFILL_DEMAND_FACTOR = 6;
 
+    /** The park timeout is at least this many mean refill times. */
+    private static final int TIMEOUT_REFILL_COUNT = 4;
+
+    /** With 4, a slow network caused rejects at 95% utilization (journal/allocation-policy.md). */
+    private static final int OVERDUE_REFILL_COUNT = 8;
+
+    /** Keeps the sum of all queued claims within a {@code long}. */
+    private static final long MAX_QUEUED_CLAIM = 1L << 44;
+
     private static final int INITIAL_TABLE_CAPACITY = 1 << 12;
 
     private final int group;
@@ -105,24 +114,39 @@ public final class Holder {
         return true;
     }
 
+    /** Like {@link #tryTake(Slice, long)}, for a request that may have been waiting since {@code arrivalNs}. */
+    public boolean tryTake(Slice slice, long amount, long arrivalNs) {
+        boolean isTaken = tryTake(slice, amount);
+        if (isTaken && arrivalNs < nowNs && arrivalNs <= slice.shortageTimeNs) {
+            slice.shortageBound = Math.max(0, slice.shortageBound - amount);
+        }
+        return isTaken;
+    }
+
     /** Takes {@code amount}, or parks the claim until {@code deadlineNs} while the ledger looks for the credit. */
     public ClaimResult claim(Slice slice, long amount, long claimId, long deadlineNs) {
-        if (tryTake(slice, amount)) {
+        return claim(slice, amount, claimId, nowNs, deadlineNs);
+    }
+
+    /** Like {@link #claim(Slice, long, long, long)}, for a request that has been waiting since {@code arrivalNs}. */
+    public ClaimResult claim(Slice slice, long amount, long claimId, long arrivalNs, long deadlineNs) {
+        if (tryTake(slice, amount, arrivalNs)) {
             return ClaimResult.GRANTED;
         }
-        if (amount >= slice.denialThreshold) {
+        if (isDenied(slice, amount, arrivalNs)) {
             return ClaimResult.DENIED;
         }
-        parkedClaims.add(new Claim(claimId, slice, amount, deadlineNs));
+        parkedClaims.add(new Claim(claimId, slice, amount, arrivalNs, deadlineNs));
         markDirty(slice);
         return ClaimResult.PENDING;
     }
 
     /**
      * Announces a claim that is queued behind a parked one. Without this, a busy account would discover its empty slices
-     * one round trip after another.
+     * one round trip after another. {@link #endAnticipation} must follow when the claim leaves the queue.
      */
     public void anticipate(Slice slice, long amount) {
+        slice.queuedAmount += Math.min(amount, MAX_QUEUED_CLAIM);
         slice.addDemand(amount, demandWindow);
         if (slice.netDemand > slice.idle && slice.denialThreshold == Slice.NO_DENIAL) {
             slice.refillCeiling = Long.MAX_VALUE;
@@ -132,12 +156,23 @@ public final class Holder {
         }
     }
 
+    public void endAnticipation(Slice slice, long amount) {
+        slice.queuedAmount -= Math.min(amount, MAX_QUEUED_CLAIM);
+        Invariant.check(slice.queuedAmount >= 0, "only an announced claim leaves the queue", slice.resource);
+    }
+
     /** Withdraws a pending claim. The listener is not called for it. */
     public void abandon(long claimId) {
         Claim claim = parkedClaims.remove(claimId);
         if (claim != null && claim.result == ClaimResult.GRANTED) {
-            release(claim.slice, claim.amount, epoch);
+            unpin(claim.slice, claim.amount, epoch);
         }
+    }
+
+    /** Like {@link #release}, for credit that an undecided request had taken. */
+    public void unpin(Slice slice, long amount, int creditEpoch) {
+        slice.shortageBound = SaturatingMath.add(slice.shortageBound, amount);
+        release(slice, amount, creditEpoch);
     }
 
     /**
@@ -191,6 +226,12 @@ public final class Holder {
             parkedClaims.expireClaims(nowNs);
             parkedClaims.notifyListener(listener);
         } while (!dirtySlices.isEmpty());
+    }
+
+    /** Returns the policy's timeout, extended while refills are so slow that a sweep, which takes two, could exceed it. */
+    public long getParkTimeoutNs() {
+        return Math.max(
+                policy.parkTimeoutNs(), TIMEOUT_REFILL_COUNT * Math.min(meanRefillTimeNs, policy.parkTimeoutNs()));
     }
 
     public long getNextDeadlineNs() {
@@ -262,11 +303,33 @@ public final class Holder {
         slice.enforceAllowance();
         slice.idle = Math.addExact(slice.idle, allocation.amount());
         if (allocation.answersRequest() == Flag.TRUE) {
+            updateShortage(slice, allocation);
             completeRequest(slice);
         }
         grantParkedClaims(slice);
+        denyParkedClaims(slice);
         slice.refillCeiling = slice.idle - slice.idle / 3;
         markDirty(slice);
+    }
+
+    /**
+     * While other orders keep releasing credit, the ledger can deny no single claim, yet the queue grows if it needs more
+     * than they release. So the claims that are waiting now are held to what exists now, until they are all decided.
+     */
+    private void updateShortage(Slice slice, AllocationDecoder allocation) {
+        long localAmount = slice.idle + slice.returning + slice.returnedTotal - allocation.returnedTotal();
+        long bound = SaturatingMath.add(allocation.availableElsewhere(), localAmount);
+        List<Claim> claims = parkedClaims.listClaims(slice);
+        // The bound omits holders with a recent grant. That proves contention only if the grant followed these claims.
+        boolean isProof =
+                !claims.isEmpty() && slice.requestTimeNs - claims.get(0).arrivalNs >= Rebalancer.BUSY_DURATION_NS;
+        if (!isProof || bound >= SaturatingMath.add(sumClaims(claims), slice.queuedAmount)) {
+            slice.shortageTimeNs = Slice.NO_SHORTAGE;
+        } else if (bound < slice.shortageBound
+                || claims.stream().allMatch(claim -> claim.arrivalNs > slice.shortageTimeNs)) {
+            slice.shortageTimeNs = slice.requestTimeNs;
+            slice.shortageBound = bound;
+        }
     }
 
     private void onDenial(DenialDecoder denial) {
@@ -280,12 +343,27 @@ public final class Holder {
         slice.refillCeiling = 0;
         completeRequest(slice);
         grantParkedClaims(slice);
-        for (Claim claim : parkedClaims.listClaims(slice)) {
-            if (claim.amount >= slice.denialThreshold) {
-                parkedClaims.resolve(claim, ClaimResult.DENIED);
+        denyParkedClaims(slice);
+        markDirty(slice);
+    }
+
+    private void denyParkedClaims(Slice slice) {
+        List<Claim> claims = parkedClaims.listClaims(slice);
+        for (int index = 0; index < claims.size(); index++) {
+            if (isDenied(slice, claims.get(index).amount, claims.get(index).arrivalNs)) {
+                parkedClaims.resolve(claims.get(index), ClaimResult.DENIED);
             }
         }
-        markDirty(slice);
+    }
+
+    private boolean isDenied(Slice slice, long amount, long arrivalNs) {
+        return amount >= slice.denialThreshold
+                || (slice.exceedsShortageBound(amount, arrivalNs) && isOverdue(arrivalNs));
+    }
+
+    /** Returns whether a claim has waited for the cancels that were sent before it, whose credit takes a few refills. */
+    private boolean isOverdue(long arrivalNs) {
+        return nowNs - arrivalNs >= Rebalancer.BUSY_DURATION_NS + OVERDUE_REFILL_COUNT * meanRefillTimeNs;
     }
 
     private void grantParkedClaims(Slice slice) {
@@ -315,10 +393,10 @@ public final class Holder {
 
     private void sendRequest(Slice slice) {
         List<Claim> claims = parkedClaims.listClaims(slice);
-        long requiredAmount = 0;
+        long requiredAmount = sumClaims(claims);
         long smallestClaim = Long.MAX_VALUE;
         for (int index = 0; index < claims.size(); index++) {
-            requiredAmount = SaturatingMath.add(requiredAmount, claims.get(index).amount);
+
             smallestClaim = Math.min(smallestClaim, claims.get(index).amount);
         }
         // A smaller claim replaces the request in flight, which may be waiting for an unreachable holder.
@@ -327,6 +405,10 @@ public final class Holder {
                 : smallestClaim < slice.requestedClaim;
         if (!isDue) {
             return;
+        }
+        if (!claims.isEmpty() && isOverdue(claims.get(0).arrivalNs)) {
+            // Empties the pool if the queue needs that much. The sweep that follows makes the ledger's bound tight.
+            requiredAmount = SaturatingMath.add(requiredAmount, slice.queuedAmount);
         }
         long demand = SaturatingMath.add(getExpectedDemand(slice), requiredAmount);
         writer.begin(requestEncoder)
@@ -339,7 +421,16 @@ public final class Holder {
         writer.send(getShardGroup(slice), requestEncoder);
         slice.requestTimeNs = nowNs;
         slice.requestedClaim = smallestClaim;
+        slice.requestCount++;
         requestCount++;
+    }
+
+    private static long sumClaims(List<Claim> claims) {
+        long requiredAmount = 0;
+        for (int index = 0; index < claims.size(); index++) {
+            requiredAmount = SaturatingMath.add(requiredAmount, claims.get(index).amount);
+        }
+        return requiredAmount;
     }
 
     private boolean needsRefill(Slice slice) {

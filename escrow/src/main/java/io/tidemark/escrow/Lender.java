@@ -61,6 +61,7 @@ public final class Lender {
 
     public void beginEntry(long nowNs) {
         this.nowNs = nowNs;
+        rebalancer.beginEntry(nowNs);
     }
 
     /** Applies a {@code CreditRequest} or a {@code CreditReturn} from the group {@code holder}. */
@@ -79,7 +80,7 @@ public final class Lender {
     public void endEntry() {
         for (Pool pool = dirtyPools.poll(); pool != null; pool = dirtyPools.poll()) {
             pool.isDirty = false;
-            rebalancer.rebalance(pool, nowNs);
+            rebalancer.rebalance(pool);
         }
     }
 
@@ -142,7 +143,7 @@ public final class Lender {
 
     /** Recalls every slice. {@link Pool#isRecallComplete} tells when all holders have answered. */
     public void startRecall(Pool pool) {
-        rebalancer.recall(pool, nowNs);
+        rebalancer.recall(pool);
         markDirty(pool);
     }
 

@@ -24,13 +24,15 @@ final class ParkedClaims {
         final long id;
         final Slice slice;
         final long amount;
+        final long arrivalNs;
         final long deadlineNs;
         ClaimResult result = ClaimResult.PENDING;
 
-        Claim(long id, Slice slice, long amount, long deadlineNs) {
+        Claim(long id, Slice slice, long amount, long arrivalNs, long deadlineNs) {
             this.id = id;
             this.slice = slice;
             this.amount = amount;
+            this.arrivalNs = arrivalNs;
             this.deadlineNs = deadlineNs;
         }
     }
@@ -78,7 +80,9 @@ final class ParkedClaims {
 
     void expireClaims(long nowNs) {
         while (!claimsByDeadline.isEmpty() && claimsByDeadline.first().deadlineNs <= nowNs) {
-            resolve(claimsByDeadline.first(), ClaimResult.UNAVAILABLE);
+            Claim claim = claimsByDeadline.first();
+            boolean isDenied = claim.slice.exceedsShortageBound(claim.amount, claim.arrivalNs);
+            resolve(claim, isDenied ? ClaimResult.DENIED : ClaimResult.UNAVAILABLE);
         }
     }
 
@@ -99,13 +103,19 @@ final class ParkedClaims {
             output.writeLong(claim.id);
             output.writeLong(claim.slice.resource);
             output.writeLong(claim.amount);
+            output.writeLong(claim.arrivalNs);
             output.writeLong(claim.deadlineNs);
         }
     }
 
     void readSnapshot(DataInput input, LongFunction<Slice> slices) throws IOException {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            add(new Claim(input.readLong(), slices.apply(input.readLong()), input.readLong(), input.readLong()));
+            add(new Claim(
+                    input.readLong(),
+                    slices.apply(input.readLong()),
+                    input.readLong(),
+                    input.readLong(),
+                    input.readLong()));
         }
     }
 

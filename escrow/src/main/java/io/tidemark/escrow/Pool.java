@@ -160,6 +160,15 @@ public final class Pool {
         return Math.max(0, bound);
     }
 
+    /** Like {@link #getAvailableBound}, without {@code loan} and the holders that are using their credit themselves. */
+    long getUncontendedBound(Loan loan, long nowNs) {
+        long bound = getAvailableBound();
+        for (Loan other : loans) {
+            bound -= other == loan || nowNs < other.busyUntilNs ? other.getRecoverable() : 0;
+        }
+        return Math.max(0, bound);
+    }
+
     long getDeficit() {
         return getPendingCapacity() + getPendingSettled();
     }

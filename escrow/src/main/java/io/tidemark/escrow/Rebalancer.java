@@ -9,7 +9,7 @@ import io.tidemark.protocol.wire.DenialEncoder;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Moves credit between a pool and its holders: grants, cuts, sweeps and denials. It keeps no state of its own. */
+/** Moves credit between a pool and its holders: grants, cuts, sweeps and denials. It keeps no state between entries. */
 final class Rebalancer {
     private static final int CUT_FACTOR = 4;
 
@@ -17,7 +17,7 @@ final class Rebalancer {
     private static final long CUT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** How long after a grant its holder is exempt from cuts, though not from sweeps. */
-    private static final long BUSY_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    static final long BUSY_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** How long slices stay empty after a sweep that ended in a denial, which limits the rate of sweeps. */
     private static final long EXHAUSTED_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -31,28 +31,38 @@ final class Rebalancer {
     private final AllocationEncoder allocationEncoder = new AllocationEncoder();
     private final DenialEncoder denialEncoder = new DenialEncoder();
 
+    private long nowNs;
+
     Rebalancer(GroupLayout layout, AllocationPolicy policy, MessageSink sink) {
         this.layout = layout;
         this.policy = policy;
         this.writer = new MessageWriter(sink);
     }
 
+    void beginEntry(long logTimeNs) {
+        nowNs = logTimeNs;
+    }
+
     /** Reacts to any change of the pool. No timer is needed: a holder that is short of credit causes a change. */
-    void rebalance(Pool pool, long nowNs) {
+    void rebalance(Pool pool) {
         long freeBefore = pool.getFree();
         if (!pool.requests.isEmpty()) {
-            pool.requests.removeIf(request -> tryGrant(pool, request, nowNs));
-            denyRequests(pool, nowNs);
+            pool.requests.removeIf(request -> tryGrant(pool, request));
+            denyRequests(pool);
         }
         boolean hasGranted = pool.getFree() < freeBefore;
         if (!pool.requests.isEmpty() || pool.getDeficit() > 0 || pool.getFree() < pool.hold) {
-            sweep(pool, nowNs);
-        } else if (isCutComplete(pool, nowNs)) {
+            sweep(pool);
+        } else if (isCutComplete(pool)) {
+            if (pool.denialCount > 0 && nowNs >= pool.exhaustedUntilNs) {
+                // After a deposit, the holders that were refusing orders should not have to ask first.
+                grantShares(pool, listStaleDenials(pool));
+            }
             if (!pool.isRestoreDue) {
-                protectReserve(pool, nowNs);
+                protectReserve(pool);
             } else if (nowNs >= pool.exhaustedUntilNs && (hasGranted || pool.denialCount == 0)) {
                 // While every claim is denied the slices stay empty, so a member without funds causes no messages.
-                restoreSlices(pool, listResponsiveLoans(pool));
+                restoreSlices(pool);
             }
         }
         if (pool.denialCount > 0) {
@@ -64,7 +74,7 @@ final class Rebalancer {
      * Makes every holder that has credit empty its slice and answer. A new slice follows in the same channel when the pool
      * can spare one, so that orders do not miss in between.
      */
-    void recall(Pool pool, long nowNs) {
+    void recall(Pool pool) {
         List<Loan> activeLoans = listResponsiveLoans(pool).stream()
                 .filter(loan -> loan.allowance > 0)
                 .toList();
@@ -72,15 +82,15 @@ final class Rebalancer {
             if (loan.isFenced) {
                 loan.awaitedNumber = Integer.MAX_VALUE;
             } else if (loan.outstanding != 0 || loan.idleLimit > 0) {
-                cutAllowance(pool, loan, 0, nowNs);
+                cutAllowance(pool, loan, 0);
                 loan.awaitedNumber = loan.allocationNumber;
             }
         }
-        restoreSlices(pool, activeLoans);
+        grantShares(pool, activeLoans);
         pool.isRestoreDue = true;
     }
 
-    private boolean tryGrant(Pool pool, WaitingRequest request, long nowNs) {
+    private boolean tryGrant(Pool pool, WaitingRequest request) {
         Loan loan = request.loan();
         long grantable = pool.getGrantable();
         if (request.requiredAmount() == 0 ? grantable == 0 : grantable < request.smallestClaim()) {
@@ -101,13 +111,16 @@ final class Rebalancer {
             loan.idleLimit = SaturatingMath.add(loan.idleLimit, amount);
             sendAllocation(pool, loan, amount, 0, /* answersRequest= */ true, /* requiresReturn= */ true);
         } else {
-            long allowance = policy.getAllowance(Math.max(level, request.idleAmount()), pool.claimSize);
+            // Queued claims may be waiting for another resource, and their part must stay at the holder until then.
+            long allowance = Math.max(
+                    policy.getAllowance(Math.max(level, request.idleAmount()), pool.claimSize),
+                    amount + request.idleAmount());
             sendAllocation(pool, loan, amount, allowance, /* answersRequest= */ true, allowance < loan.allowance);
         }
         return true;
     }
 
-    private void denyRequests(Pool pool, long nowNs) {
+    private void denyRequests(Pool pool) {
         if (pool.requests.isEmpty()) {
             return;
         }
@@ -126,25 +139,22 @@ final class Rebalancer {
     }
 
     private void revokeStaleDenials(Pool pool) {
-        long bound = pool.getAvailableBound();
-        for (Loan loan : pool.loans) {
-            if (loan.denialThreshold != Loan.NO_DENIAL && loan.denialThreshold <= bound) {
-                sendAllocation(pool, loan, 0, loan.allowance, /* answersRequest= */ false, /* requiresReturn= */ false);
-            }
+        for (Loan loan : listStaleDenials(pool)) {
+            sendAllocation(pool, loan, 0, loan.allowance, /* answersRequest= */ false, /* requiresReturn= */ false);
         }
     }
 
-    private void sweep(Pool pool, long nowNs) {
+    private void sweep(Pool pool) {
         pool.isRestoreDue = true;
         for (Loan loan : pool.loans) {
             if (loan.allowance > 0) {
-                cutAllowance(pool, loan, 0, nowNs);
+                cutAllowance(pool, loan, 0);
             }
         }
     }
 
     /** Cuts the largest allowances among the holders that have stopped asking, where unused credit collects. */
-    private void protectReserve(Pool pool, long nowNs) {
+    private void protectReserve(Pool pool) {
         long allowanceTotal = 0;
         long reducedAllowance = policy.getAllowance(0, pool.claimSize);
         for (Loan loan : pool.loans) {
@@ -153,18 +163,22 @@ final class Rebalancer {
                 reducedAllowance = Math.max(reducedAllowance, loan.allowance / CUT_FACTOR);
             }
         }
-        if (policy.isReserveLow(pool.getGrantable(), allowanceTotal)) {
+        if (pool.loans.size() > 1 && policy.isReserveLow(pool.getGrantable(), allowanceTotal)) {
             for (Loan loan : pool.loans) {
                 if (loan.allowance / 2 > reducedAllowance && nowNs >= loan.busyUntilNs) {
-                    cutAllowance(pool, loan, reducedAllowance, nowNs);
+                    cutAllowance(pool, loan, reducedAllowance);
                 }
             }
         }
     }
 
-    /** Raises each of {@code loans} that has less than half of an even share to a share. */
-    private void restoreSlices(Pool pool, List<Loan> loans) {
+    private void restoreSlices(Pool pool) {
         pool.isRestoreDue = false;
+        grantShares(pool, listResponsiveLoans(pool));
+    }
+
+    /** Raises each of {@code loans} that has less than half of an even share to a share. */
+    private void grantShares(Pool pool, List<Loan> loans) {
         long grantable = pool.getGrantable();
         int gatewayCount = countGateways(pool);
         if (policy.getShare(grantable, gatewayCount) < pool.claimSize) {
@@ -179,7 +193,7 @@ final class Rebalancer {
         }
     }
 
-    private void cutAllowance(Pool pool, Loan loan, long allowance, long nowNs) {
+    private void cutAllowance(Pool pool, Loan loan, long allowance) {
         pool.lastCutTimeNs = nowNs;
         sendAllocation(pool, loan, 0, allowance, /* answersRequest= */ false, /* requiresReturn= */ true);
     }
@@ -198,6 +212,8 @@ final class Rebalancer {
                 .resource(pool.resource)
                 .amount(amount)
                 .allowance(allowance)
+                .availableElsewhere(answersRequest ? pool.getUncontendedBound(loan, nowNs) : Long.MAX_VALUE)
+                .returnedTotal(loan.returnedTotal)
                 .epoch(loan.epoch)
                 .answersRequest(Messages.toFlag(answersRequest))
                 .requiresReturn(Messages.toFlag(requiresReturn));
@@ -222,9 +238,16 @@ final class Rebalancer {
         return Math.max(1, count);
     }
 
-    private static boolean isCutComplete(Pool pool, long nowNs) {
+    private boolean isCutComplete(Pool pool) {
         return nowNs - pool.lastCutTimeNs >= CUT_TIMEOUT_NS
                 || pool.loans.stream().noneMatch(Loan::isCutUnanswered);
+    }
+
+    private static List<Loan> listStaleDenials(Pool pool) {
+        long bound = pool.getAvailableBound();
+        return pool.loans.stream()
+                .filter(loan -> loan.denialThreshold != Loan.NO_DENIAL && loan.denialThreshold <= bound)
+                .toList();
     }
 
     private static List<Loan> listResponsiveLoans(Pool pool) {

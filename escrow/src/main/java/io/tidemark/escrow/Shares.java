@@ -11,7 +11,10 @@ final class Shares {
 
     static long getShare(
             GroupLayout layout, AllocationPolicy policy, long resource, long free, int gatewayCount, int holder) {
-        long enginePart = ResourceIds.isFunds(resource) ? free / ENGINE_FUNDS_DIVISOR : 0;
+        if (!ResourceIds.isFunds(resource)) {
+            return holder < layout.gatewayCount() ? policy.getLimitShare(resource, free, gatewayCount) : 0;
+        }
+        long enginePart = free / ENGINE_FUNDS_DIVISOR;
         return holder < layout.gatewayCount()
                 ? policy.getShare(free - enginePart, gatewayCount)
                 : policy.getShare(enginePart, layout.engineCount());

@@ -9,6 +9,7 @@ import java.io.IOException;
 public final class Slice {
     static final long NO_DENIAL = Long.MAX_VALUE;
     static final long NO_REQUEST = -1;
+    static final long NO_SHORTAGE = -1;
 
     // The order path touches only the first six fields, which the JVM lays out in this order.
     long idle;
@@ -41,7 +42,17 @@ public final class Slice {
     /** The smallest parked claim in the request in flight, or {@code Long.MAX_VALUE} for an early refill. */
     long requestedClaim;
 
+    /** The sum of the announced claims that are queued behind parked ones. */
+    long queuedAmount;
+
+    /** The claims that arrived up to this time need more than exists. */
+    long shortageTimeNs = NO_SHORTAGE;
+
+    /** What existed anywhere at {@link #shortageTimeNs}, less what those claims have taken since. */
+    long shortageBound;
+
     int allocationNumber;
+    long requestCount;
     boolean isReturnDue;
     boolean isDirty;
 
@@ -55,6 +66,11 @@ public final class Slice {
 
     public long getIdle() {
         return idle;
+    }
+
+    /** Returns the number of requests sent to the ledger, in all epochs. */
+    public long getRequestCount() {
+        return requestCount;
     }
 
     void take(long amount, long currentWindow) {
@@ -78,6 +94,11 @@ public final class Slice {
         return SaturatingMath.add(MarginMath.multiplySaturated(trend, windowCount), peakClaim);
     }
 
+    /** Returns whether the claims ahead of this one have taken the credit that existed after it arrived. */
+    boolean exceedsShortageBound(long amount, long arrivalNs) {
+        return arrivalNs <= shortageTimeNs && amount > shortageBound;
+    }
+
     /** Returns down to half of the allowance, so that the next releases cause no further message. */
     void enforceAllowance() {
         if (idle > allowance) {
@@ -95,6 +116,7 @@ public final class Slice {
         returning = 0;
         returnedTotal = 0;
         denialThreshold = NO_DENIAL;
+        shortageTimeNs = NO_SHORTAGE;
         requestTimeNs = NO_REQUEST;
         allocationNumber = 0;
         isReturnDue = false;
@@ -113,7 +135,11 @@ public final class Slice {
         output.writeLong(denialThreshold);
         output.writeLong(requestTimeNs);
         output.writeLong(requestedClaim);
+        output.writeLong(queuedAmount);
+        output.writeLong(shortageTimeNs);
+        output.writeLong(shortageBound);
         output.writeInt(allocationNumber);
+        output.writeLong(requestCount);
     }
 
     static Slice readSnapshot(DataInput input) throws IOException {
@@ -128,7 +154,11 @@ public final class Slice {
         slice.denialThreshold = input.readLong();
         slice.requestTimeNs = input.readLong();
         slice.requestedClaim = input.readLong();
+        slice.queuedAmount = input.readLong();
+        slice.shortageTimeNs = input.readLong();
+        slice.shortageBound = input.readLong();
         slice.allocationNumber = input.readInt();
+        slice.requestCount = input.readLong();
         return slice;
     }
 }

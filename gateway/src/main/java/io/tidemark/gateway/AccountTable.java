@@ -88,6 +88,8 @@ final class AccountTable {
         }
         for (MemberState member : members.values()) {
             output.writeLong(member.frozen);
+            output.writeLong(member.checkCount);
+            output.writeLong(member.missCount);
             output.writeLong(member.massCancelChargeEndNs);
         }
     }
@@ -101,6 +103,8 @@ final class AccountTable {
         }
         for (MemberState member : members.values()) {
             member.frozen = input.readLong();
+            member.checkCount = input.readLong();
+            member.missCount = input.readLong();
             member.massCancelChargeEndNs = input.readLong();
         }
     }

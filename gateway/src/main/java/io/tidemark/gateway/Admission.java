@@ -61,10 +61,17 @@ final class Admission {
     void anticipate(Request request, AccountState account) {
         if (!request.isReplace && request.isOpening && validateNewOrder(request, account) == Reason.NONE) {
             long freezePrice = contracts.selectFreezePrice(request.contract, request.price);
-            long cents = MarginMath.multiplySaturated(
+            request.anticipatedCents = MarginMath.multiplySaturated(
                     request.quantity, contracts.computeLotMargin(request.contract, freezePrice));
-            credit.anticipate(
-                    account, contracts.getContract(request.contract), request.isBuy, (int) request.quantity, cents);
+            credit.anticipate(request, account, contracts.getContract(request.contract));
+        }
+    }
+
+    /** Must be called before a queued request is decided. */
+    void endAnticipation(Request request, AccountState account) {
+        if (request.anticipatedCents != Request.NOT_ANTICIPATED) {
+            credit.endAnticipation(request, account, contracts.getContract(request.contract));
+            request.anticipatedCents = Request.NOT_ANTICIPATED;
         }
     }
 

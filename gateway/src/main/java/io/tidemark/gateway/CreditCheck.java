@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Takes the lots and the funds of an opening request from the slices, all or nothing.
@@ -44,6 +45,10 @@ final class CreditCheck {
         return holder.getEpoch();
     }
 
+    long getParkTimeoutNs() {
+        return holder.getParkTimeoutNs();
+    }
+
     boolean isInMarginCall(int member) {
         return membersInMarginCall.get(member);
     }
@@ -69,19 +74,21 @@ final class CreditCheck {
         }
         if (!request.hasWaitedForLedger) {
             request.hasWaitedForLedger = outcome == Request.PARKED;
-            counters.countCreditCheck(outcome != Request.PARKED && outcome != Reason.CREDIT_UNAVAILABLE);
+            boolean isSliceHit = outcome != Request.PARKED && outcome != Reason.CREDIT_UNAVAILABLE;
+            counters.countCreditCheck(isSliceHit);
+            account.member.checkCount++;
+            account.member.missCount += isSliceHit ? 0 : 1;
         }
         return outcome;
     }
 
     /** Announces the credit that a queued order will claim, so that its slices are refilled while it waits. */
-    void anticipate(AccountState account, Contract contract, boolean isLong, int lots, long cents) {
-        long weightedLots = (long) lots * contract.weight();
-        holder.anticipate(account.member.limits.getSlice(contract.product(), isLong), weightedLots);
-        if (account.groupLimits != null) {
-            holder.anticipate(account.groupLimits.getSlice(contract.product(), isLong), weightedLots);
-        }
-        holder.anticipate(account.member.getFundsSlice(), cents);
+    void anticipate(Request request, AccountState account, Contract contract) {
+        visitAnticipatedClaims(request, account, contract, holder::anticipate);
+    }
+
+    void endAnticipation(Request request, AccountState account, Contract contract) {
+        visitAnticipatedClaims(request, account, contract, holder::endAnticipation);
     }
 
     /** Takes {@code cents} if that is possible without waiting. */
@@ -153,13 +160,14 @@ final class CreditCheck {
         Slice slice = getSlice(pins, account, stage);
         long missingAmount = amount - pins.amounts[stage];
         if (missingAmount <= 0) {
-            holder.release(slice, -missingAmount, pins.epoch);
-        } else if (!holder.tryTake(slice, missingAmount)) {
+            holder.unpin(slice, -missingAmount, pins.epoch);
+        } else if (!holder.tryTake(slice, missingAmount, request.arrivalNs)) {
             // Two requests that each kept a part of one resource could both be denied although one of them fits.
             releasePins(pins, account, stage);
             pins.claimedStage = stage;
             pins.claimedAmount = amount;
-            return completeClaim(pins, holder.claim(slice, amount, account.index, request.creditDeadlineNs));
+            return completeClaim(
+                    pins, holder.claim(slice, amount, account.index, request.arrivalNs, request.creditDeadlineNs));
         }
         pins.amounts[stage] = amount;
         return Reason.NONE;
@@ -168,10 +176,20 @@ final class CreditCheck {
     private void releasePins(Pins pins, AccountState account, int firstStage) {
         for (int stage = firstStage; stage < STAGE_COUNT; stage++) {
             if (pins.amounts[stage] > 0) {
-                holder.release(getSlice(pins, account, stage), pins.amounts[stage], pins.epoch);
+                holder.unpin(getSlice(pins, account, stage), pins.amounts[stage], pins.epoch);
                 pins.amounts[stage] = 0;
             }
         }
+    }
+
+    private static void visitAnticipatedClaims(
+            Request request, AccountState account, Contract contract, ObjLongConsumer<Slice> visitor) {
+        long weightedLots = request.quantity * contract.weight();
+        visitor.accept(account.member.limits.getSlice(contract.product(), request.isBuy), weightedLots);
+        if (account.groupLimits != null) {
+            visitor.accept(account.groupLimits.getSlice(contract.product(), request.isBuy), weightedLots);
+        }
+        visitor.accept(account.member.getFundsSlice(), request.anticipatedCents);
     }
 
     private static Slice getSlice(Pins pins, AccountState account, int stage) {

@@ -113,7 +113,7 @@ public final class Gateway implements StateMachine {
                 new OrderLifecycle(accounts, contracts, positions, orders, pendingRequests, holder, engines, events);
         var admission =
                 new Admission(contracts, positions, orders, pendingRequests, credit, engines, lifecycle, events);
-        parkedRequests = new ParkedRequests(admission, credit, policy.parkTimeoutNs());
+        parkedRequests = new ParkedRequests(admission, credit);
         cancellations = new Cancellations(accounts, orders, pendingRequests, parkedRequests, lifecycle, events);
         massCancels = new MassCancels(accounts, contracts, orders, cancellations);
         cancelOnDisconnect = new CancelOnDisconnect(orders, cancellations);

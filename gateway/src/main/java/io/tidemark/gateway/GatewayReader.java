@@ -2,11 +2,13 @@ package io.tidemark.gateway;
 
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.Slice;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.admin.CreditChecks;
 import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
@@ -149,6 +151,21 @@ public final class GatewayReader implements GroupView.GatewayView {
                 : IntStream.of(settings.getReferenceData().requireMember(member));
         return members.mapToObj(index -> new HeldFunds(index, getIdleFunds(index), getFrozenFunds(index)))
                 .toList();
+    }
+
+    @Override
+    public List<CreditChecks> listCreditChecks() {
+        long[] requestCounts = new long[settings.getReferenceData().getMemberCount()];
+        for (Slice slice : holder.getSlices()) {
+            if (!ResourceIds.isGroupLimit(slice.getResource())) {
+                requestCounts[ResourceIds.getOwner(slice.getResource())] += slice.getRequestCount();
+            }
+        }
+        List<CreditChecks> rows = new ArrayList<>();
+        for (MemberState member : accounts.getMembers()) {
+            rows.add(new CreditChecks(member.index, member.checkCount, member.missCount, requestCounts[member.index]));
+        }
+        return rows;
     }
 
     @Override

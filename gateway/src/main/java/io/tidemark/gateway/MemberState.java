@@ -24,6 +24,10 @@ final class MemberState {
     /** Owned by {@link OrderTable}. */
     int orderCount;
 
+    // Owned by CreditCheck.
+    long checkCount;
+    long missCount;
+
     private final Holder holder;
     private @Nullable Slice funds;
 

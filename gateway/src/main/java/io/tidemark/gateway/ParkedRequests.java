@@ -26,23 +26,24 @@ final class ParkedRequests {
 
     private final Admission admission;
     private final CreditCheck credit;
-    private final long parkTimeoutNs;
+
     private final Set<AccountState> parkedAccounts = new LinkedHashSet<>();
     private int requestCount;
 
     /** No later than the first timeout of a wait for a lease. */
     private long leaseDeadlineNs = StateMachine.NO_DEADLINE;
 
+    private long parkTimeoutNs;
     private long nowNs;
 
-    ParkedRequests(Admission admission, CreditCheck credit, long parkTimeoutNs) {
+    ParkedRequests(Admission admission, CreditCheck credit) {
         this.admission = admission;
         this.credit = credit;
-        this.parkTimeoutNs = parkTimeoutNs;
     }
 
     void beginEntry(long nowNs) {
         this.nowNs = nowNs;
+        parkTimeoutNs = credit.getParkTimeoutNs();
     }
 
     int getRequestCount() {
@@ -165,6 +166,7 @@ final class ParkedRequests {
 
     private void reject(Request request, AccountState account, Reason reason) {
         dequeue(request, account);
+        admission.endAnticipation(request, account);
         admission.reject(request, account, reason);
     }
 
@@ -185,6 +187,7 @@ final class ParkedRequests {
         RequestQueue queue = getQueue(account);
         while (queue.getLength() > 0) {
             Request request = queue.getFirst();
+            admission.endAnticipation(request, account);
             request.creditDeadlineNs = computeCreditDeadlineNs(request, queue);
             if (!admission.tryDecide(request, account)) {
                 scheduleLeaseTimeout(account);

@@ -16,6 +16,8 @@ final class Request {
     /** The outcome of a request that has to wait. Otherwise {@code NONE} means passed, and the rest are rejections. */
     static final Reason PARKED = Reason.NULL_VAL;
 
+    static final long NOT_ANTICIPATED = -1;
+
     boolean isReplace;
     long clientId;
     long requestId;
@@ -38,6 +40,9 @@ final class Request {
 
     /** The log time until which the current evaluation may wait for credit. */
     long creditDeadlineNs;
+
+    /** The cents announced to the holder while the request is queued, or {@link #NOT_ANTICIPATED}. */
+    long anticipatedCents = NOT_ANTICIPATED;
 
     boolean hasWaitedForLedger;
     final Pins pins = new Pins();
@@ -71,6 +76,7 @@ final class Request {
         output.writeLong(price);
         output.writeLong(arrivalNs);
         output.writeLong(freezePrice);
+        output.writeLong(anticipatedCents);
         output.writeBoolean(hasWaitedForLedger);
         pins.writeSnapshot(output);
         if (!isReplace) {
@@ -91,6 +97,7 @@ final class Request {
         price = input.readLong();
         arrivalNs = input.readLong();
         freezePrice = input.readLong();
+        anticipatedCents = input.readLong();
         hasWaitedForLedger = input.readBoolean();
         pins.readSnapshot(input);
         if (!isReplace) {

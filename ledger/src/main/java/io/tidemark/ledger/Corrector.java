@@ -73,6 +73,7 @@ final class Corrector {
     // Of the oldest operator's mark for which no CorrectionNotice has been sent.
     private long noticeVersion = NO_NOTICE;
     private long noticeWallTimeUs;
+    private long noticeArrivalNs;
 
     Corrector(Shard shard, Marks marks, Members members) {
         this.shard = shard;
@@ -94,6 +95,7 @@ final class Corrector {
             hasOperatorChange = true;
             if (noticeVersion == NO_NOTICE) {
                 noticeWallTimeUs = wallTimeUs;
+                noticeArrivalNs = shard.getNowNs();
             }
             // A notice covers a burst of marks. A continuous stream would postpone it forever.
             if (wallTimeUs - noticeWallTimeUs < TimeUnit.NANOSECONDS.toMicros(MAX_PERIODIC_DURATION_NS)) {
@@ -176,6 +178,8 @@ final class Corrector {
             return;
         }
         noticeVersion = NO_NOTICE;
+        shard.getCounter(LedgerCounter.MARK_CORRECTION_MICROSECONDS)
+                .set(TimeUnit.NANOSECONDS.toMicros(shard.getNowNs() - noticeArrivalNs));
         CorrectionNoticeEncoder notice =
                 shard.writer.begin(new CorrectionNoticeEncoder()).markWallTimeUs(noticeWallTimeUs);
         for (int gateway = 0; gateway < shard.layout.gatewayCount(); gateway++) {
@@ -206,6 +210,7 @@ final class Corrector {
         output.writeBoolean(isPassRunning);
         output.writeLong(noticeVersion);
         output.writeLong(noticeWallTimeUs);
+        output.writeLong(noticeArrivalNs);
     }
 
     void readSnapshot(DataInput input, Map<Long, Valuation> readVersions) throws IOException {
@@ -224,6 +229,7 @@ final class Corrector {
         isPassRunning = input.readBoolean();
         noticeVersion = input.readLong();
         noticeWallTimeUs = input.readLong();
+        noticeArrivalNs = input.readLong();
     }
 
     /** An entry that leaves work requests the next at once, so the interval between the two measures a commit. */

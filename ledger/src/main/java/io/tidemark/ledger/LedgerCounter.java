@@ -12,6 +12,8 @@ enum LedgerCounter {
     RECOMPUTED_ACCOUNTS_TOTAL,
     /** From the first to the last log entry of the latest pass. */
     CORRECTION_PASS_MICROSECONDS,
+    /** From the log entry with an operator's latest mark, or the first of a burst, to the one that corrects the last member. */
+    MARK_CORRECTION_MICROSECONDS,
     MARGIN_CALLS_TOTAL,
     SHORTFALL_REDUCTIONS_TOTAL,
     FENCES_TOTAL,

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface AdminRequest<R>
         permits AdminRequest.GetCounters,
                 AdminRequest.GetHeldFunds,
+                AdminRequest.ListCreditChecks,
                 AdminRequest.GetIdleLots,
                 AdminRequest.GetEngineProgress,
                 GatewayQuery,
@@ -63,6 +64,19 @@ public sealed interface AdminRequest<R>
         @Override
         public List<HeldFunds> readResult(GroupView view) {
             return ((GroupView.HolderView) view).listHeldFunds(member);
+        }
+    }
+
+    /** Reads a gateway's slice misses by member, which show whose funds or limits are too small to slice. */
+    record ListCreditChecks() implements AdminRequest<List<CreditChecks>> {
+        @Override
+        public boolean isServedBy(Role role) {
+            return role == Role.GATEWAY;
+        }
+
+        @Override
+        public List<CreditChecks> readResult(GroupView view) {
+            return ((GroupView.GatewayView) view).listCreditChecks();
         }
     }
 

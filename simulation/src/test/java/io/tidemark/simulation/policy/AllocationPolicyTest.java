@@ -8,6 +8,7 @@ import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.simulation.AccountEvent;
 import io.tidemark.workload.generate.Preset;
 import io.tidemark.workload.generate.Scenario;
 import io.tidemark.workload.generate.WorkloadGenerator;
@@ -31,6 +32,18 @@ class AllocationPolicyTest {
         assertThat(trial.countFalseRejects().getTotal().falseRejectCount()).isZero();
         // Requests follow the number of slices, not of orders, so this short tape needs 10 to 12 for 1,000 orders.
         assertThat(trial.getLedgerRequestCount()).isLessThan(420);
+    }
+
+    @Test
+    void marketMakerBeyondItsCreditGetsPromptTrueRejects() {
+        PolicyTrial trial = runScenario(Scenario.MARKET_MAKER_DRAIN, 150, PRODUCTION);
+
+        assertThat(trial.getExchange().getEvents())
+                .filteredOn(event -> event.type() == EventType.REJECTED)
+                .extracting(AccountEvent::reason)
+                .hasSizeGreaterThan(500)
+                .containsOnly(Reason.INSUFFICIENT_FUNDS);
+        assertThat(trial.getAnswerLatency(100)).isLessThan(Duration.ofMillis(300));
     }
 
     @Test
