@@ -7,6 +7,7 @@ import io.tidemark.benchmarks.fix.FixCommand;
 import io.tidemark.benchmarks.floor.FloorCommand;
 import io.tidemark.benchmarks.load.LoadCommand;
 import io.tidemark.benchmarks.peer.PeerCommand;
+import io.tidemark.benchmarks.scenario.ScenariosCommand;
 import io.tidemark.cli.Tidemark;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpWidth = 100,
         subcommands = {
             LoadCommand.class,
+            ScenariosCommand.class,
             CorrectionCommand.class,
             FixCommand.class,
             FloorCommand.class,

@@ -2,6 +2,7 @@ package io.tidemark.benchmarks.load;
 
 import io.tidemark.cli.NewClusterOptions;
 import io.tidemark.cli.ReplaySchedule;
+import io.tidemark.workload.replay.ReplayOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,4 +37,12 @@ public final class LoadOptions {
 
     @Option(names = "--keep", description = "Keep the temporary directory with the logs and the history.")
     boolean keepsFiles;
+
+    public ReplayOptions createReplayOptions() {
+        return schedule.createOptions();
+    }
+
+    public boolean isAuditSkipped() {
+        return skipsAudit;
+    }
 }

@@ -49,9 +49,13 @@ public final class LoadRun implements AutoCloseable {
             throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         LoadRun run = new LoadRun(workload, options);
-        run.nodes.startMissingNodes(options.javaOptions, START_TIMEOUT);
+        run.startMissingNodes();
         run.startDuration = Duration.ofNanos(System.nanoTime() - startNs);
         return run;
+    }
+
+    public void startMissingNodes() throws IOException, InterruptedException {
+        nodes.startMissingNodes(options.javaOptions, START_TIMEOUT);
     }
 
     public ClusterDirectory getCluster() {
@@ -80,7 +84,7 @@ public final class LoadRun implements AutoCloseable {
 
     /** Plays the workload's tape, and then audits the cluster. Throws a {@code Violation} if the audit fails. */
     public LoadResult playTape(Replay.ProgressListener listener) throws IOException, InterruptedException {
-        ReplayOptions replayOptions = options.schedule.createOptions();
+        ReplayOptions replayOptions = options.createReplayOptions();
         Tape tape = workload.tape();
         long endSecond = Math.round(tape.getTimeUs(tape.getRowCount() - 1) / 1e6 / replayOptions.speed());
         Path historyFile = options.skipsAudit ? null : getHistoryFile();

@@ -15,6 +15,8 @@ final class ProductCatalog {
     /** The settlement price of a contract of {@link #addIsolatedProduct}. */
     static final long ISOLATED_PRICE = 100 * Prices.ONE;
 
+    static final long ISOLATED_LOT_MARGIN_CENTS = 100_000;
+
     private static final List<String> CONTRACT_SUFFIXES = List.of("-H", "-MINI", "-M", "-U");
     private static final int MINI_INDEX = 1;
     private static final int FULL_SIZE_WEIGHT = 10;

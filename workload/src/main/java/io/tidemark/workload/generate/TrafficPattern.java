@@ -71,8 +71,12 @@ class TrafficPattern {
 
     /** Adds a member with one account on every gateway. */
     final void addScriptedMember(ReferenceDataBuilder builder, Member member, String group) {
+        addScriptedMember(builder, member, group, options.gatewayCount());
+    }
+
+    static void addScriptedMember(ReferenceDataBuilder builder, Member member, String group, int gatewayCount) {
         builder.addMember(member);
-        for (int gateway = 0; gateway < options.gatewayCount(); gateway++) {
+        for (int gateway = 0; gateway < gatewayCount; gateway++) {
             builder.addAccount(getScriptedAccountName(member.name(), gateway), member.name(), gateway, group);
         }
     }

@@ -153,6 +153,17 @@ public final class Tape {
         addRow(timeUs, toDescriptor(Action.MARK, contract), 0, 0, 0, price);
     }
 
+    /** Appends a row of {@code source}, whose names must have the same indexes here. */
+    public void copyRow(Tape source, int row) {
+        addRow(
+                source.times.get(row),
+                source.descriptors.get(row),
+                source.getAccount(row),
+                source.orderIds.get(row),
+                source.quantities.get(row),
+                source.pricesAndAmounts.get(row));
+    }
+
     private void addRow(long timeUs, long descriptor, int owner, long orderId, long quantity, long priceOrAmount) {
         Bounds.checkRange("time_us", timeUs, 0, MAX_TIME_US);
         long previousTimeUs = getRowCount() == 0 ? 0 : getTimeUs(getRowCount() - 1);

@@ -1,0 +1,124 @@
+package io.tidemark.benchmarks.scenario;
+
+import io.tidemark.client.desk.MemberFigures;
+import io.tidemark.margin.Bounds;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.workload.generate.Scenario;
+import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.history.HistoryType;
+import io.tidemark.workload.replay.Replay;
+import io.tidemark.workload.replay.ReplayReport;
+import io.tidemark.workload.tape.Action;
+import io.tidemark.workload.tape.Tape;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.MutableLong;
+import picocli.CommandLine.Command;
+
+@Command(name = "price-move", description = "All prices fall by 7%% in the middle of the tape.")
+final class PriceMoveCommand extends ScenarioCommand {
+    private static final long SECOND_US = 1_000_000;
+
+    /** Above this number of accounts both time targets are 1 s. */
+    private static final int BASE_ACCOUNT_COUNT = 90_000;
+
+    @Override
+    List<WorkloadOptions> listWorkloadOptions() {
+        WorkloadOptions options = traffic.createBuilder(Scenario.PRICE_MOVE).build();
+        Bounds.checkRange("--duration", options.duration().toSeconds(), 4, Integer.MAX_VALUE);
+        return List.of(options);
+    }
+
+    @Override
+    void measureFigures(WorkloadOptions options, ScenarioRun run, FigureTable table)
+            throws IOException, InterruptedException {
+        ReplayReport report = run.playTape(Replay.ProgressListener.NONE).report();
+        boolean isLarge = options.accountCount() > BASE_ACCOUNT_COUNT;
+        table.addFigure(
+                "Fills per second",
+                report.getCount(ReplayReport.Count.FILLS) / options.duration().toSeconds());
+        table.addFigure(
+                "All accounts recomputed at the slowest shard, ms",
+                queryLongestMs(run, Role.LEDGER, "mark_correction_microseconds"),
+                Target.atMost(isLarge ? 1_000 : 100));
+        table.addFigure(
+                "Mark to corrected credit at the slowest gateway, ms",
+                queryLongestMs(run, Role.GATEWAY, Counters.CORRECTION_DELAY),
+                Target.atMost(isLarge ? 1_000 : 250));
+        addLatencyFigures(run, options.duration().toSeconds() * SECOND_US / 2, table);
+        table.addFigure(
+                "Margin calls",
+                run.queryCounter(Role.LEDGER, "margin_calls_total").getSum(),
+                Target.atLeast(1));
+
+        ExpectedFigures expected = new ExpectedFigures(run.getWorkload().exchange());
+        MutableLong shortfallCount = new MutableLong();
+        run.readHistory(row -> {
+            if (row.type() == HistoryType.FILLED) {
+                expected.addFill(row);
+            } else if (row.type() == HistoryType.CANCELLED && row.reason() == Reason.SHORTFALL) {
+                shortfallCount.increment();
+            }
+        });
+        table.addFigure("Orders cancelled for a shortfall", shortfallCount, Target.atLeast(1));
+        repeatMarks(run, expected);
+        List<MemberFigures> members = run.queryMembers();
+        table.addFigure(
+                "Members that differ from a computation from scratch",
+                expected.countDifferences(members),
+                Target.equalTo(0));
+        table.addFigure(
+                "Members left with orders in a shortfall",
+                members.stream()
+                        .filter(member ->
+                                member.frozen() > 0 && member.requirement() + member.frozen() > member.markedEquity())
+                        .count(),
+                Target.equalTo(0));
+    }
+
+    private static void addLatencyFigures(ScenarioRun run, long moveTimeUs, FigureTable table) {
+        Latencies duringMove = new Latencies();
+        Latencies usual = new Latencies();
+        run.readAcceptances((row, tapeTimeUs) -> {
+            if (tapeTimeUs >= SECOND_US) {
+                (tapeTimeUs >= moveTimeUs && tapeTimeUs < moveTimeUs + SECOND_US ? duringMove : usual)
+                        .recordAnswer(row);
+            }
+        });
+        table.addFigure("Accept p99 in the other seconds after the first, ms", usual.getPercentileMs(99));
+        table.addFigure("Accept p99 in the second of the move, ms", duringMove.getPercentileMs(99));
+        table.addFigure("  ratio", duringMove.getPercentileMs(99) / usual.getPercentileMs(99), Target.atMost(1.5));
+    }
+
+    /** A history does not show whether a contract's last trade preceded its mark, so the marks are set again. */
+    private static void repeatMarks(ScenarioRun run, ExpectedFigures expected) throws InterruptedException {
+        Tape tape = run.getWorkload().tape();
+        List<CompletableFuture<Reason>> answers = new ArrayList<>();
+        for (int row = 0; row < tape.getRowCount(); row++) {
+            if (tape.getAction(row) == Action.MARK) {
+                expected.setMark(tape.getContract(row), tape.getPrice(row));
+                answers.add(run.getOperator()
+                        .setMark(
+                                tape.getContractNames().getName(tape.getContract(row)),
+                                BigDecimal.valueOf(tape.getPrice(row), Prices.SCALE)));
+            }
+        }
+        answers.forEach(CompletableFuture::join);
+        // One correction cycle, in which these marks may cause further shortfall cancels.
+        TimeUnit.SECONDS.sleep(2);
+    }
+
+    private static double queryLongestMs(ScenarioRun run, Role role, String gauge) {
+        LongSummaryStatistics values = run.queryCounter(role, gauge);
+        // A pass within one log entry takes no log time, but a gateway's 0 means that no correction has reached it.
+        return role == Role.GATEWAY && values.getMin() == 0 ? Double.NaN : values.getMax() / 1e3;
+    }
+}

@@ -1,0 +1,208 @@
+package io.tidemark.benchmarks.scenario;
+
+import io.tidemark.audit.AuditReport;
+import io.tidemark.audit.history.FalseRejectCounter;
+import io.tidemark.audit.history.FalseRejectReport;
+import io.tidemark.audit.history.HistoryChecker;
+import io.tidemark.audit.history.HistoryPipeline;
+import io.tidemark.benchmarks.load.LoadOptions;
+import io.tidemark.benchmarks.load.LoadResult;
+import io.tidemark.benchmarks.load.LoadRun;
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.client.OperatorClient;
+import io.tidemark.client.desk.MemberFigures;
+import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.CreditChecks;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.workload.generate.Workload;
+import io.tidemark.workload.history.HistoryReader;
+import io.tidemark.workload.history.HistoryRow;
+import io.tidemark.workload.history.HistoryType;
+import io.tidemark.workload.replay.LatencyKind;
+import io.tidemark.workload.replay.Replay;
+import io.tidemark.workload.replay.ReplayReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
+import org.agrona.CloseHelper;
+import org.agrona.collections.MutableLong;
+import org.jspecify.annotations.Nullable;
+
+/** One tape on a new local cluster, or on one that is already running. */
+final class ScenarioRun implements AutoCloseable {
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Workload workload;
+    private final LoadOptions options;
+    private final FigureTable table;
+    private final @Nullable LoadRun localRun;
+    private final ClusterDirectory cluster;
+    private final Path historyFile;
+    private final OperatorClient operator;
+
+    /** {@code falseRejects} is empty if the history does not explain the cluster's state. */
+    record Outcome(ReplayReport report, Optional<FalseRejectReport> falseRejects) {
+        double getRequestsPerThousandOrders() {
+            return 1e3
+                    * report.getCount(ReplayReport.Count.LEDGER_REQUESTS)
+                    / report.getCount(ReplayReport.Count.ORDERS);
+        }
+
+        FalseRejectReport requireFalseRejects() {
+            return falseRejects.orElseThrow(() -> new InvalidInputException(
+                    "false rejects cannot be counted, because the history lacks some of the cluster's events"));
+        }
+    }
+
+    ScenarioRun(Workload workload, LoadOptions options, @Nullable Path clusterDirectory, FigureTable table)
+            throws IOException, InterruptedException {
+        if (options.isAuditSkipped()) {
+            throw new InvalidInputException("--skip-audit is not available, because the figures come from the history");
+        }
+        this.workload = workload;
+        this.options = options;
+        this.table = table;
+        if (clusterDirectory == null) {
+            localRun = LoadRun.startCluster(workload, options);
+            cluster = localRun.getCluster();
+            historyFile = localRun.getHistoryFile();
+        } else {
+            localRun = null;
+            cluster = ClusterDirectory.open(clusterDirectory);
+            historyFile = cluster.path().resolve("history.csv");
+            if (!cluster.hasExchange(workload.exchange())) {
+                throw new InvalidInputException(
+                        clusterDirectory + " was not created from the --write-exchange output of these options");
+            }
+        }
+        operator = OperatorClient.connect(cluster.createClientConfig(UserRole.OPERATOR));
+    }
+
+    Workload getWorkload() {
+        return workload;
+    }
+
+    ReferenceData getReferenceData() {
+        return workload.exchange().referenceData();
+    }
+
+    LoadRun requireLocalRun() {
+        if (localRun == null) {
+            throw new InvalidInputException("--cluster needs --fault external");
+        }
+        return localRun;
+    }
+
+    OperatorClient getOperator() {
+        return operator;
+    }
+
+    /** Plays the tape, audits the result and adds the figures that all scenarios share. */
+    Outcome playTape(Replay.ProgressListener listener) throws IOException, InterruptedException {
+        Outcome outcome;
+        if (localRun == null) {
+            ReplayReport report = cluster.connectReplay()
+                    .playTape(workload.tape(), options.createReplayOptions(), historyFile, listener);
+            outcome = new Outcome(report, auditHistory());
+            table.addHeading("the history passed the audit");
+        } else {
+            LoadResult result = localRun.playTape(listener);
+            outcome = new Outcome(result.report(), result.audit().flatMap(AuditReport::falseRejects));
+            table.addHeading("the logs and the history passed the audit");
+        }
+        ReplayReport report = outcome.report();
+        table.addFigure("Unanswered requests", report.getCount(ReplayReport.Count.UNANSWERED), Target.equalTo(0));
+        for (LatencyKind kind : List.of(LatencyKind.ACCEPT, LatencyKind.CANCEL, LatencyKind.SEND)) {
+            table.addFigure(
+                    "Latency of " + Codes.getCode(kind) + ", p50, ms",
+                    report.getLatency(kind).getPercentileUs(50) / 1e3);
+            table.addFigure(
+                    "Latency of " + Codes.getCode(kind) + ", p99, ms",
+                    report.getLatency(kind).getPercentileUs(99) / 1e3);
+        }
+        report.getRejectsByReason().forEach((reason, count) -> table.addFigure("Rejected with " + reason, count));
+        return outcome;
+    }
+
+    void readHistory(Consumer<HistoryRow> consumer) {
+        HistoryReader.readBatches(historyFile, rows -> rows.forEach(consumer));
+    }
+
+    /** Passes each {@code accepted} row with the time on the tape, in microseconds, of the order that it answers. */
+    void readAcceptances(ObjLongConsumer<HistoryRow> consumer) {
+        // The first row is scheduled earliest, but another thread's row may be sent before it.
+        MutableLong startUs = new MutableLong(Long.MAX_VALUE);
+        long firstTimeUs = workload.tape().getTimeUs(0);
+        readHistory(row -> {
+            if (row.type().isSent()) {
+                startUs.set(Math.min(startUs.get(), row.scheduledUs() - firstTimeUs));
+            } else if (row.type() == HistoryType.ACCEPTED) {
+                consumer.accept(row, row.scheduledUs() - startUs.get());
+            }
+        });
+    }
+
+    /** Returns the answers of all groups of {@code role}. */
+    <R> List<R> queryGroups(Role role, AdminRequest<R> request) {
+        List<CompletableFuture<R>> answers = operator.getLayout()
+                .listGroups(role)
+                .mapToObj(group -> operator.call(group, request, QUERY_TIMEOUT))
+                .toList();
+        return answers.stream().map(CompletableFuture::join).toList();
+    }
+
+    LongSummaryStatistics queryCounter(Role role, String name) {
+        return queryGroups(role, new AdminRequest.GetCounters()).stream()
+                .mapToLong(counters -> counters.getValue(name))
+                .summaryStatistics();
+    }
+
+    /** Returns the sums over all gateways, by member index. */
+    Map<Integer, CreditChecks> queryCreditChecks() {
+        return queryGroups(Role.GATEWAY, new AdminRequest.ListCreditChecks()).stream()
+                .flatMap(List::stream)
+                .collect(Collectors.toMap(
+                        CreditChecks::memberIndex,
+                        Function.identity(),
+                        (first, second) -> new CreditChecks(
+                                first.memberIndex(),
+                                first.checkCount() + second.checkCount(),
+                                first.missCount() + second.missCount(),
+                                first.ledgerRequestCount() + second.ledgerRequestCount())));
+    }
+
+    /** Lists the members' figures by index, once they reflect every trade and mark. */
+    List<MemberFigures> queryMembers() throws IOException {
+        RiskDesk desk = new RiskDesk(operator);
+        if (!desk.awaitCurrentFigures()) {
+            throw new IOException("the ledger's figures did not become current");
+        }
+        return desk.listMembers();
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(operator, localRun);
+    }
+
+    private Optional<FalseRejectReport> auditHistory() {
+        var checker = new HistoryChecker(getReferenceData());
+        var counter = new FalseRejectCounter(workload.exchange());
+        HistoryPipeline.readFile(historyFile, List.of(checker::addBatch, counter::addBatch));
+        return counter.finish();
+    }
+}
