@@ -5,7 +5,6 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.server.loop.TcpListener;
-import io.tidemark.server.loop.Worker;
 import java.io.IOException;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The JDK's HTTP server with bounded resources. {@code journal/http-server.md} compares it with Javalin. */
 public final class HttpListener implements AutoCloseable {
-    private static final int THREAD_COUNT = 16;
 
     /** The server's only configuration interface. It reads them once, when its first instance is created. */
     private static final Map<String, String> SERVER_PROPERTIES = Map.of(
@@ -37,7 +35,7 @@ public final class HttpListener implements AutoCloseable {
             close();
             throw TcpListener.createBindError(address, e);
         }
-        server.setExecutor(Worker.createThreadPool("http", THREAD_COUNT));
+        server.setExecutor(router.getExecutor());
         server.createContext("/", router);
         server.start();
     }

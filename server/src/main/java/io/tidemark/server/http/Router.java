@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +38,7 @@ public final class Router implements HttpHandler {
     private record Route(String method, Pattern path, Access access, Handler handler) {}
 
     private final List<Route> routes = new ArrayList<>();
+    private final ExchangeThreads threads = new ExchangeThreads();
     private final Function<String, Optional<Principal>> authenticator;
 
     /** {@code authenticator} returns the holder of a token. */
@@ -48,6 +50,11 @@ public final class Router implements HttpHandler {
     public void addRoute(String method, String pathTemplate, Access access, Handler handler) {
         String expression = Pattern.quote(pathTemplate).replaceAll("\\{(\\p{Alpha}+)}", "\\\\E(?<$1>[^/]+)\\\\Q");
         routes.add(new Route(method, Pattern.compile(expression), access, handler));
+    }
+
+    /** Returns the executor on which {@link #handle} must run. */
+    Executor getExecutor() {
+        return threads;
     }
 
     @Override
@@ -91,7 +98,10 @@ public final class Router implements HttpHandler {
                 if (route.method().equals(method)) {
                     Principal principal =
                             route.access() == Access.PUBLIC ? null : authorizeRequest(exchange, route.access());
-                    return route.handler().handleRequest(new Request(exchange, matcher, principal));
+                    var request = new Request(exchange, matcher, principal);
+                    return principal == null
+                            ? route.handler().handleRequest(request)
+                            : threads.runAuthenticated(route.handler(), request);
                 }
                 allowedMethods.add(route.method());
             }

@@ -2,6 +2,7 @@ package io.tidemark.server.loop;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -12,20 +13,24 @@ public record Worker(Executor background, Executor loop) {
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
 
     public static Worker create(String threadName, Executor loop) {
-        return new Worker(createThreadPool(threadName, 1), loop);
+        return new Worker(createExecutor(threadName), loop);
     }
 
-    /** Returns a pool of daemon threads that exist only while there is work. Its users bound what they queue. */
-    public static Executor createThreadPool(String threadName, int threadCount) {
+    /** Returns a daemon thread that exists only while there is work. Its users bound what they queue. */
+    private static Executor createExecutor(String threadName) {
         var pool = new ThreadPoolExecutor(
-                threadCount, threadCount, IDLE_THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
-        pool.setThreadFactory(task -> {
+                1, 1, IDLE_THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
+        pool.setThreadFactory(createThreadFactory(threadName));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    public static ThreadFactory createThreadFactory(String threadName) {
+        return task -> {
             Thread thread = new Thread(task, threadName);
             thread.setDaemon(true);
             return thread;
-        });
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
+        };
     }
 
     /** An exception that {@code work} throws is a bug. It is thrown again on the loop, where it stops the node. */

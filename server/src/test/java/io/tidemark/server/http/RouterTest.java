@@ -8,17 +8,25 @@ import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.TestPorts;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RouterTest {
     private static final Endpoint ADDRESS = TestPorts.findFreeEndpoint();
@@ -86,6 +94,39 @@ class RouterTest {
         assertThat(sendRequest("POST", "/api/v1/marks", "admin", 5 * Request.MAX_BODY_LENGTH)
                         .statusCode())
                 .isEqualTo(413);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET /hea", "POST /api/v1/marks HTTP/1.1\r\nContent-Length: 9\r\n\r\n"})
+    void stalledUnauthenticatedRequestsDelayNoOther(String incompleteRequest) throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() < ExchangeThreads.MAX_UNAUTHENTICATED_COUNT + 20) {
+                Socket socket = new Socket(ADDRESS.host(), ADDRESS.port());
+                sockets.add(socket);
+                socket.getOutputStream().write(incompleteRequest.getBytes(StandardCharsets.US_ASCII));
+                assertThat(sendRequest("GET", "/metrics", "monitor", 0).statusCode())
+                        .isEqualTo(200);
+            }
+
+            // If a request had waited for a thread, the stalled ones would have timed out first.
+            assertThat(sockets.stream().filter(RouterTest::isOpen))
+                    .hasSizeBetween(
+                            ExchangeThreads.MAX_UNAUTHENTICATED_COUNT / 2,
+                            ExchangeThreads.MAX_UNAUTHENTICATED_COUNT + 10);
+        } finally {
+            CloseHelper.closeAll(sockets);
+        }
+    }
+
+    private static boolean isOpen(Socket socket) {
+        try {
+            socket.setSoTimeout(1);
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+            return false;
+        } catch (IOException error) {
+            return error instanceof SocketTimeoutException;
+        }
     }
 
     private static HttpResponse<String> sendRequest(String method, String path, String token, int bodyLength)
