@@ -2,13 +2,16 @@ package io.tidemark.cli;
 
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.admin.AdminJson;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -29,9 +32,21 @@ final class ClusterStatusCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print a JSON array.")
     boolean printsJson;
 
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            description = "First wait until every node is ready, and fail after this time.")
+    @Nullable
+    Integer waitSeconds;
+
     @Override
-    public Integer call() throws IOException {
-        List<NodeReport> nodes = new LocalCluster(access.openCluster()).listNodes();
+    public Integer call() throws IOException, InterruptedException {
+        var cluster = new LocalCluster(access.openCluster());
+        if (waitSeconds != null) {
+            Bounds.checkRange("--wait", waitSeconds, 0, 86_400);
+            cluster.awaitAllNodes(Duration.ofSeconds(waitSeconds));
+        }
+        List<NodeReport> nodes = cluster.listNodes();
         PrintWriter output = spec.commandLine().getOut();
         if (printsJson) {
             output.println(AdminJson.writeIndented(nodes));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.cli.cluster.Signals;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.csv.ExchangeWriter;
@@ -27,7 +28,8 @@ public final class TestCluster implements AutoCloseable {
     private final Thread shutdownHook = new Thread(this::killAllNodes);
     private final ClusterDirectory directory;
 
-    private TestCluster(ClusterDirectory directory) {
+    /** Takes charge of the nodes of {@code directory}, without starting them. */
+    public TestCluster(ClusterDirectory directory) {
         this.directory = directory;
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
@@ -124,9 +126,6 @@ public final class TestCluster implements AutoCloseable {
     }
 
     private static void sendSignal(String signal, NodeReport node) throws Exception {
-        Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + node.pid()).start();
-        assertThat(kill.waitFor())
-                .as("exit code of kill -%s for %s", signal, node.node())
-                .isZero();
+        Signals.sendSignal(signal, List.of(ProcessHandle.of(node.pid()).orElseThrow()));
     }
 }

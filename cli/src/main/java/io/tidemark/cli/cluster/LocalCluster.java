@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Starts, lists and stops the processes of a cluster. Only listing works for nodes on other hosts. */
+/** Starts, lists and stops the processes of a cluster. Only listing and waiting work for nodes on other hosts. */
 public final class LocalCluster {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -71,9 +71,9 @@ public final class LocalCluster {
             Map<NodeProcess, Process> started = new LinkedHashMap<>();
             try {
                 for (NodeProcess node : missingNodes) {
-                    started.put(node, node.start(javaOptions));
+                    started.put(node, node.start(javaOptions, List.of()));
                 }
-                awaitReadiness(started, timeout);
+                awaitReadiness(started.keySet(), started, timeout);
             } catch (IOException | InterruptedException | CommandFailedException error) {
                 if (missingNodes.size() == nodes.size()) {
                     stopProcesses(
@@ -83,6 +83,11 @@ public final class LocalCluster {
             }
             return started.size();
         }
+    }
+
+    /** Waits until every node is ready, so that one replica of each group may be stopped. Works for any hosts. */
+    public void awaitAllNodes(Duration timeout) throws IOException, InterruptedException {
+        awaitReadiness(Set.copyOf(nodes), Map.of(), timeout);
     }
 
     /** Returns the number of nodes that were running. */
@@ -142,15 +147,15 @@ public final class LocalCluster {
     private static void awaitFreePorts(NodeConfig node) throws IOException, InterruptedException {
         for (Endpoint endpoint : node.listEndpoints()) {
             try {
-                LocalPorts.checkIsFree(endpoint);
+                LocalPorts.checkIsFree(node.getBindAddress(endpoint));
             } catch (BindException busy) {
                 Thread.sleep(STATUS_TIMEOUT.toMillis());
-                LocalPorts.checkIsFree(endpoint);
+                LocalPorts.checkIsFree(node.getBindAddress(endpoint));
             }
         }
     }
 
-    private void awaitReadiness(Map<NodeProcess, Process> started, Duration timeout)
+    private void awaitReadiness(Set<NodeProcess> awaitedNodes, Map<NodeProcess, Process> started, Duration timeout)
             throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         try (NodeProbe probe = cluster.openProbe()) {
@@ -159,26 +164,28 @@ public final class LocalCluster {
                     checkIsAlive(entry.getKey(), entry.getValue());
                 }
                 List<String> unreadyNames = listUnready(
-                        started.keySet(),
+                        awaitedNodes,
                         probe.queryStatusesUntil(
                                 STATUS_TIMEOUT,
-                                statuses ->
-                                        listUnready(started.keySet(), statuses).isEmpty()));
+                                statuses -> listUnready(awaitedNodes, statuses).isEmpty()));
                 if (unreadyNames.isEmpty()) {
                     return;
                 }
                 if (System.nanoTime() - deadlineNs > 0) {
-                    throw new CommandFailedException("not ready after " + timeout.toSeconds() + " s: "
-                            + String.join(", ", unreadyNames) + "; see the logs in "
-                            + nodes.get(0).getLogFile().getParent());
+                    throw new CommandFailedException(
+                            "not ready after " + timeout.toSeconds() + " s: " + String.join(", ", unreadyNames)
+                                    + (started.isEmpty()
+                                            ? ""
+                                            : "; see the logs in "
+                                                    + nodes.get(0).getLogFile().getParent()));
                 }
                 Thread.sleep(POLL_INTERVAL.toMillis());
             }
         }
     }
 
-    /** Names the groups without a ready leader, and in the other groups the started nodes that are not ready. */
-    private List<String> listUnready(Set<NodeProcess> started, List<Optional<NodeStatus>> statuses) {
+    /** Names the groups without a ready leader, and in the other groups the awaited nodes that are not ready. */
+    private List<String> listUnready(Set<NodeProcess> awaitedNodes, List<Optional<NodeStatus>> statuses) {
         Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
         List<String> names = new ArrayList<>();
         for (NodeProcess process : nodes) {
@@ -186,7 +193,7 @@ public final class LocalCluster {
             NodeStatus leader = leaders.get(node.getGroup());
             if (leader == null || !leader.isReady()) {
                 names.add(cluster.topology().layout().getGroupName(node.getGroup()));
-            } else if (started.contains(process)
+            } else if (awaitedNodes.contains(process)
                     && statuses.get(node.id()).filter(NodeStatus::isReady).isEmpty()) {
                 names.add(node.name());
             }

@@ -51,7 +51,7 @@ public final class NodeProcess {
     }
 
     /** Starts the node in a session of its own, with none of this process's terminal or pipes. */
-    Process start(List<String> extraJavaOptions) throws IOException {
+    public Process start(List<String> extraJavaOptions, List<String> nodeOptions) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(SystemUtil.isLinux() ? "setsid" : "nohup");
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -62,6 +62,7 @@ public final class NodeProcess {
         command.addAll(extraJavaOptions);
         command.add(Tidemark.class.getName());
         command.addAll(listNodeArguments());
+        command.addAll(nodeOptions);
 
         Files.createDirectories(getLogFile().getParent());
         Files.createDirectories(getPidFile().getParent());

@@ -1,0 +1,226 @@
+package io.tidemark.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.OperatorClient;
+import io.tidemark.client.Order;
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.NodeStatus;
+import io.tidemark.client.desk.MemberFigures;
+import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.csv.ExchangeWriter;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.systemtests.TestCluster;
+import io.tidemark.systemtests.faults.TightExchange.Trader;
+import io.tidemark.verifier.Findings;
+import io.tidemark.verifier.Verifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.agrona.CloseHelper;
+
+/** A {@link FaultyCluster} under {@link RandomTrading}, and the checks that follow each fault. */
+final class FaultRun implements AutoCloseable {
+    final FaultyCluster cluster;
+    final RecordingClient client;
+    final SplittableRandom random;
+    private final Path directory;
+    private final Path exchangeDirectory;
+    private final Path historyFile;
+    private final RandomTrading trading;
+    private final OperatorClient operator;
+
+    /** {@code loadFactor} 1 is about 400 requests/s. */
+    FaultRun(Path directory, long seed, int shardCount, int loadFactor) throws IOException {
+        this.directory = directory;
+        exchangeDirectory = Files.createDirectories(directory.resolve("exchange"));
+        historyFile = directory.resolve("history.csv");
+        random = new SplittableRandom(seed);
+        Exchange exchange = TightExchange.createExchange();
+        ExchangeWriter.write(exchange, exchangeDirectory);
+        cluster = new FaultyCluster(directory.resolve("data"), exchange, shardCount);
+        Map<String, String> tokens =
+                cluster.commands.getDirectory().readCredentials().getTokens(UserRole.MEMBER);
+        ClientConfig config = cluster.commands.createOperatorConfig();
+        client = new RecordingClient(
+                config,
+                Stream.of(Trader.values())
+                        .map(trader -> tokens.get(trader.name()))
+                        .toList(),
+                historyFile);
+        trading = new RandomTrading(client, random.nextLong(), loadFactor);
+        operator = OperatorClient.connect(config);
+    }
+
+    /** Trades, and returns once every gateway, every engine and the ledger have done new work. The trading goes on. */
+    void awaitProgress() throws Exception {
+        client.resetProgress();
+        trading.setActive(true);
+        waitUntil("every group makes progress", client::hasProgress);
+    }
+
+    /** Injects {@code fault} into a minority of each group, which must not stop the trading, and repairs it. */
+    void tradeThroughFault(Fault fault, List<NodeConfig> nodes) throws Exception {
+        fault.injectFault(this, nodes);
+        awaitProgress();
+        fault.repairFault(this, nodes);
+    }
+
+    /** Waits until the ledger has reclaimed one more epoch than {@code earlierCount}. */
+    void awaitReclaim(long earlierCount) throws Exception {
+        waitUntil("the lost gateway's credit is reclaimed", () -> countReclaims() > earlierCount);
+    }
+
+    long countReclaims() {
+        return operator.call(cluster.layout.getShardGroup(0), new AdminRequest.GetCounters(), TestCluster.TIMEOUT)
+                .join()
+                .getValue("reclaims_total");
+    }
+
+    /** Copies the disks of running nodes as a snapshot of their volumes would. */
+    void saveDisks(List<NodeConfig> nodes) throws Exception {
+        cluster.sendSignal("STOP", nodes);
+        copyDisks(nodes);
+        cluster.sendSignal("CONT", nodes);
+    }
+
+    void copyDisks(List<NodeConfig> nodes) throws IOException {
+        for (NodeConfig node : nodes) {
+            Disks.replaceWithCopy(node.dataDirectory(), directory.resolve(node.name()));
+        }
+    }
+
+    void restoreDisks(List<NodeConfig> nodes) throws IOException {
+        for (NodeConfig node : nodes) {
+            Disks.replaceWithCopy(directory.resolve(node.name()), node.dataDirectory());
+        }
+    }
+
+    /** Stops trading, waits until nothing is under way, and returns the output of {@code members --json}. */
+    String awaitIdleFigures() throws Exception {
+        trading.setActive(false);
+        while (true) {
+            awaitDelivery();
+            long eventCount = client.getEventCount();
+            // A mark that follows the last trade tells the verifier at which prices the positions are valued.
+            client.sendMarks(TightExchange.SETTLEMENT_PRICE);
+            awaitDelivery();
+            waitUntil(
+                    "nothing is in doubt or in shortfall",
+                    () -> listMembers().stream().allMatch(FaultRun::isSettled));
+            String figures = cluster.commands.runCommand("members", "--json").assertSuccess();
+            awaitDelivery();
+            if (client.getEventCount() == eventCount) {
+                return figures;
+            }
+        }
+    }
+
+    /** Checks the whole history so far with the verifier and the audit, and then that no credit has vanished. */
+    Findings checkPromises() throws Exception {
+        cluster.awaitAllReady();
+        awaitProgress();
+        String figures = awaitIdleFigures();
+        client.flushHistory();
+        var verifier = new Verifier(exchangeDirectory, Duration.ZERO);
+        verifier.readHistory(historyFile);
+        verifier.checkFigures(figures);
+        Findings findings = verifier.finishVerification();
+        assertThat(findings.listViolatedPromises())
+                .as("%s%n%s", historyFile, findings.formatReport())
+                .isEmpty();
+        assertThat(findings.getNotes()).isEmpty();
+        cluster.commands.runCommand("audit", "--history", historyFile).assertSuccess();
+
+        trading.cancelAllOrders();
+        awaitDelivery();
+        checkLastLotIsUsable(Trader.MEMBER_LIMIT);
+        checkLastLotIsUsable(Trader.GROUP_LIMIT_A, Trader.GROUP_LIMIT_B);
+        checkLastCentIsWithdrawable();
+        return findings;
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(trading, client, operator, cluster);
+    }
+
+    /** {@code traders} share one position limit. */
+    private void checkLastLotIsUsable(Trader... traders) throws Exception {
+        Trader trader = traders[0];
+        long freeLots = TightExchange.POSITION_LIMIT
+                - Stream.of(traders)
+                        .mapToLong(holder -> client.getHeldLots(holder.name()))
+                        .sum();
+        waitUntil(
+                "the free lots of " + trader + " are usable", () -> freeLots == 0 || isOrderAccepted(trader, freeLots));
+    }
+
+    /** On a busy machine the credit may take longer than the park timeout, but it must not be denied. */
+    private boolean isOrderAccepted(Trader trader, long quantity) {
+        String account = trader.getAccountName(random.nextInt(TightExchange.GATEWAY_COUNT));
+        Order order = Order.createMarket(
+                account, trading.allocateId(), trader.getContractName(0), trader.openingSide, quantity);
+        Reason reason = client.sendOrder(order).get();
+        assertThat(reason).as("%s", order).isIn(Reason.NONE, Reason.CREDIT_UNAVAILABLE, Reason.ENGINE_UNAVAILABLE);
+        return reason == Reason.NONE;
+    }
+
+    private void checkLastCentIsWithdrawable() throws IOException {
+        List<MemberFigures> members =
+                listMembers().stream().filter(member -> member.available() > 0).toList();
+        assertThat(transferAvailable(TransferType.WITHDRAW, members, 1)).containsOnly(Reason.INSUFFICIENT_FUNDS);
+        assertThat(transferAvailable(TransferType.WITHDRAW, members, 0)).containsOnly(Reason.NONE);
+        assertThat(transferAvailable(TransferType.DEPOSIT, members, 0)).containsOnly(Reason.NONE);
+    }
+
+    private List<Reason> transferAvailable(TransferType type, List<MemberFigures> members, long extraCents) {
+        List<Supplier<Reason>> answers = members.stream()
+                .map(member -> client.sendTransfer(
+                        type, member.member(), trading.allocateId(), member.available() + extraCents))
+                .toList();
+        return answers.stream().map(Supplier::get).toList();
+    }
+
+    private List<MemberFigures> listMembers() throws IOException {
+        return new RiskDesk(operator).listMembers();
+    }
+
+    private static boolean isSettled(MemberFigures member) {
+        return member.inDoubt() == 0
+                && (member.frozen() == 0 || member.frozen() + member.requirement() <= member.markedEquity());
+    }
+
+    private void awaitDelivery() throws Exception {
+        waitUntil("every request is answered", () -> client.countUnansweredRequests() == 0);
+        waitUntil("every message and event is delivered", () -> {
+            Map<Integer, NodeStatus> leaders = cluster.queryLeaders();
+            return leaders.size() == cluster.layout.getGroupCount()
+                    && leaders.values().stream().allMatch(leader -> leader.channelBacklogBytes() == 0)
+                    && cluster.layout
+                            .listGroups(Role.GATEWAY)
+                            .allMatch(gateway -> client.getEventPosition(gateway)
+                                    >= leaders.get(gateway).eventPosition());
+        });
+    }
+
+    private void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+        TestCluster.waitUntil(description + " (files in " + directory + ")", () -> {
+            trading.checkIsRunning();
+            return condition.call();
+        });
+    }
+}

@@ -1,0 +1,257 @@
+package io.tidemark.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.MemberClient;
+import io.tidemark.client.Order;
+import io.tidemark.client.OrderEvent;
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.SessionOptions;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.systemtests.TestCluster;
+import io.tidemark.systemtests.faults.PartitionProxy.Partition;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.LongStream;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Faults of real processes under load. The tests share one cluster and one history. Each starts with the trading under way
+ * and ends with {@link FaultRun#checkPromises}.
+ */
+class FaultTest {
+    private static final int GATEWAY = 0;
+    private static final int FLOOD_BATCH_SIZE = 10_000;
+
+    /** An order takes more than 32 bytes of log, so this many push every earlier entry out of the retention budget. */
+    private static final int FLOOD_ORDER_COUNT = FaultyCluster.LOG_RETENTION_KIB * 1_024 / 32;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path directory;
+
+    private static FaultRun run;
+
+    @BeforeEach
+    void startTrading() throws Exception {
+        if (run == null) {
+            run = new FaultRun(
+                    Files.createTempDirectory(directory, "run"),
+                    /* seed= */ 1,
+                    /* shardCount= */ 1,
+                    /* loadFactor= */ 1);
+        }
+        run.awaitProgress();
+    }
+
+    @AfterEach
+    void checkPromises() throws Exception {
+        try {
+            run.checkPromises();
+        } catch (Exception | AssertionError failure) {
+            stopCluster();
+            throw failure;
+        }
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        CloseHelper.close(run);
+        run = null;
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"KILL", "PAUSE", "ISOLATION", "PEER_PARTITION", "INBOUND_PARTITION", "OUTBOUND_PARTITION"})
+    void tradingContinuesWithoutAllLeadersAndThenWithoutAFollowerOfEachGroup(Fault fault) throws Exception {
+        run.tradeThroughFault(fault, selectReplicas(group -> 0));
+        run.tradeThroughFault(fault, selectReplicas(group -> 1));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DELETED_DISK", "OLD_DISK", "DAMAGED_DISK", "FULL_DISK"})
+    void replicaWithAFailedDiskIsRebuiltAndThenCompletesAMajority(Fault fault) throws Exception {
+        List<NodeConfig> rebuiltNodes = selectReplicas(group -> group % 2);
+        run.tradeThroughFault(fault, rebuiltNodes);
+
+        List<NodeConfig> otherNodes = new ArrayList<>();
+        for (NodeConfig rebuilt : rebuiltNodes) {
+            List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(rebuilt.getGroup());
+            replicas.remove(rebuilt);
+            otherNodes.add(replicas.get(0));
+        }
+        run.tradeThroughFault(Fault.PAUSE, otherNodes);
+    }
+
+    /** A and B acknowledge orders that C lacks. Both die, and B returns with an old disk. */
+    @Test
+    void replicaWithAnOldDiskFormsNoMajorityWithOneThatIsBehind() throws Exception {
+        List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(GATEWAY);
+        NodeConfig replicaA = replicas.get(0);
+        NodeConfig replicaB = replicas.get(1);
+        run.saveDisks(List.of(replicaB));
+        Fault.ISOLATION.injectFault(run, List.of(replicas.get(2)));
+        run.awaitProgress();
+
+        Fault.KILL.injectFault(run, List.of(replicaA, replicaB));
+        run.restoreDisks(List.of(replicaB));
+        run.cluster.discardStalledBytes();
+        run.cluster.setPartition(Partition.NONE);
+        run.cluster.startNode(replicaB);
+
+        assertGroupStaysWithoutLeader(replicaB);
+        run.cluster.startNode(replicaA);
+    }
+
+    @Test
+    void survivorsRestartWithoutALostNodeOnlyOnceItIsDeclared() throws Exception {
+        List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(run.cluster.layout.getShardGroup(0));
+        NodeConfig lostNode = replicas.get(0);
+        List<NodeConfig> survivors = replicas.subList(1, 3);
+        Fault.DELETED_DISK.injectFault(run, List.of(lostNode));
+        Fault.KILL.injectFault(run, List.of(survivors.get(0)));
+        run.cluster.startNode(survivors.get(0));
+        assertGroupStaysWithoutLeader(survivors.get(0));
+
+        Fault.TERMINATE.injectFault(run, survivors);
+        for (NodeConfig survivor : survivors) {
+            run.cluster.startNode(survivor, "--lost-node", lostNode.name());
+        }
+        run.awaitProgress();
+        run.cluster.startNode(lostNode);
+    }
+
+    @Test
+    void leaderRebuildsBothFollowers() throws Exception {
+        List<NodeConfig> followers = run.cluster
+                .awaitLeaderAndFollowers(run.cluster.layout.getEngineGroup(0))
+                .subList(1, 3);
+        Fault.DELETED_DISK.injectFault(run, followers);
+        Fault.DELETED_DISK.repairFault(run, followers);
+    }
+
+    @Test
+    void wholeClusterIsKilledAndLosesNothing() throws Exception {
+        Fault.KILL.injectFault(run, run.cluster.listNodes());
+        run.cluster.commands.startMissingNodes();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "OUTBOUND_PARTITION"})
+    void lostGatewayIsReclaimedAndSpendsNothingTwiceWhenItReturns(Fault fault) throws Exception {
+        long reclaimCount = run.countReclaims();
+        fault.injectFault(run, run.cluster.listReplicas(GATEWAY));
+        run.awaitReclaim(reclaimCount);
+        fault.repairFault(run, run.cluster.listReplicas(GATEWAY));
+    }
+
+    /** Restarts the replicas {@code a}, {@code b} and {@code c} of all groups in turn, as if they were three hosts. */
+    @Test
+    void rollingRestartKeepsTrading() throws Exception {
+        for (String suffix : List.of("-a", "-b", "-c")) {
+            run.tradeThroughFault(
+                    Fault.TERMINATE,
+                    run.cluster.listNodes().stream()
+                            .filter(node -> node.name().endsWith(suffix))
+                            .toList());
+            run.cluster
+                    .commands
+                    .runCommand("cluster", "status", "--wait", TestCluster.TIMEOUT.toSeconds())
+                    .assertSuccess();
+        }
+    }
+
+    @Test
+    void backupRestoresEveryOrderAndBalance() throws Exception {
+        List<NodeConfig> nodes = run.cluster.listNodes();
+        String figures = run.awaitIdleFigures();
+        run.cluster.commands.runCommand("cluster", "stop").assertSuccess();
+        run.copyDisks(nodes);
+
+        run.restoreDisks(nodes);
+        run.cluster.commands.startMissingNodes();
+        run.client.reconnect();
+
+        assertThat(run.cluster.commands.runCommand("members", "--json").assertSuccess())
+                .isEqualTo(figures);
+    }
+
+    /** One member floods the gateway and does not read its drop copy, while a follower falls behind the retained log. */
+    @Test
+    void floodAndSlowClientBlockNobodyAndAFollowerCatchesUp() throws Exception {
+        List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(GATEWAY);
+        List<NodeConfig> follower = replicas.subList(1, 2);
+        ClientConfig config = run.cluster.commands.createMemberConfig(TightExchange.FLOODER);
+        CompletableFuture<Boolean> isReading = new CompletableFuture<>();
+        Queue<Long> sequences = new ConcurrentLinkedQueue<>();
+        try (var slowClient = MemberClient.connect(config, SessionOptions.DROP_COPY, event -> {
+                    isReading.join();
+                    sequences.add(event.sequence());
+                });
+                var flooder = MemberClient.connect(config, event -> {})) {
+            try {
+                Fault.KILL.injectFault(run, follower);
+                sendFlood(flooder, 1);
+                CompletableFuture<Void> secondFlood =
+                        CompletableFuture.runAsync(() -> sendFlood(flooder, FLOOD_ORDER_COUNT + 1));
+                run.awaitProgress();
+                Fault.KILL.repairFault(run, follower);
+                secondFlood.join();
+            } finally {
+                isReading.complete(true);
+            }
+            TestCluster.waitUntil(
+                    "the slow client has every event",
+                    () -> sequences.size() >= 2 * FLOOD_ORDER_COUNT
+                            || slowClient.getTermination().isDone());
+        }
+        assertThat(List.copyOf(sequences))
+                .isEqualTo(LongStream.rangeClosed(1, 2L * FLOOD_ORDER_COUNT)
+                        .boxed()
+                        .toList());
+        run.tradeThroughFault(Fault.PAUSE, replicas.subList(0, 1));
+    }
+
+    private static void sendFlood(MemberClient flooder, long firstOrderId) {
+        long endOrderId = firstOrderId + FLOOD_ORDER_COUNT;
+        for (long batchStart = firstOrderId; batchStart < endOrderId; batchStart += FLOOD_BATCH_SIZE) {
+            List<CompletableFuture<OrderEvent>> answers = LongStream.range(
+                            batchStart, Math.min(batchStart + FLOOD_BATCH_SIZE, endOrderId))
+                    .mapToObj(orderId -> flooder.placeOrder(
+                            Order.createMarket(TightExchange.FLOODER, orderId, "FIXED-0", Side.BUY, 1)))
+                    .toList();
+            assertThat(answers).allMatch(answer -> answer.join().isRejection());
+        }
+    }
+
+    /** Returns one replica of each group. {@code rankOfGroup} gives 0 for the leader, and 1 or 2 for a follower. */
+    private static List<NodeConfig> selectReplicas(IntUnaryOperator rankOfGroup) throws Exception {
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (int group = 0; group < run.cluster.layout.getGroupCount(); group++) {
+            nodes.add(run.cluster.awaitLeaderAndFollowers(group).get(rankOfGroup.applyAsInt(group)));
+        }
+        return nodes;
+    }
+
+    /** Watches for several election timeouts. A slow machine can only make this miss a bug, not report a false one. */
+    private static void assertGroupStaysWithoutLeader(NodeConfig restartedNode) throws Exception {
+        run.cluster.awaitAnswer(restartedNode);
+        for (int i = 0; i < 15; i++) {
+            Thread.sleep(100);
+            assertThat(run.cluster.queryLeaders()).doesNotContainKey(restartedNode.getGroup());
+        }
+    }
+}

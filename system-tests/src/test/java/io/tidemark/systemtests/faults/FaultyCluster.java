@@ -1,0 +1,162 @@
+package io.tidemark.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.LocalPorts;
+import io.tidemark.cli.cluster.NodeProcess;
+import io.tidemark.cli.cluster.Signals;
+import io.tidemark.client.core.NodeProbe;
+import io.tidemark.client.core.NodeStatus;
+import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Tuning;
+import io.tidemark.systemtests.TestCluster;
+import io.tidemark.systemtests.faults.PartitionProxy.Partition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.agrona.CloseHelper;
+
+/** The processes of a {@link TightExchange} behind a {@link PartitionProxy}, and the means to make them fail. */
+final class FaultyCluster implements AutoCloseable {
+    private static final String PROXY_HOST = "127.0.0.2";
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Small, so that snapshots and log trimming overlap the faults. */
+    static final int LOG_RETENTION_KIB = 2_048;
+
+    final TestCluster commands;
+    final GroupLayout layout;
+    private final PartitionProxy proxy;
+    private final NodeProbe probe;
+
+    FaultyCluster(Path dataDirectory, Exchange exchange, int shardCount) throws IOException {
+        layout = ClusterDirectory.selectLayout(exchange, shardCount);
+        Tuning tuning = Tuning.parse(
+                Map.of("log_implementation", "raft", "log_retention_kib", Integer.toString(LOG_RETENTION_KIB)));
+        var plan = new ClusterPlan(
+                layout, List.of(PROXY_HOST), LocalPorts.findFreeRange(layout), /* usesTls= */ false, tuning);
+        Path topologyFile =
+                ClusterDirectory.create(dataDirectory, plan, exchange).getTopologyFile();
+        Files.writeString(
+                topologyFile,
+                Files.readString(topologyFile)
+                        .replace("[[nodes]]", "[[nodes]]\nbind_host = \"" + ClusterPlan.LOOPBACK_HOST + "\""));
+        commands = new TestCluster(ClusterDirectory.open(dataDirectory));
+        proxy = new PartitionProxy(listNodes());
+        probe = new NodeProbe(
+                commands.createOperatorConfig(),
+                listNodes().stream()
+                        .map(node -> node.getBindAddress(node.address()))
+                        .toList());
+        commands.startMissingNodes();
+    }
+
+    List<NodeConfig> listNodes() {
+        return commands.getDirectory().topology().nodes();
+    }
+
+    List<NodeConfig> listReplicas(int group) {
+        return listNodes().stream().filter(node -> node.getGroup() == group).toList();
+    }
+
+    /** Returns the statuses of the leaders, by group. The query bypasses every partition. */
+    Map<Integer, NodeStatus> queryLeaders() throws IOException {
+        return probe.queryLeaders(STATUS_TIMEOUT);
+    }
+
+    /** Waits for a leader, and returns it followed by its two followers. */
+    List<NodeConfig> awaitLeaderAndFollowers(int group) throws Exception {
+        List<NodeConfig> replicas = new ArrayList<>(listReplicas(group));
+        TestCluster.waitUntil(layout.getGroupName(group) + " has a leader", () -> {
+            Collections.rotate(replicas, 1);
+            NodeStatus leader = queryLeaders().get(group);
+            return leader != null
+                    && getProcess(replicas.get(0))
+                            .findProcess()
+                            .filter(process -> process.pid() == leader.pid())
+                            .isPresent();
+        });
+        return replicas;
+    }
+
+    void setPartition(Partition partition) {
+        proxy.setPartition(partition);
+    }
+
+    void discardStalledBytes() {
+        proxy.discardStalledBytes();
+    }
+
+    /** Sends {@code signal}, such as {@code STOP}, to all {@code nodes} at once. */
+    void sendSignal(String signal, List<NodeConfig> nodes) throws Exception {
+        List<ProcessHandle> processes = new ArrayList<>();
+        for (NodeConfig node : nodes) {
+            processes.add(getHandle(node));
+        }
+        Signals.sendSignal(signal, processes);
+        if (signal.equals("KILL") || signal.equals("TERM")) {
+            TestCluster.waitUntil(
+                    "the nodes have exited", () -> processes.stream().noneMatch(ProcessHandle::isAlive));
+        }
+    }
+
+    /** Makes the node's writes fail as on a full disk, by a limit on the file size, and waits until it has stopped. */
+    void failWrites(NodeConfig node) throws Exception {
+        ProcessHandle process = getHandle(node);
+        long sizeLimit = Files.size(getProcess(node).getLogFile()) + 2_048;
+        Process prlimit = new ProcessBuilder("prlimit", "--pid=" + process.pid(), "--fsize=" + sizeLimit).start();
+        assertThat(prlimit.waitFor()).as("exit code of prlimit").isZero();
+        TestCluster.waitUntil(node.name() + " has stopped", () -> !process.isAlive());
+        assertThat(Files.readAllLines(getProcess(node).getLogFile()))
+                .last()
+                .asString()
+                .contains("stopping", node.dataDirectory().toString());
+    }
+
+    /** Starts {@code tidemark node} without waiting for it. */
+    void startNode(NodeConfig node, String... nodeOptions) throws IOException {
+        getProcess(node).start(List.of(), List.of(nodeOptions));
+    }
+
+    /** Waits until the process of {@code node} answers, ready or not. */
+    void awaitAnswer(NodeConfig node) throws Exception {
+        TestCluster.waitUntil(
+                node.name() + " answers",
+                () -> probe.queryStatuses(STATUS_TIMEOUT).get(node.id()).isPresent());
+    }
+
+    /** Fails at once if a node has stopped by itself, which a restart by {@code cluster start} would hide. */
+    void awaitAllReady() throws Exception {
+        TestCluster.waitUntil("all nodes are ready", () -> {
+            for (NodeConfig node : listNodes()) {
+                getHandle(node);
+            }
+            return probe.queryStatuses(STATUS_TIMEOUT).stream()
+                    .allMatch(status -> status.filter(NodeStatus::isReady).isPresent());
+        });
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(probe, commands, proxy);
+    }
+
+    private NodeProcess getProcess(NodeConfig node) {
+        return new NodeProcess(commands.getDirectory(), node);
+    }
+
+    private ProcessHandle getHandle(NodeConfig node) throws IOException {
+        NodeProcess process = getProcess(node);
+        return process.findProcess()
+                .orElseThrow(() -> new AssertionError(node.name() + " has stopped; see " + process.getLogFile()));
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidemark.systemtests.faults;
+
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.verifier.Findings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A long series of random faults. {@code system-tests/check-promises} runs it. The seed fixes the faults, not the timing. */
+@EnabledIfSystemProperty(named = "faultSeconds", matches = "[0-9]+")
+class RandomFaultTest {
+    private static final int FAULTS_PER_CHECK = 8;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void promisesHoldThroughRandomFaults() throws Exception {
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(Long.getLong("faultSeconds"));
+        try (var run =
+                new FaultRun(directory, Long.getLong("faultSeed", 1), /* shardCount= */ 2, /* loadFactor= */ 5)) {
+            Findings findings;
+            do {
+                for (int i = 0; i < FAULTS_PER_CHECK; i++) {
+                    run.awaitProgress();
+                    runRandomFault(run);
+                }
+                findings = run.checkPromises();
+            } while (System.nanoTime() - deadlineNs < 0);
+            System.out.print(findings.formatReport());
+        }
+    }
+
+    /** Either one replica of some groups fails, or any replicas of them for up to 14 s, which is enough for a fence. */
+    private static void runRandomFault(FaultRun run) throws Exception {
+        SplittableRandom random = run.random.split();
+        Fault fault = List.of(Fault.values()).get(random.nextInt(Fault.values().length));
+        boolean isOutage = fault.keepsDiskIntact() && random.nextBoolean();
+        List<NodeConfig> nodes = new ArrayList<>();
+        int groupCount = run.cluster.layout.getGroupCount();
+        random.ints(random.nextLong(1, groupCount), 0, groupCount).distinct().forEach(group -> {
+            List<NodeConfig> replicas = new ArrayList<>(run.cluster.listReplicas(group));
+            Collections.rotate(replicas, random.nextInt(replicas.size()));
+            nodes.addAll(replicas.subList(0, isOutage ? random.nextInt(2, 4) : 1));
+        });
+        System.out.println(fault + " of " + nodes.stream().map(NodeConfig::name).toList());
+        if (isOutage) {
+            fault.injectFault(run, nodes);
+            Thread.sleep(random.nextInt(3) == 0 ? random.nextInt(5_000, 14_000) : random.nextInt(1_000));
+            fault.repairFault(run, nodes);
+        } else {
+            run.tradeThroughFault(fault, nodes);
+        }
+    }
+}
