@@ -3,6 +3,7 @@ package io.tidemark.benchmarks;
 import io.tidemark.benchmarks.channels.ChannelsCommand;
 import io.tidemark.benchmarks.check.CheckCommand;
 import io.tidemark.benchmarks.correction.CorrectionCommand;
+import io.tidemark.benchmarks.failover.FailoverCommand;
 import io.tidemark.benchmarks.fix.FixCommand;
 import io.tidemark.benchmarks.floor.FloorCommand;
 import io.tidemark.benchmarks.load.LoadCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             LoadCommand.class,
             ScenariosCommand.class,
+            FailoverCommand.class,
             CorrectionCommand.class,
             FixCommand.class,
             FloorCommand.class,

@@ -4,6 +4,7 @@ import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.ClusterAudit;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.config.ClusterPlan;
@@ -80,6 +81,11 @@ public final class LoadRun implements AutoCloseable {
                 .flatMap(ProcessHandle::of)
                 .orElseThrow(
                         () -> new InvalidInputException("the cluster has no group '" + groupName + "' with a leader"));
+    }
+
+    /** Starts a node that has stopped, without waiting for it. */
+    public void startNode(String name) throws IOException {
+        new NodeProcess(cluster, cluster.topology().getNode(name)).start(options.javaOptions, List.of());
     }
 
     /** Plays the workload's tape, and then audits the cluster. Throws a {@code Violation} if the audit fails. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.Histogram;
@@ -28,6 +29,15 @@ public final class LatencyDistribution {
     /** {@code percentile} is between 0 and 100. Returns 0 if nothing is recorded. */
     public long getPercentileUs(double percentile) {
         return total.getValueAtPercentile(percentile);
+    }
+
+    /** Considers only the requests scheduled from {@code firstSecond} until {@code endSecond}, exclusive. */
+    public long getPercentileUs(double percentile, long firstSecond, long endSecond) {
+        Histogram sum = new Histogram(MAX_LATENCY_US, 2);
+        LongStream.range(firstSecond, endSecond)
+                .filter(histogramsBySecond::containsKey)
+                .forEach(second -> sum.add(getSecond(second)));
+        return sum.getValueAtPercentile(percentile);
     }
 
     public long getWorstSecondP99Us() {

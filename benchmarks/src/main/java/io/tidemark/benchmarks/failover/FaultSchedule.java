@@ -1,0 +1,197 @@
+package io.tidemark.benchmarks.failover;
+
+import io.tidemark.benchmarks.load.LoadRun;
+import io.tidemark.cli.CommandFailedException;
+import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.cli.cluster.Signals;
+import io.tidemark.client.core.NodeProbe;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
+import io.tidemark.workload.replay.LatencyKind;
+import io.tidemark.workload.replay.ReplayReport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/** Injects one fault after another at fixed seconds of a replay, and then finds their effects in its report. */
+final class FaultSchedule {
+    private static final int FOLLOWER_PHASE_SECONDS = 8;
+    private static final int TRIAL_SECONDS = 4;
+    private static final int FAULT_SECONDS = 2;
+    private static final int SLOW_FOLLOWER_PAUSE_MS = 40;
+    private static final int SLOW_FOLLOWER_RUN_MS = 10;
+
+    private enum LeaderFault {
+        KILL,
+        PAUSE,
+        HANDOVER
+    }
+
+    private enum FollowerState {
+        HEALTHY,
+        SLOW,
+        DEAD
+    }
+
+    private final LoadRun run;
+    private final DepositProbe deposits;
+    private final NodeProbe probe;
+    private final GroupLayout layout;
+
+    /** By name, the measurements in microseconds. */
+    private final Map<String, List<ToLongFunction<ReplayReport>>> figures = new LinkedHashMap<>();
+
+    private long startNs;
+    private long second = FOLLOWER_PHASE_SECONDS;
+
+    FaultSchedule(LoadRun run, DepositProbe deposits, NodeProbe probe) {
+        this.run = run;
+        this.deposits = deposits;
+        this.probe = probe;
+        layout = run.getCluster().topology().layout();
+    }
+
+    /** Includes one phase for the warm-up, and one for the restart of the dead followers. */
+    static Duration computeDuration(int repeatCount) {
+        return Duration.ofSeconds((FollowerState.values().length + 2L) * FOLLOWER_PHASE_SECONDS
+                + (long) repeatCount * LeaderFault.values().length * Role.values().length * TRIAL_SECONDS);
+    }
+
+    void injectFaults(long replayStartNs, int repeatCount) throws IOException, InterruptedException {
+        startNs = replayStartNs;
+        deposits.depositAndSpend();
+        for (FollowerState state : FollowerState.values()) {
+            runFollowerPhase(state);
+        }
+        second += FOLLOWER_PHASE_SECONDS;
+        for (int repeat = 0; repeat < repeatCount; repeat++) {
+            for (LeaderFault fault : LeaderFault.values()) {
+                runLeaderTrial(fault, 0);
+                runLeaderTrial(fault, layout.getEngineGroup(0));
+                runLeaderTrial(fault, deposits.getShardGroup());
+            }
+        }
+    }
+
+    void printFigures(PrintWriter output, ReplayReport report) {
+        figures.forEach((name, measurements) -> {
+            output.printf("%-52s", name + " (ms)");
+            measurements.forEach(
+                    measurement -> output.printf(Locale.ROOT, " %7.1f", measurement.applyAsLong(report) / 1e3));
+            output.println();
+        });
+    }
+
+    /** Affects one follower of every group. */
+    private void runFollowerPhase(FollowerState state) throws IOException, InterruptedException {
+        List<NodeReport> followers = List.copyOf(run.getNodes().listNodes().stream()
+                .filter(node -> !node.leader())
+                .collect(Collectors.toMap(NodeReport::group, node -> node, (first, other) -> first))
+                .values());
+        sleepUntil(second);
+        addLatency(Codes.getCode(state) + " followers: accept p99", LatencyKind.ACCEPT, FOLLOWER_PHASE_SECONDS, 99);
+        second += FOLLOWER_PHASE_SECONDS;
+        switch (state) {
+            case HEALTHY -> {}
+            case SLOW -> {
+                while (getRemainingNs(second) > 0) {
+                    sendSignal("STOP", followers);
+                    Thread.sleep(SLOW_FOLLOWER_PAUSE_MS);
+                    sendSignal("CONT", followers);
+                    Thread.sleep(SLOW_FOLLOWER_RUN_MS);
+                }
+            }
+            case DEAD -> {
+                sendSignal("KILL", followers);
+                sleepUntil(second);
+                for (NodeReport follower : followers) {
+                    run.startNode(follower.node());
+                }
+            }
+        }
+    }
+
+    private void runLeaderTrial(LeaderFault fault, int group) throws IOException, InterruptedException {
+        sleepUntil(second);
+        NodeReport leader = findLeaderOfHealthyGroup(layout.getGroupName(group));
+        long faultNs = System.nanoTime();
+        switch (fault) {
+            case KILL -> sendSignal("KILL", List.of(leader));
+            case PAUSE -> sendSignal("STOP", List.of(leader));
+            case HANDOVER -> requestHandover(leader);
+        }
+        String name = Codes.getCode(fault) + " of the " + Codes.getCode(leader.role()) + "'s leader: ";
+        switch (leader.role()) {
+            case GATEWAY -> addLatency(name + "slowest accept", LatencyKind.ACCEPT, FAULT_SECONDS, 100);
+            case ENGINE -> addLatency(name + "slowest cancel", LatencyKind.CANCEL, FAULT_SECONDS, 100);
+            case LEDGER -> {
+                long usableAfterUs = (deposits.depositAndSpend() - faultNs) / 1_000;
+                addFigure(name + "deposit usable", report -> usableAfterUs);
+            }
+        }
+        sleepUntil(second + FAULT_SECONDS);
+        switch (fault) {
+            case KILL -> run.startNode(leader.node());
+            case PAUSE -> sendSignal("CONT", List.of(leader));
+            case HANDOVER -> {}
+        }
+        second += TRIAL_SECONDS;
+    }
+
+    private NodeReport findLeaderOfHealthyGroup(String group) throws IOException {
+        List<NodeReport> replicas = run.getNodes().listNodes().stream()
+                .filter(node -> node.group().equals(group))
+                .toList();
+        if (!replicas.stream().allMatch(node -> node.state() == NodeReport.State.READY)) {
+            throw new CommandFailedException(group + " has not recovered from the previous fault: " + replicas);
+        }
+        // Reconnects the probe, so that a handover does not include a logon.
+        probe.queryStatuses(Duration.ofSeconds(1));
+        return replicas.stream().filter(NodeReport::leader).findFirst().orElseThrow();
+    }
+
+    private void requestHandover(NodeReport leader) throws IOException {
+        if (!probe.requestHandover(
+                run.getCluster().topology().getNode(leader.node()).id(), Duration.ofSeconds(FAULT_SECONDS))) {
+            throw new CommandFailedException(leader.node() + " has not handed over");
+        }
+    }
+
+    private static void sendSignal(String signal, List<NodeReport> nodes) throws IOException, InterruptedException {
+        Signals.sendSignal(
+                signal,
+                nodes.stream()
+                        .map(node -> ProcessHandle.of(Objects.requireNonNull(node.pid()))
+                                .orElseThrow())
+                        .toList());
+    }
+
+    private void addLatency(String name, LatencyKind kind, int secondCount, double percentile) {
+        long firstSecond = second;
+        addFigure(
+                name,
+                report -> report.getLatency(kind).getPercentileUs(percentile, firstSecond, firstSecond + secondCount));
+    }
+
+    private void addFigure(String name, ToLongFunction<ReplayReport> measurement) {
+        figures.computeIfAbsent(name, key -> new ArrayList<>()).add(measurement);
+    }
+
+    private void sleepUntil(long replaySecond) throws InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(getRemainingNs(replaySecond));
+    }
+
+    private long getRemainingNs(long replaySecond) {
+        return startNs + TimeUnit.SECONDS.toNanos(replaySecond) - System.nanoTime();
+    }
+}
