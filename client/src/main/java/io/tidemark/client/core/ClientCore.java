@@ -1,5 +1,6 @@
 package io.tidemark.client.core;
 
+import java.util.concurrent.locks.LockSupport;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
@@ -41,6 +42,9 @@ public final class ClientCore implements Closeable {
 
     private static final long TIMER_INTERVAL_MS = 10;
 
+/** A selector waits in whole milliseconds, which is too long while a write is deferred. */
+private static final long DEFERRED_WRITE_POLL_NS = 20_000;
+
     private final UnsafeBuffer frame = new UnsafeBuffer(new byte[SessionProtocol.MAX_REQUEST_FRAME_LENGTH]);
     private final NewOrderEncoder newOrder = new NewOrderEncoder();
     private final CancelOrderEncoder cancelOrder = new CancelOrderEncoder();
@@ -54,7 +58,7 @@ public final class ClientCore implements Closeable {
     private final Selector selector;
     private final @Nullable GroupSession[] sessionsByGroup;
     private GroupSession[] sessions = {};
-    private long lastCallId;
+    private long lastCallId; private boolean hasDeferredRequests;
     private long nextTimerNs = System.nanoTime();
 
     /** {@code configByGroup} lets one core act as members at the gateways and as an operator elsewhere. */
@@ -173,10 +177,12 @@ public final class ClientCore implements Closeable {
         getSession(group).getCalls().removeCall(requestId);
     }
 
-    /** Writes the queued requests of every group whose leader is known, without blocking. */
+    /**
+     * Writes the queued requests of every group whose leader is known, without blocking. At a high rate some are deferred
+     * for up to 0.5 ms to share a packet, so call it again after each {@link #poll}, which then returns early.
+     */
     public void flush() {
-        for (GroupSession session : sessions) {
-            session.flush(frame);
+        long nowNs = System.nanoTime(); hasDeferredRequests = false; for (GroupSession session : sessions) { hasDeferredRequests |= session.flush(frame, nowNs);
         }
     }
 
@@ -195,7 +201,7 @@ public final class ClientCore implements Closeable {
                 session.getCalls().releaseDeferredCalls();
             }
         }
-        return NodeConnection.pollAll(selector, timeoutMs);
+        if (hasDeferredRequests && timeoutMs > 0) { LockSupport.parkNanos(DEFERRED_WRITE_POLL_NS); } return NodeConnection.pollAll(selector, hasDeferredRequests ? 0 : timeoutMs);
     }
 
     /** Makes the current or the next {@link #poll} return at once. Any thread may call. */

@@ -47,7 +47,13 @@ final class RequestQueue {
         return clientId;
     }
 
-    /** Returns the id of the next request, or {@link ClientCore#QUEUE_FULL}. {@link #append} must follow an id. */
+    long getAppliedId() { return appliedId; }
+
+long getSendId() { return sendId; }
+
+boolean hasUnsentRequests() { return sendId < tailId; }
+
+/** Returns the id of the next request, or {@link ClientCore#QUEUE_FULL}. {@link #append} must follow an id. */
     long reserveId() {
         if (tailId - headId == capacity) {
             if (capacity < maxCapacity) {

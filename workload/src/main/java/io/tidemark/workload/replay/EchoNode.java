@@ -1,5 +1,6 @@
 package io.tidemark.workload.replay;
 
+import io.tidemark.protocol.wire.FollowerBatchEncoder;
 import io.tidemark.client.core.CoreListener;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
@@ -54,7 +55,7 @@ final class EchoNode implements Closeable {
     private final Selector selector = Selector.open();
     private final ServerSocketChannel listener = ServerSocketChannel.open();
     private final long clusterId;
-    private volatile boolean isClosed;
+    private long batchCount; private volatile boolean isClosed;
 
     EchoNode(long clusterId) throws IOException {
         this.clusterId = clusterId;
@@ -102,7 +103,7 @@ final class EchoNode implements Closeable {
 
     private boolean answerFrame(FramedConnection client, UnsafeBuffer buffer, int offset, int length) {
         switch (Messages.getTemplateId(buffer, offset)) {
-            case RequestBatchDecoder.TEMPLATE_ID -> client.send(frame, 0, encodeEvents(buffer, offset, length));
+            case RequestBatchDecoder.TEMPLATE_ID -> sendEvents(client, encodeEvents(buffer, offset, length));
             case LogonDecoder.TEMPLATE_ID -> {
                 sendMessage(client, new LogonAcceptedEncoder(), accepted -> accepted.clusterId(clusterId));
                 sendStatus(client);
@@ -127,9 +128,17 @@ final class EchoNode implements Closeable {
         return true;
     }
 
-    private int encodeEvents(UnsafeBuffer buffer, int offset, int length) {
+    /** Every eighth batch is followed by a duplicate event, as a follower sends them. */
+private void sendEvents(FramedConnection client, int frameLength) {
+client.send(frame, 0, frameLength);
+if (++batchCount % 8 == 0) {
+Messages.wrapEncoder(new FollowerBatchEncoder(), frame, 0).nextPosition(0).eventIndex(0);
+client.send(frame, 0, appendEvent(Messages.getFixedLength(frame, 0), CoreListener.NO_REQUEST, EventType.FILLED));
+} }
+
+private int encodeEvents(UnsafeBuffer buffer, int offset, int length) {
         long requestId = Messages.wrapDecoder(requestBatch, buffer, offset).firstRequestId();
-        Messages.wrapEncoder(eventBatch, frame, 0);
+        Messages.wrapEncoder(eventBatch, frame, 0).nextPosition(batchCount);
         int frameLength = Messages.getFixedLength(frame, 0);
         int position = offset + Messages.getFixedLength(buffer, offset);
         for (; position < offset + length; position += Messages.getFixedLength(buffer, position), requestId++) {

@@ -1,0 +1,42 @@
+package io.tidemark.client.core;
+
+/**
+ * Coalesces a busy client's requests to one group. Without it each request takes a packet, and between machines the
+ * packets queue for longer than the requests would have waited here (journal/packet-rate.md). The interval is a
+ * fraction of the fastest answer so far, and a short burst never waits.
+ */
+final class WritePacer {
+    private static final int WRITES_PER_ANSWER_TIME = 4;
+    private static final long MAX_INTERVAL_NS = 500_000;
+    private static final int MAX_BURST_WRITE_COUNT = 4;
+
+    private long intervalNs = MAX_INTERVAL_NS;
+    private long nextWriteNs;
+    private long timedRequestId = Long.MAX_VALUE;
+    private long timedWriteNs;
+
+    WritePacer(long nowNs) {
+        nextWriteNs = nowNs;
+    }
+
+    boolean isWriteDue(long nowNs) {
+        return nowNs - nextWriteNs >= 0;
+    }
+
+    void onWrite(long lastRequestId, long nowNs) {
+        long unusedNs = Math.min(nowNs - nextWriteNs, (MAX_BURST_WRITE_COUNT - 1) * intervalNs);
+        nextWriteNs = nowNs - unusedNs + intervalNs;
+        if (timedRequestId == Long.MAX_VALUE) {
+            timedRequestId = lastRequestId;
+            timedWriteNs = nowNs;
+        }
+    }
+
+    /** Notes that the group has applied the requests below {@code endRequestId}. */
+    void onApplied(long endRequestId, long nowNs) {
+        if (endRequestId > timedRequestId) {
+            intervalNs = Math.min(intervalNs, (nowNs - timedWriteNs) / WRITES_PER_ANSWER_TIME);
+            timedRequestId = Long.MAX_VALUE;
+        }
+    }
+}
