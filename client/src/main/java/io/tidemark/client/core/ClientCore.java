@@ -1,6 +1,5 @@
 package io.tidemark.client.core;
 
-import java.util.concurrent.locks.LockSupport;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
@@ -19,6 +18,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Selector;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import org.agrona.collections.ArrayUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -42,8 +42,8 @@ public final class ClientCore implements Closeable {
 
     private static final long TIMER_INTERVAL_MS = 10;
 
-/** A selector waits in whole milliseconds, which is too long while a write is deferred. */
-private static final long DEFERRED_WRITE_POLL_NS = 20_000;
+    /** A selector waits in whole milliseconds, which is too long while a write is deferred. */
+    private static final long DEFERRED_WRITE_POLL_NS = 20_000;
 
     private final UnsafeBuffer frame = new UnsafeBuffer(new byte[SessionProtocol.MAX_REQUEST_FRAME_LENGTH]);
     private final NewOrderEncoder newOrder = new NewOrderEncoder();
@@ -58,7 +58,8 @@ private static final long DEFERRED_WRITE_POLL_NS = 20_000;
     private final Selector selector;
     private final @Nullable GroupSession[] sessionsByGroup;
     private GroupSession[] sessions = {};
-    private long lastCallId; private boolean hasDeferredRequests;
+    private long lastCallId;
+    private boolean hasDeferredRequests;
     private long nextTimerNs = System.nanoTime();
 
     /** {@code configByGroup} lets one core act as members at the gateways and as an operator elsewhere. */
@@ -182,7 +183,10 @@ private static final long DEFERRED_WRITE_POLL_NS = 20_000;
      * for up to 0.5 ms to share a packet, so call it again after each {@link #poll}, which then returns early.
      */
     public void flush() {
-        long nowNs = System.nanoTime(); hasDeferredRequests = false; for (GroupSession session : sessions) { hasDeferredRequests |= session.flush(frame, nowNs);
+        long nowNs = System.nanoTime();
+        hasDeferredRequests = false;
+        for (GroupSession session : sessions) {
+            hasDeferredRequests |= session.flush(frame, nowNs);
         }
     }
 
@@ -201,7 +205,10 @@ private static final long DEFERRED_WRITE_POLL_NS = 20_000;
                 session.getCalls().releaseDeferredCalls();
             }
         }
-        if (hasDeferredRequests && timeoutMs > 0) { LockSupport.parkNanos(DEFERRED_WRITE_POLL_NS); } return NodeConnection.pollAll(selector, hasDeferredRequests ? 0 : timeoutMs);
+        if (hasDeferredRequests && timeoutMs > 0) {
+            LockSupport.parkNanos(DEFERRED_WRITE_POLL_NS);
+        }
+        return NodeConnection.pollAll(selector, hasDeferredRequests ? 0 : timeoutMs);
     }
 
     /** Makes the current or the next {@link #poll} return at once. Any thread may call. */

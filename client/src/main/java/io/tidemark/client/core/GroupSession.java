@@ -41,7 +41,8 @@ final class GroupSession implements LeaderTracker.Listener {
     private final CoreListener listener;
     private final LeaderTracker tracker;
     private final RequestQueue requests;
-    private final CallQueue calls; private final WritePacer pacer = new WritePacer(System.nanoTime());
+    private final CallQueue calls;
+    private final WritePacer pacer = new WritePacer(System.nanoTime());
     private State state = State.NOT_REQUIRED;
     private long eventPosition;
 
@@ -101,21 +102,28 @@ final class GroupSession implements LeaderTracker.Listener {
      *
      * @return whether requests wait for the {@link WritePacer}
      */
-boolean flush(UnsafeBuffer frame, long nowNs) {
+    boolean flush(UnsafeBuffer frame, long nowNs) {
         NodeConnection leader = tracker.selectLeader();
-        if (leader == null || state == State.OPENING) { return false;
+        if (leader == null || state == State.OPENING) {
+            return false;
         }
         if (state == State.CLOSED) {
-            state = leader.sendNow(encodeOpenSession()) ? State.OPENING : State.CLOSED; return false;
+            state = leader.sendNow(encodeOpenSession()) ? State.OPENING : State.CLOSED;
+            return false;
         }
         calls.sendCalls(leader);
         pacer.onApplied(requests.getAppliedId(), nowNs);
-boolean hasRequests = requests.hasUnsentRequests() && leader.canSend();
-boolean isWriteDue = pacer.isWriteDue(nowNs);
-if (hasRequests && isWriteDue) {
-int length; while (leader.canSend() && (length = requests.encodeBatch(frame)) > 0) { leader.send(frame, length); }
-pacer.onWrite(requests.getSendId() - 1, nowNs); }
-leader.flush(); return hasRequests && !isWriteDue;
+        boolean hasRequests = requests.hasUnsentRequests() && leader.canSend();
+        boolean isWriteDue = pacer.isWriteDue(nowNs);
+        if (hasRequests && isWriteDue) {
+            int length;
+            while (leader.canSend() && (length = requests.encodeBatch(frame)) > 0) {
+                leader.send(frame, length);
+            }
+            pacer.onWrite(requests.getSendId() - 1, nowNs);
+        }
+        leader.flush();
+        return hasRequests && !isWriteDue;
     }
 
     @Override

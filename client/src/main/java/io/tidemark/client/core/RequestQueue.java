@@ -47,13 +47,19 @@ final class RequestQueue {
         return clientId;
     }
 
-    long getAppliedId() { return appliedId; }
+    long getAppliedId() {
+        return appliedId;
+    }
 
-long getSendId() { return sendId; }
+    long getSendId() {
+        return sendId;
+    }
 
-boolean hasUnsentRequests() { return sendId < tailId; }
+    boolean hasUnsentRequests() {
+        return sendId < tailId;
+    }
 
-/** Returns the id of the next request, or {@link ClientCore#QUEUE_FULL}. {@link #append} must follow an id. */
+    /** Returns the id of the next request, or {@link ClientCore#QUEUE_FULL}. {@link #append} must follow an id. */
     long reserveId() {
         if (tailId - headId == capacity) {
             if (capacity < maxCapacity) {

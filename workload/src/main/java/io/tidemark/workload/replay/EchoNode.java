@@ -1,6 +1,5 @@
 package io.tidemark.workload.replay;
 
-import io.tidemark.protocol.wire.FollowerBatchEncoder;
 import io.tidemark.client.core.CoreListener;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
@@ -11,6 +10,7 @@ import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.EventBatchEncoder;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.FollowerBatchEncoder;
 import io.tidemark.protocol.wire.LogonAcceptedEncoder;
 import io.tidemark.protocol.wire.LogonDecoder;
 import io.tidemark.protocol.wire.NodeStatusEncoder;
@@ -55,7 +55,8 @@ final class EchoNode implements Closeable {
     private final Selector selector = Selector.open();
     private final ServerSocketChannel listener = ServerSocketChannel.open();
     private final long clusterId;
-    private long batchCount; private volatile boolean isClosed;
+    private long batchCount;
+    private volatile boolean isClosed;
 
     EchoNode(long clusterId) throws IOException {
         this.clusterId = clusterId;
@@ -129,14 +130,20 @@ final class EchoNode implements Closeable {
     }
 
     /** Every eighth batch is followed by a duplicate event, as a follower sends them. */
-private void sendEvents(FramedConnection client, int frameLength) {
-client.send(frame, 0, frameLength);
-if (++batchCount % 8 == 0) {
-Messages.wrapEncoder(new FollowerBatchEncoder(), frame, 0).nextPosition(0).eventIndex(0);
-client.send(frame, 0, appendEvent(Messages.getFixedLength(frame, 0), CoreListener.NO_REQUEST, EventType.FILLED));
-} }
+    private void sendEvents(FramedConnection client, int frameLength) {
+        client.send(frame, 0, frameLength);
+        if (++batchCount % 8 == 0) {
+            Messages.wrapEncoder(new FollowerBatchEncoder(), frame, 0)
+                    .nextPosition(0)
+                    .eventIndex(0);
+            client.send(
+                    frame,
+                    0,
+                    appendEvent(Messages.getFixedLength(frame, 0), CoreListener.NO_REQUEST, EventType.FILLED));
+        }
+    }
 
-private int encodeEvents(UnsafeBuffer buffer, int offset, int length) {
+    private int encodeEvents(UnsafeBuffer buffer, int offset, int length) {
         long requestId = Messages.wrapDecoder(requestBatch, buffer, offset).firstRequestId();
         Messages.wrapEncoder(eventBatch, frame, 0).nextPosition(batchCount);
         int frameLength = Messages.getFixedLength(frame, 0);
