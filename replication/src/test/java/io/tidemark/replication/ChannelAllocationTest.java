@@ -47,7 +47,7 @@ class ChannelAllocationTest {
         Leader(int group) {
             this.group = group;
             command = SequenceMachine.createSendCommand(1 - group, 1, 48);
-            transport = new ChannelTransport(group, 2, ChannelConfig.DEFAULT, this);
+            transport = new ChannelTransport(group, 2, ChannelConfig.DEFAULT, this, peerGroup -> {});
             transport.startLeading(1, state.getChannels(), records);
         }
 

@@ -2,6 +2,7 @@ package io.tidemark.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.replication.channel.ChannelConfig;
 import io.tidemark.replication.channel.ChannelCounters;
@@ -89,6 +90,22 @@ class ChannelTest {
         assertThat(cluster.getMachine(1).receivedCounts[0]).isEqualTo(2000);
         assertThat(counters.getDataPacketCount()).isBetween(195L, 205L);
         assertThat(counters.getControlPacketCount()).isLessThan(10);
+    }
+
+    /** Otherwise its new messages would be dropped as duplicates of those that it has forgotten. */
+    @Test
+    void groupWhoseDisksAreAllOldStopsWhenItHearsFromAPeer() {
+        var nodes = cluster.simulation.getGroupNodes(0);
+        var backups = nodes.stream().map(node -> node.getDisk().createBackup()).toList();
+        cluster.sendMessages(0, 1, 10, 8);
+        cluster.runForMs(500);
+        for (var node : nodes) {
+            node.crashProcess();
+            node.getDisk().restoreBackup(backups.get(node.getId()));
+        }
+        cluster.simulation.startStoppedNodes();
+
+        assertThatThrownBy(() -> cluster.runForMs(5000)).hasStackTraceContaining("group 0 has lost committed entries");
     }
 
     @Test

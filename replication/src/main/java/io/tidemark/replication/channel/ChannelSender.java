@@ -39,8 +39,7 @@ final class ChannelSender {
     }
 
     void onAck(long position) {
-        // If this leader has been deposed, the peer may acknowledge bytes that only the successor has produced.
-        ackPosition = Math.max(ackPosition, Math.min(position, backlog.getEndPosition()));
+        ackPosition = Math.max(ackPosition, position);
         nextPosition = Math.max(nextPosition, ackPosition);
     }
 

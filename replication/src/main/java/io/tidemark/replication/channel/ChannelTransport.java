@@ -3,6 +3,7 @@ package io.tidemark.replication.channel;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.io.Network;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +22,7 @@ public final class ChannelTransport implements Network.Listener {
     private final int localGroup;
     private final ChannelConfig config;
     private final Network network;
+    private final IntConsumer onUnsentAcknowledged;
     private final ChannelCounters counters = new ChannelCounters();
     private final ChannelPacket receivedPacket = new ChannelPacket();
     private final boolean[] opened;
@@ -29,7 +31,10 @@ public final class ChannelTransport implements Network.Listener {
     private @Nullable LeaderContext context;
     private long loopbackPosition;
 
-    public ChannelTransport(int localGroup, int groupCount, ChannelConfig config, Network network) {
+    /** {@code onUnsentAcknowledged} receives a group that acknowledges more than this leader's log has sent to it. */
+    public ChannelTransport(
+            int localGroup, int groupCount, ChannelConfig config, Network network, IntConsumer onUnsentAcknowledged) {
+        this.onUnsentAcknowledged = onUnsentAcknowledged;
         this.localGroup = localGroup;
         this.config = config;
         this.network = network;
@@ -103,6 +108,10 @@ public final class ChannelTransport implements Network.Listener {
             return;
         }
         int group = NodeIds.getGroup(node);
+        if (context != null && receivedPacket.getAckPosition() > context.state().getSentPosition(group)) {
+            onUnsentAcknowledged.accept(group);
+            return;
+        }
         PeerLeader source = peerLeaders[group];
         if (source == null || receivedPacket.getTerm() > source.term()) {
             source = new PeerLeader(node, receivedPacket.getTerm());

@@ -3,14 +3,17 @@ package io.tidemark.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.MemberClient;
+import io.tidemark.client.OperatorClient;
 import io.tidemark.client.Order;
 import io.tidemark.client.OrderEvent;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.SessionOptions;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.systemtests.TestCluster;
 import io.tidemark.systemtests.faults.PartitionProxy.Partition;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -180,7 +183,14 @@ class FaultTest {
         String figures = run.awaitIdleFigures();
         run.cluster.commands.runCommand("cluster", "stop").assertSuccess();
         run.copyDisks(nodes);
+        run.cluster.commands.startMissingNodes();
+        try (var operator = OperatorClient.connect(run.cluster.commands.createOperatorConfig())) {
+            assertThat(operator.depositFunds(TightExchange.FLOODER, 1, BigDecimal.ONE)
+                            .get())
+                    .isEqualTo(Reason.NONE);
+        }
 
+        Fault.KILL.injectFault(run, nodes);
         run.restoreDisks(nodes);
         run.cluster.commands.startMissingNodes();
         run.client.reconnect();

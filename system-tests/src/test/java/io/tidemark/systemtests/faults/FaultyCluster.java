@@ -3,7 +3,6 @@ package io.tidemark.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
-import io.tidemark.cli.cluster.LocalPorts;
 import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.Signals;
 import io.tidemark.client.core.NodeProbe;
@@ -13,6 +12,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Tuning;
+import io.tidemark.systemtests.ForkPorts;
 import io.tidemark.systemtests.TestCluster;
 import io.tidemark.systemtests.faults.PartitionProxy.Partition;
 import java.io.IOException;
@@ -43,7 +43,7 @@ final class FaultyCluster implements AutoCloseable {
         Tuning tuning = Tuning.parse(
                 Map.of("log_implementation", "raft", "log_retention_kib", Integer.toString(LOG_RETENTION_KIB)));
         var plan = new ClusterPlan(
-                layout, List.of(PROXY_HOST), LocalPorts.findFreeRange(layout), /* usesTls= */ false, tuning);
+                layout, List.of(PROXY_HOST), ForkPorts.findFreeRange(layout), /* usesTls= */ false, tuning);
         Path topologyFile =
                 ClusterDirectory.create(dataDirectory, plan, exchange).getTopologyFile();
         Files.writeString(
