@@ -214,4 +214,19 @@ class FixOrderEntryTest extends GatewayFixture {
         busy.expectMessages("35=B|148=resend_gap", "150=I|37=NONE", "150=I|37=ACCOUNT:-65001");
         trader.expectMessages("58=invalid_quantity", "58=duplicate_order_id");
     }
+
+    @Test
+    void clOrdIdOfAnUnansweredRequestIsNotFreedByTheNextDay() {
+        trader.sendOrder("a", 1, "100");
+        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+        trader.sendOrder("parked", 90, "100");
+        trader.sendMessage("G", "11=b|41=a|55=MINI|54=1|40=2|38=2|44=100|");
+        removeOrder(-1, Reason.EXPIRED);
+        trader.skipMessages();
+
+        trader.sendOrder("b", 1, "100");
+        runLedger();
+
+        trader.expectMessages("11=b|150=8|103=6", "11=parked|150=0", "35=9|11=b|58=unknown_order");
+    }
 }

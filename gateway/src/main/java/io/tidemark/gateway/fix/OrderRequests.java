@@ -182,10 +182,14 @@ final class OrderRequests {
         orderEntry.applyRequest(session.clientId, requestId, request);
     }
 
-    /** An id may be used again on a later trading day, once its order has ended. */
+    /** An id may be used again on a later trading day, once its order has ended and its request is answered. */
     private @Nullable FixOrder findDuplicate(FixSession session, String clOrdId) {
         FixOrder order = session.orders.findByClOrdId(clOrdId);
-        return order == null || (order.hasEnded() && order.tradingDay != tradingDay) ? null : order;
+        boolean isReusable = order != null
+                && order.hasEnded()
+                && order.tradingDay != tradingDay
+                && !session.orders.isActive(clOrdId);
+        return isReusable ? null : order;
     }
 
     /** Returns {@code NOT_FOUND} also for an account of another member or another gateway. */

@@ -35,6 +35,10 @@ final class SessionOrders {
         return liveOrders.get(orderId);
     }
 
+    boolean isActive(String clOrdId) {
+        return ordersByActiveId.containsKey(clOrdId);
+    }
+
     int getLiveOrderCount() {
         return liveOrders.size();
     }
