@@ -97,7 +97,7 @@ final class Admission {
         if (!engines.isResponsive(request.contract)) {
             return Reason.ENGINE_UNAVAILABLE;
         }
-        if (orders.isFull()) {
+        if (!orders.hasCapacity(account.member)) {
             return Reason.OVERLOADED;
         }
         if (request.isOpening) {

@@ -22,6 +22,7 @@ final class OrderTable {
     private static final int NO_SLOT = 0;
     private static final short NO_MEMBER = -1;
     static final int MAX_ORDER_COUNT = (1 << SLOT_BITS) - 1;
+    private static final int MAX_ORDERS_PER_FREE_SLOT = 7;
 
     private static final int CHUNK_BITS = 10;
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
@@ -67,8 +68,9 @@ final class OrderTable {
         return (lastOrderNumber + 1) << SLOT_BITS;
     }
 
-    boolean isFull() {
-        return orderCount == MAX_ORDER_COUNT;
+    /** A member's limit shrinks with the free slots, so that no member can leave the others without any. */
+    boolean hasCapacity(MemberState member) {
+        return member.orderCount < MAX_ORDERS_PER_FREE_SLOT * (MAX_ORDER_COUNT - orderCount);
     }
 
     /** Adds an order with a new key. The caller sets the fields other than the key, the account and the order id. */

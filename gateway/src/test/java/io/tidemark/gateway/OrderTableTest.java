@@ -36,6 +36,20 @@ class OrderTableTest {
                 .isEqualTo(expected.stream().map(Entry::key).toList());
     }
 
+    @Test
+    void oneMemberCannotTakeEverySlot() {
+        AccountTable accounts = createAccounts();
+        OrderTable orders = new OrderTable(accounts);
+        AccountState account = accounts.getAccount(GatewayFixture.ACCOUNT);
+        while (orders.hasCapacity(account.member)) {
+            orders.add(account, orders.getOrderCount() + 1L);
+        }
+
+        assertThat(orders.getOrderCount()).isEqualTo(917_504);
+        assertThat(orders.hasCapacity(accounts.getAccount(GatewayFixture.OTHER_ACCOUNT).member))
+                .isTrue();
+    }
+
     private static AccountTable createAccounts() {
         var settings = new ExchangeSettings(GatewayFixture.createExchange().referenceData());
         return new AccountTable(0, GatewayFixture.LAYOUT, settings, /* holder= */ null);
