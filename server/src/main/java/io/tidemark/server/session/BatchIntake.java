@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one client's {@code RequestBatch} frames into the log, within its window and its rate.
@@ -44,8 +45,8 @@ final class BatchIntake {
     private final RequestResultEncoder result = new RequestResultEncoder();
 
     // Both hold pairs of a request id and a reason.
-    private final LongArrayList batchRefusals = new LongArrayList();
-    private final LongArrayQueue unansweredRefusals = new LongArrayQueue();
+    private final LongArrayList batchResults = new LongArrayList();
+    private final LongArrayQueue unsentResults = new LongArrayQueue();
 
     private long firstUnappliedId;
     private long firstUnsubmittedId;
@@ -77,12 +78,13 @@ final class BatchIntake {
         int frameEnd = offset + length;
         int firstNewOffset = frameEnd;
         long requestId = firstRequestId;
-        batchRefusals.clear();
+        batchResults.clear();
         for (int next = offset + HEADER_LENGTH; next < frameEnd; next += Messages.getFixedLength(buffer, next)) {
-            Reason reason = checker.checkRequest(buffer, next, frameEnd - next);
-            if (reason != Reason.NONE) {
-                batchRefusals.addLong(requestId);
-                batchRefusals.addLong(reason.value());
+            Reason refusal = checker.checkRequest(buffer, next, frameEnd - next);
+            Reason reason = refusal != Reason.NONE ? refusal : findEarlierResult(requestId);
+            if (reason != null) {
+                batchResults.addLong(requestId);
+                batchResults.addLong(reason.value());
             }
             if (requestId++ == firstUnsubmittedId) {
                 firstNewOffset = next;
@@ -96,8 +98,8 @@ final class BatchIntake {
             firstUnsubmittedId = requestId;
         }
         rateLimiter.charge(requestId - firstRequestId, nowNs);
-        for (int i = 0; i < batchRefusals.size(); i++) {
-            unansweredRefusals.addLong(batchRefusals.getLong(i));
+        for (int i = 0; i < batchResults.size(); i++) {
+            unsentResults.addLong(batchResults.getLong(i));
         }
         return true;
     }
@@ -112,8 +114,8 @@ final class BatchIntake {
                             ? firstUnsubmittedId
                             : Math.min(nextRequestId, firstUnsubmittedId));
         }
-        while (!unansweredRefusals.isEmpty() && unansweredRefusals.peekLong() < firstUnappliedId && output.canSend()) {
-            sendResult(unansweredRefusals.removeLong(), Reason.get((short) unansweredRefusals.removeLong()));
+        while (!unsentResults.isEmpty() && unsentResults.peekLong() < firstUnappliedId && output.canSend()) {
+            sendResult(unsentResults.removeLong(), Reason.get((short) unsentResults.removeLong()));
         }
         return rateLimiter.getDeadlineNs(nowNs);
     }
@@ -128,6 +130,10 @@ final class BatchIntake {
     void close() {
         releaseWindow(firstUnsubmittedId);
         service.removeIntake(this);
+    }
+
+    private @Nullable Reason findEarlierResult(long requestId) {
+        return requestId < firstUnappliedId ? service.getRecentResults().findResult(requestId) : null;
     }
 
     private void sendResult(long requestId, Reason reason) {

@@ -18,6 +18,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     private final Tuning tuning;
     private final AdmissionControl admissionControl;
     private final List<BatchIntake> intakes = new ArrayList<>();
+    private final RecentResults recentResults = new RecentResults();
 
     RoleService(ServiceContext context) {
         group = context.getGroup();
@@ -65,6 +66,10 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return tuning;
     }
 
+    final RecentResults getRecentResults() {
+        return recentResults;
+    }
+
     final void addIntake(BatchIntake intake) {
         intakes.add(intake);
     }
@@ -75,6 +80,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
 
     /** Sends the result of the request that is being applied to its client, if that has a session here. */
     final void routeRequestResult(long requestId, Reason reason) {
+        recentResults.addResult(requestId, reason);
         for (int i = 0; i < intakes.size(); i++) {
             intakes.get(i).offerResult(requestId, reason);
         }

@@ -9,6 +9,7 @@ import static io.tidemark.server.session.TestFrames.HANDOVER_REQUEST;
 import static io.tidemark.server.session.TestFrames.encodeBatch;
 import static io.tidemark.server.session.TestFrames.encodeDeposit;
 import static io.tidemark.server.session.TestFrames.encodeMark;
+import static io.tidemark.server.session.TestFrames.encodeMassCancel;
 import static io.tidemark.server.session.TestFrames.encodeOpenSession;
 import static io.tidemark.server.session.TestFrames.encodeOrder;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -163,5 +164,35 @@ class SessionLifecycleTest {
         monitor.send(AdminCodec.encodeCall(1, new AdminRequest.GetCounters()));
 
         assertThat(monitor.awaitFrame(new AdminReplyDecoder()).status()).isEqualTo(AdminStatus.RETRY);
+    }
+
+    @Test
+    void resultsOfAppliedMarksAreRepeatedByTheNextLeader() {
+        assertThat(retransmitAfterFailover(ENGINE, "admin", encodeMark(0), encodeMark(9)))
+                .containsExactly(Reason.NONE, Reason.UNKNOWN_CONTRACT);
+    }
+
+    @Test
+    void resultsOfAppliedMassCancelsAreRepeatedByTheNextLeader() {
+        assertThat(retransmitAfterFailover(
+                        GATEWAY, "ALPHA", encodeMassCancel(0, BETA_ACCOUNT), encodeMassCancel(0, -1)))
+                .containsExactly(Reason.UNKNOWN_ACCOUNT, Reason.NONE);
+    }
+
+    /** Returns the next leader's results of requests that the previous one has applied. */
+    private List<Reason> retransmitAfterFailover(int group, String user, byte[]... requests) {
+        TestClient before = servers.openSession(group, user);
+        before.sendRequests(requests);
+        before.awaitFrame(new RequestResultDecoder());
+        servers.getCluster().getNetwork().isolateNode(servers.awaitLeader(group));
+        servers.runFor(Duration.ofSeconds(1));
+
+        TestClient after = servers.logOn(servers.awaitLeader(group), user)
+                .openSession(session -> session.clientId(before.clientId));
+        after.send(encodeBatch(before.clientId, before.clientId, requests));
+        return Stream.generate(
+                        () -> after.awaitFrame(new RequestResultDecoder()).reason())
+                .limit(requests.length)
+                .toList();
     }
 }
