@@ -9,6 +9,7 @@ import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
@@ -225,8 +226,11 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case ReferenceChangeDecoder.TEMPLATE_ID -> {
-                settings.applyReferenceChange(buffer, offset);
+                List<ReferenceUpdate> updates = settings.applyReferenceChange(buffer, offset);
                 matcher.setReferenceData(settings.getReferenceData());
+                if (updates.stream().anyMatch(ReferenceUpdate.SetMarginRate.class::isInstance)) {
+                    matcher.anticipateTopUps();
+                }
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {
                 settings.applyKillSwitch(buffer, offset);

@@ -109,6 +109,13 @@ final class Matcher {
         }
     }
 
+    /** Asks the ledger for what the live orders lack at the current margin rates, since a resting order cannot wait. */
+    void anticipateTopUps() {
+        for (Order order : orders.selectOrders(candidate -> computeRestingTopUp(candidate) > 0)) {
+            holder.anticipate(getFundsSlice(order), computeRestingTopUp(order));
+        }
+    }
+
     void onClaimResolved(int account, ClaimResult result) {
         Order order = waitingOrders.getFirst(account);
         if (result == ClaimResult.GRANTED) {
@@ -168,6 +175,7 @@ final class Matcher {
             // wait, because that would hold up the book.
             long makerTopUp = computeTopUp(maker, quantity, lotMargin);
             if (makerTopUp > 0 && !holder.tryTake(getFundsSlice(maker), makerTopUp)) {
+                holder.anticipate(getFundsSlice(maker), makerTopUp);
                 cancel(maker, Reason.CREDIT_UNAVAILABLE);
             } else {
                 pinnedCredit -= takerTopUp;
@@ -245,6 +253,11 @@ final class Matcher {
 
     private Slice getFundsSlice(Order order) {
         return holder.getSlice(ResourceIds.getFunds(referenceData.getAccountMember(order.account)));
+    }
+
+    private long computeRestingTopUp(Order order) {
+        return computeTopUp(
+                order, order.getOpenQuantity(), referenceData.computeLotMargin(order.contract, order.price));
     }
 
     private static long computeTopUp(Order order, int quantity, long lotMargin) {

@@ -2,6 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -46,5 +47,16 @@ class ExactCreditTest extends ScriptedTest {
 
         assertThat(calls.stream().collect(Collectors.groupingBy(Call::getReason, Collectors.counting())))
                 .isEqualTo(Map.of(Reason.NONE, unusedLots, rejection, 60 - unusedLots));
+    }
+
+    @Test
+    void restingOrderIsToppedUpAfterARiseOfTheMarginRate() {
+        Request.NewOrder resting = createBuy(0, 3, "100");
+
+        assertSucceeds(
+                resting, createCommand(new Command.SetMarginRate("P", 1_200)), createSell(COUNTERPARTY, 3, "100"));
+
+        assertThat(describeEvents(resting)).containsExactly("accepted 3", "filled 3");
+        assertFunds("0", "360");
     }
 }
