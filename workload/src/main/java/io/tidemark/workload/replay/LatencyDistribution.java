@@ -40,9 +40,10 @@ public final class LatencyDistribution {
         return sum.getValueAtPercentile(percentile);
     }
 
+    /** Never exceeds the maximum, although the histogram of a second rounds up further than that of the whole replay. */
     public long getWorstSecondP99Us() {
         return histogramsBySecond.values().stream()
-                .mapToLong(second -> second.getValueAtPercentile(99))
+                .mapToLong(second -> Math.min(second.getValueAtPercentile(99), total.getMaxValue()))
                 .max()
                 .orElse(0);
     }

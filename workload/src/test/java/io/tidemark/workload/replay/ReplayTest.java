@@ -134,6 +134,14 @@ class ReplayTest {
                 .isInstanceOf(InvalidInputException.class);
     }
 
+    @Test
+    void worstSecondDoesNotExceedTheMaximum() {
+        var latency = new LatencyDistribution();
+        latency.recordLatency(0, 96_100_000);
+
+        assertThat(latency.getWorstSecondP99Us()).isEqualTo(latency.getPercentileUs(100));
+    }
+
     private static ReplayOptions createOptions(int partitionIndex, int partitionCount) {
         return new ReplayOptions(
                 10, 1, Duration.ofMillis(1), Duration.ofMillis(100), null, partitionIndex, partitionCount);
