@@ -34,6 +34,10 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
     public int handleParseException(ParameterException exception, String[] arguments) {
         CommandLine command = exception.getCommandLine();
         printError(command, exception);
+        if (!command.getSubcommands().isEmpty() && !(exception instanceof UnmatchedArgumentException)) {
+            command.usage(command.getErr());
+            return ExitCode.USAGE;
+        }
         UnmatchedArgumentException.printSuggestions(exception, command.getErr());
         command.getErr()
                 .printf("Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
