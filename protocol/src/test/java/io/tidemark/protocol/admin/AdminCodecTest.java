@@ -14,6 +14,7 @@ import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.UserRole;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
@@ -23,6 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminCodecTest {
     private static final Principal MEMBER = new Principal("M1", UserRole.MEMBER);
@@ -101,6 +103,23 @@ class AdminCodecTest {
         assertThat(listAllowed(new AdminRequest.GetHeldFunds("M2"))).containsExactly(READER, OPERATOR);
         assertThat(listAllowed(new LedgerRequest.ListChanges(0, 1))).containsExactly(READER, OPERATOR);
         assertThat(listAllowed(createSettlement(0))).containsExactly(OPERATOR);
+    }
+
+    /** A logged command that cannot be decoded would stop every replica of shard 0. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"\\ud800", "\\udc00", "\\ud800a", "\\udbff\\uffff", "\\ud800\\\"", "\\ud83d\\ude00", "\\u0000"})
+    void everyNameThatANodeAcceptsCanBeReadFromTheLog(String escapedName) {
+        String json =
+                "{\"type\":\"Submit\",\"key\":\"k\",\"command\":{\"type\":\"SetMark\",\"price\":1,\"contract\":\"%s\"}}"
+                        .formatted(escapedName);
+        var request = (LedgerRequest.Submit) AdminCodec.decodeRequest(json.getBytes(StandardCharsets.UTF_8));
+
+        LoggedCommandDecoder logged = Messages.wrapDecoder(
+                new LoggedCommandDecoder(), new UnsafeBuffer(AdminCodec.encodeLoggedCommand("admin", request)), 0);
+
+        assertThat(logged.actor()).isEqualTo("admin");
+        assertThat(AdminCodec.decodeLoggedRequest(logged)).isEqualTo(request);
     }
 
     private static List<Principal> listAllowed(AdminRequest<?> request) {
