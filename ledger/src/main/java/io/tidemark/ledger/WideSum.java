@@ -11,18 +11,18 @@ import java.nio.ByteBuffer;
  * An exact signed 128-bit sum. A shard cannot refuse a fill or a mark, so its totals must not overflow, however large
  * the positions are.
  */
-final class WideSum {
+public final class WideSum {
     /** Results saturate here, far beyond any balance, so that a few of them can be added in a {@code long}. */
     static final long MAX_RESULT = 10 * Money.MAX_CENTS;
 
     private long high;
     private long low;
 
-    static long clampResult(long value) {
+    public static long clampResult(long value) {
         return Math.max(-MAX_RESULT, Math.min(MAX_RESULT, value));
     }
 
-    void addProduct(long first, long second) {
+    public void addProduct(long first, long second) {
         long sum = low + first * second;
         long carry = Long.compareUnsigned(sum, low) < 0 ? 1 : 0;
         high = Math.addExact(high, Math.multiplyHigh(first, second) + carry);
@@ -30,7 +30,7 @@ final class WideSum {
     }
 
     /** Returns {@code floor(sum / divisor)}, saturated at {@link #MAX_RESULT}. {@code divisor} is positive. */
-    long divideRoundingDown(long divisor) {
+    public long divideRoundingDown(long divisor) {
         if (high == low >> 63) {
             return clampResult(Math.floorDiv(low, divisor));
         }

@@ -1,5 +1,7 @@
 package io.tidemark.audit.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.promise.Activity;
 import io.tidemark.audit.promise.EventStream;
@@ -18,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a client history row by row, without the logs. {@link #accept} throws a {@link Violation}. Not thread-safe. */
 public final class HistoryChecker implements Consumer<HistoryRow> {
+    /** A fill that its gateway logs later than this after the other side's delivery may follow the end of a replay. */
+    private static final long MAX_FILL_DELAY_US = TimeUnit.SECONDS.toMicros(1);
+
     private final ReferenceData referenceData;
     private final Map<String, AccountHistory> accounts = new ConcurrentHashMap<>();
     private final Map<String, UnansweredRequests<HistoryRow>> transfersByMember = new HashMap<>();
@@ -42,6 +48,16 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
 
         @Nullable
         EventStream events;
+
+        boolean hasSentRequest;
+
+        /** The first new order, while it is unanswered. */
+        @Nullable
+        HistoryRow unansweredFirstOrder;
+
+        /** The first event that cannot precede the answer to that order. */
+        @Nullable
+        HistoryRow prematureEvent;
     }
 
     public HistoryChecker(ReferenceData referenceData) {
@@ -74,7 +90,10 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     public void checkAgainstLogs(ClusterChecker logs) {
         new TreeMap<>(accounts).forEach((name, account) -> {
             if (account.events != null) {
-                account.events.checkAgainstLog(logs.getEventStream(name));
+                EventStream logged = logs.getEventStream(name);
+                account.events.checkAgainstLog(logged);
+                checkStart(account);
+                checkEnd(name, account, logged.findLoggedFill(account.events.getNextSequence()));
             }
         });
         transferredCents.forEach((transfer, cents) -> {
@@ -114,7 +133,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
 
     private void addOrderRow(HistoryRow row) {
         AccountHistory account = accounts.computeIfAbsent(row.account(), name -> new AccountHistory());
-        matchRequest(account.requests, row);
+        trackFirstOrder(account, row, matchRequest(account.requests, row));
         // The client library refuses some requests itself, such as those of an unknown account, without a sequence
         // number.
         if (row.type().isSent() || (row.sequence() == HistoryRow.ABSENT && row.reason() != Reason.NONE)) {
@@ -128,6 +147,48 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         eventCount.increment();
     }
 
+    private static void trackFirstOrder(AccountHistory account, HistoryRow row, @Nullable HistoryRow answeredRequest) {
+        HistoryRow order = account.unansweredFirstOrder;
+        if (row.type().isSent()) {
+            account.unansweredFirstOrder = !account.hasSentRequest && row.type() == HistoryType.NEW ? row : order;
+            account.hasSentRequest = true;
+        } else if (order != null && order.equals(answeredRequest)) {
+            account.unansweredFirstOrder = null;
+        } else if (order != null
+                && account.prematureEvent == null
+                && (row.type() == HistoryType.ACCEPTED ? answeredRequest != null : row.orderId() == order.orderId())) {
+            account.prematureEvent = row;
+        }
+    }
+
+    /** A history may start at any sequence number, so a missing first event leaves no gap. */
+    private static void checkStart(AccountHistory account) {
+        if (account.unansweredFirstOrder != null && account.prematureEvent != null) {
+            throw new Violation(
+                    Promise.EVENT_ORDER,
+                    "account %s received event %d, but not the earlier answer to its order %d"
+                            .formatted(
+                                    account.prematureEvent.account(),
+                                    account.prematureEvent.sequence(),
+                                    account.unansweredFirstOrder.orderId()));
+        }
+    }
+
+    /** A missing last event leaves no gap either. But a replay that completes has both sides of its own trades. */
+    private void checkEnd(String name, AccountHistory account, EventStream.@Nullable LoggedFill nextFill) {
+        HistoryRow otherSide = nextFill == null ? null : oneSidedTrades.get(nextFill.tradeId());
+        if (nextFill == null || otherSide == null || getUnansweredCount() > 0) {
+            return;
+        }
+        boolean isOwnTrade = account.hasSentRequest && requireNonNull(accounts.get(otherSide.account())).hasSentRequest;
+        if (isOwnTrade && nextFill.timeUs() <= otherSide.timeUs() + MAX_FILL_DELAY_US) {
+            throw new Violation(
+                    Promise.EXACTLY_ONCE,
+                    "account %s received its side of trade %d, but account %s did not"
+                            .formatted(otherSide.account(), nextFill.tradeId(), name));
+        }
+    }
+
     private void addTradeSide(HistoryRow fill) {
         if (!tryAddTradeSide(fill)) {
             throw new Violation(
@@ -137,12 +198,13 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         }
     }
 
-    /** An answer without a scheduled time may belong to another client of the same member. */
-    private void matchRequest(UnansweredRequests<HistoryRow> requests, HistoryRow row) {
+    /** Returns the request that {@code row} answers. An answer without a scheduled time may be another client's. */
+    private @Nullable HistoryRow matchRequest(UnansweredRequests<HistoryRow> requests, HistoryRow row) {
+        HistoryRow answeredRequest = requests.removeAnswered(row);
         if (row.type().isSent()) {
             requests.add(row);
             unansweredCount.increment();
-        } else if (requests.removeAnswered(row) != null) {
+        } else if (answeredRequest != null) {
             unansweredCount.decrement();
         } else if (row.scheduledUs() != HistoryRow.ABSENT
                 && (row.type() == HistoryType.ACCEPTED || row.type() == HistoryType.REPLACED)) {
@@ -151,6 +213,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
                     "event %d of account %s (%s, order %d) answers no unanswered request with its terms"
                             .formatted(row.sequence(), row.account(), Codes.getCode(row.type()), row.orderId()));
         }
+        return answeredRequest;
     }
 
     private boolean tryAddTradeSide(HistoryRow fill) {

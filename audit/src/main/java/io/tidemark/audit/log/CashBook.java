@@ -5,6 +5,7 @@ import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.WideSum;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
@@ -42,7 +43,7 @@ final class CashBook {
     }
 
     void addCash(int member, long cents) {
-        cashByMember.put(member, getCash(member) + cents);
+        cashByMember.put(member, WideSum.clampResult(getCash(member) + cents));
     }
 
     /** Adopts the ledger's figure, for a member whose earlier transfers and profit are not known. */

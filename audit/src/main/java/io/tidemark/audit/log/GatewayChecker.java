@@ -164,6 +164,7 @@ final class GatewayChecker extends GroupChecker {
         boolean isFill = event.type() == HistoryType.FILLED;
         if (isFill) {
             fills.addFill(currentSourceGroup, event.tradeId(), event.side());
+            getEventStream(event.account()).recordFillTime(event, getWallTimeUs());
             positions.addLots(
                     gateway.getReferenceData(),
                     event.account(),

@@ -20,6 +20,7 @@ public abstract class GroupChecker implements StateMachine {
     final ChannelDigest[] sentDigests;
     final ChannelDigest[] receivedDigests;
     private boolean isRestored;
+    private long wallTimeUs;
 
     GroupChecker(ClusterDefinition cluster, int group) {
         this.cluster = cluster;
@@ -48,6 +49,10 @@ public abstract class GroupChecker implements StateMachine {
         return isRestored;
     }
 
+    final long getWallTimeUs() {
+        return wallTimeUs;
+    }
+
     final void setChannelPositions(ChannelState channels) {
         Arrays.setAll(sentDigests, peer -> new ChannelDigest(channels.getSentPosition(peer)));
         Arrays.setAll(receivedDigests, peer -> new ChannelDigest(channels.getReceivedPosition(peer)));
@@ -62,6 +67,7 @@ public abstract class GroupChecker implements StateMachine {
 
     @Override
     public final void beginEntry(long logTimeNs, long wallTimeUs) {
+        this.wallTimeUs = wallTimeUs;
         getStateMachine().beginEntry(logTimeNs, wallTimeUs);
     }
 

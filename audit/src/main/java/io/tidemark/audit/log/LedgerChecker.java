@@ -6,9 +6,7 @@ import io.tidemark.escrow.Pool;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.LedgerListener;
-import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
-import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AllocationDecoder;
@@ -20,7 +18,6 @@ import io.tidemark.protocol.wire.LoggedTransferDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.replication.Outbox;
-import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongCounterMap;
@@ -40,8 +37,7 @@ final class LedgerChecker extends GroupChecker {
     private final AllocationDecoder allocationDecoder = new AllocationDecoder();
     private final CreditReturnDecoder returnDecoder = new CreditReturnDecoder();
 
-    /** By member, the value bought less the value sold since the last settlement. Unknown after a snapshot. */
-    private final Long2LongCounterMap costs;
+    private final ExpectedFigures figures;
 
     private ExpectedPositions positions;
     private int tradingDay;
@@ -67,7 +63,7 @@ final class LedgerChecker extends GroupChecker {
                     listener.onTransferResult(buffer, offset, length);
                 });
         cashBook = new CashBook(cluster.layout(), ledger, loanBook);
-        costs = sumByMember(new PortfolioCalculator(opening)::computeValue);
+        figures = new ExpectedFigures(ledger::getReferenceData, () -> positions.store);
         tradingDay = ledger.getTradingDay();
     }
 
@@ -166,9 +162,10 @@ final class LedgerChecker extends GroupChecker {
             loanBook.spendLoan(ResourceIds.getFunds(member), gateway, fill.epoch(), fill.frozenAmount());
             loanBook.spendLoan(ResourceIds.getFunds(member), engineGroup, 0, fill.topUpAmount());
             positions.addLots(referenceData, fill.account(), fill.contract(), longSide, addedLots);
-            costs.getAndAdd(
+            figures.addFill(
                     member,
-                    (longSide ? addedLots : -addedLots) * referenceData.computeLotValue(fill.contract(), fill.price()));
+                    longSide ? addedLots : -addedLots,
+                    referenceData.computeLotValue(fill.contract(), fill.price()));
         }
     }
 
@@ -181,12 +178,9 @@ final class LedgerChecker extends GroupChecker {
             listMembers().forEach(cashBook::restoreCash);
             return;
         }
-        Long2LongCounterMap values = sumByMember(new PortfolioCalculator(ledger.getReferenceData())::computeValue);
-        listMembers().forEach(member -> {
-            long profit = values.get(member) - costs.get(member);
-            costs.getAndAdd(member, profit);
-            cashBook.addCash(member, MarginMath.roundDownToCents(profit));
-        });
+        Long2LongCounterMap profits = figures.computeProfits(new PortfolioCalculator(ledger.getReferenceData()));
+        listMembers().forEach(member -> cashBook.addCash(member, profits.get(member)));
+        figures.resetProfits();
     }
 
     private void checkFunds(int member) {
@@ -261,8 +255,8 @@ final class LedgerChecker extends GroupChecker {
         PortfolioCalculator calculator = new PortfolioCalculator(referenceData);
         IntStream.range(0, referenceData.getContractCount())
                 .forEach(contract -> calculator.setMark(contract, ledger.getMark(contract)));
-        Long2LongCounterMap requirements = sumByMember(calculator::computeRequirement);
-        Long2LongCounterMap values = sumByMember(calculator::computeValue);
+        Long2LongCounterMap requirements = figures.computeRequirements(calculator);
+        Long2LongCounterMap profits = figures.computeProfits(calculator);
         listMembers().forEach(member -> {
             Pool pool = ledger.peekPool(ResourceIds.getFunds(member));
             long requirement = pool.getSettled() + pool.getPendingSettled();
@@ -275,8 +269,7 @@ final class LedgerChecker extends GroupChecker {
                         requirements.get(member));
             }
             long equity = pool.getCapacity() - pool.getPendingCapacity();
-            long profitCents = MarginMath.roundDownToCents(values.get(member) - costs.get(member));
-            long expectedEquity = Math.max(0, cashBook.getCash(member) + Math.min(0, profitCents));
+            long expectedEquity = Math.max(0, cashBook.getCash(member) + Math.min(0, profits.get(member)));
             if (!isRestored() && equity != expectedEquity) {
                 throw Descriptions.createViolation(
                         referenceData,
@@ -286,16 +279,6 @@ final class LedgerChecker extends GroupChecker {
                         expectedEquity);
             }
         });
-    }
-
-    private Long2LongCounterMap sumByMember(ToLongBiFunction<PositionStore, Integer> accountFigure) {
-        ReferenceData referenceData = ledger.getReferenceData();
-        Long2LongCounterMap sums = new Long2LongCounterMap(0);
-        for (int account = 0; account < referenceData.getAccountCount(); account++) {
-            sums.getAndAdd(
-                    referenceData.getAccountMember(account), accountFigure.applyAsLong(positions.store, account));
-        }
-        return sums;
     }
 
     private IntStream listMembers() {

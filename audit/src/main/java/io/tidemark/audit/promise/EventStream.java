@@ -4,6 +4,7 @@ import io.tidemark.protocol.Codes;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +12,18 @@ import org.jspecify.annotations.Nullable;
  * life cycle, and keeps a digest of each event so that two records of the stream can be compared.
  */
 public final class EventStream {
+    /** A fill, and the Unix time of the gateway's log entry that produced its event. */
+    public record LoggedFill(long tradeId, long timeUs) {}
+
     private final String accountName;
     private final long firstSequence;
     private final boolean knowsAllOrders;
     private final IntArrayList digests = new IntArrayList();
     private final Long2ObjectHashMap<TrackedOrder> orders = new Long2ObjectHashMap<>();
+
+    /** Triples of a sequence number, a trade id and a time. */
+    private final LongArrayList loggedFills = new LongArrayList();
+
     private long minOrderId;
     private long maxOrderId;
 
@@ -58,6 +66,22 @@ public final class EventStream {
             case REPLACED, FILLED, CANCELLED -> changeOrder(event);
             default -> null;
         };
+    }
+
+    public void recordFillTime(OrderEvent fill, long timeUs) {
+        loggedFills.addLong(fill.sequence());
+        loggedFills.addLong(fill.tradeId());
+        loggedFills.addLong(timeUs);
+    }
+
+    /** Returns what {@link #recordFillTime} was given for the event {@code sequence}, or null. */
+    public @Nullable LoggedFill findLoggedFill(long sequence) {
+        for (int index = 0; index < loggedFills.size(); index += 3) {
+            if (loggedFills.getLong(index) == sequence) {
+                return new LoggedFill(loggedFills.getLong(index + 1), loggedFills.getLong(index + 2));
+            }
+        }
+        return null;
     }
 
     /** Checks that this stream, which a client received, is part of the stream that the log produces. */

@@ -1,0 +1,72 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.ledger.WideSum;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongCounterMap;
+
+/** Computes the members' requirements and profits from their positions and fills. Results are cents by member. */
+final class ExpectedFigures {
+    private final Supplier<ReferenceData> referenceData;
+    private final Supplier<PositionStore> positions;
+
+    /** By member, the value sold less the value bought since the last settlement. Unknown after a snapshot. */
+    private final Int2ObjectHashMap<WideSum> proceeds = new Int2ObjectHashMap<>();
+
+    ExpectedFigures(Supplier<ReferenceData> referenceData, Supplier<PositionStore> positions) {
+        this.referenceData = referenceData;
+        this.positions = positions;
+        resetProfits();
+    }
+
+    /** Counts every position as bought or sold at its settlement price. */
+    void resetProfits() {
+        proceeds.clear();
+        addPositionValues(new PortfolioCalculator(referenceData.get()), -1);
+    }
+
+    void addFill(int member, long boughtLots, long lotValue) {
+        getSum(proceeds, member).addProduct(-boughtLots, lotValue);
+    }
+
+    Long2LongCounterMap computeProfits(PortfolioCalculator calculator) {
+        addPositionValues(calculator, 1);
+        Long2LongCounterMap profits = divideSums(proceeds, MarginMath.VALUE_UNITS_PER_CENT);
+        addPositionValues(calculator, -1);
+        return profits;
+    }
+
+    Long2LongCounterMap computeRequirements(PortfolioCalculator calculator) {
+        Int2ObjectHashMap<WideSum> requirements = new Int2ObjectHashMap<>();
+        for (int account = 0; account < referenceData.get().getAccountCount(); account++) {
+            getSum(requirements, referenceData.get().getAccountMember(account))
+                    .addProduct(1, calculator.computeRequirement(positions.get(), account));
+        }
+        return divideSums(requirements, 1);
+    }
+
+    private void addPositionValues(PortfolioCalculator calculator, int sign) {
+        PositionStore store = positions.get();
+        for (int account = 0; account < referenceData.get().getAccountCount(); account++) {
+            WideSum sum = getSum(proceeds, referenceData.get().getAccountMember(account));
+            for (int entry = 0; entry < store.getEntryCount(account); entry++) {
+                long netLots = store.getEntryLongLots(account, entry) - store.getEntryShortLots(account, entry);
+                sum.addProduct(sign * netLots, calculator.getLotValue(store.getEntryContract(account, entry)));
+            }
+        }
+    }
+
+    private static WideSum getSum(Int2ObjectHashMap<WideSum> sums, int member) {
+        return sums.computeIfAbsent(member, (int key) -> new WideSum());
+    }
+
+    private static Long2LongCounterMap divideSums(Int2ObjectHashMap<WideSum> sums, long divisor) {
+        Long2LongCounterMap quotients = new Long2LongCounterMap(0);
+        sums.forEachInt((member, sum) -> quotients.getAndAdd(member, sum.divideRoundingDown(divisor)));
+        return quotients;
+    }
+}

@@ -1,0 +1,94 @@
+package io.tidemark.simulation;
+
+import static io.tidemark.workload.history.HistoryRow.ABSENT;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.audit.history.HistoryChecker;
+import io.tidemark.audit.log.ClusterChecker;
+import io.tidemark.audit.log.LogAudit;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.workload.history.HistoryRow;
+import io.tidemark.workload.history.HistoryType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Removes the rows of one trade's history whose absence leaves no gap in the sequence numbers. */
+class IncompleteHistoryTest extends ScriptedTest {
+    private static final int SELL_ACCEPTED_INDEX = 4;
+    private static final int SELL_FILLED_INDEX = 5;
+
+    private final Request.NewOrder buy = createBuy(0, 1, "100");
+    private final Request.NewOrder sell = createSell(COUNTERPARTY, 1, "100");
+    private ClusterChecker logs;
+    private long fillTimeUs;
+
+    @BeforeEach
+    void executeTrade() {
+        assertSucceeds(buy, sell);
+        runForMs(1_000);
+        logs = new ClusterChecker(
+                exchange.getOpeningBooks(),
+                exchange.getLayout(),
+                exchange.getConfig().policy());
+        LogAudit.run(
+                logs,
+                node -> Optional.of(exchange.getCluster().getNodes().get(node).getDisk()));
+        fillTimeUs = logs.getEventStream("A3").findLoggedFill(2).timeUs();
+    }
+
+    @Test
+    void detectsAMissingFirstEvent() {
+        assertThatThrownBy(() -> checkHistoryWithout(SELL_ACCEPTED_INDEX, fillTimeUs))
+                .hasMessageContaining("account A3 received event 2, but not the earlier answer to its order 2");
+    }
+
+    @Test
+    void detectsAMissingLastFill() {
+        assertThatThrownBy(() -> checkHistoryWithout(SELL_FILLED_INDEX, fillTimeUs))
+                .hasMessageContaining("account A0 received its side of trade 1, but account A3 did not");
+    }
+
+    @Test
+    void acceptsAMissingFillThatItsGatewayLoggedMuchLater() {
+        assertThatCode(() -> checkHistoryWithout(SELL_FILLED_INDEX, fillTimeUs - 5_000_000))
+                .doesNotThrowAnyException();
+    }
+
+    private void checkHistoryWithout(int rowIndex, long timeUs) {
+        List<HistoryRow> rows = new ArrayList<>();
+        for (Request.NewOrder order : List.of(buy, sell)) {
+            rows.add(createRow(timeUs, HistoryType.NEW, ABSENT, order));
+            rows.add(createRow(timeUs, HistoryType.ACCEPTED, 1, order));
+            rows.add(createRow(timeUs, HistoryType.FILLED, 2, order));
+        }
+        rows.remove(rowIndex);
+        HistoryChecker history = new HistoryChecker(exchange.getReferenceData());
+        rows.forEach(history);
+        history.checkAgainstLogs(logs);
+    }
+
+    private static HistoryRow createRow(long timeUs, HistoryType type, long sequence, Request.NewOrder order) {
+        return new HistoryRow(
+                timeUs,
+                type,
+                "A" + order.account(),
+                /* member= */ "",
+                sequence,
+                order.orderId(),
+                HistoryRow.keepIf(type == HistoryType.FILLED, 1),
+                "C0",
+                order.side(),
+                order.effect(),
+                order.quantity(),
+                order.price(),
+                /* amount= */ 100_00,
+                Reason.NONE,
+                order.timeInForce(),
+                /* scheduledUs= */ ABSENT,
+                /* freezePrice= */ ABSENT);
+    }
+}
