@@ -24,8 +24,9 @@ The JDK's server. Javalin would add 50 MB and 1.7 core-seconds to each process: 
 were expected to differ too, and did not once the pool was bounded.
 
 The price is a router of about 100 lines, and limits that can be set only through system properties. The JDK's server also
-reads request headers on a pool thread, so 16 slow connections can occupy the pool for 10 s. That delays scrapes and
-API calls but no order.
+reads request headers on a pool thread, so at first 16 slow connections could occupy the pool for 10 s. A larger pool would only
+have raised that number. `ExchangeThreads` now gives each request a thread, and interrupts the oldest of 64 unauthenticated
+ones, which closes its socket. Connections that send nothing never reach a thread, and the server offers no way to close them.
 
 Metrics use only the model and the text writer of the Prometheus client. The event loop keeps plain counters and copies
 them when it is scraped, so the order path has no atomic operation, and the library is not loaded before the first scrape.

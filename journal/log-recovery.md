@@ -17,7 +17,7 @@ Only the last was built; the others were rejected on paper.
 | **Both peers' terms; a recovering vote counts only in a unanimous election** | Chosen. One rule covers the first start, any restart and a deleted directory. |
 
 The cost is availability: with one replica dead, restarting a second one stops the group, where plain Raft would continue.
-`--lost-replica` falls back to plain Raft's assumption for that case.
+`--lost-node` falls back to plain Raft's assumption for that case.
 
 Terms belong to replicas (`term % 3`). That removes the stored vote, which an old disk could forget, and split votes.
 

@@ -2,6 +2,7 @@ package io.tidemark.systemtests.faults;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.PeerHelloDecoder;
+import io.tidemark.replication.NodeIds;
 import io.tidemark.server.config.NodeConfig;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -25,6 +26,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class PartitionProxy implements AutoCloseable {
     /** The node id of every client. */
     static final int CLIENT = -1;
+
+    /** The replicas of this group are further apart than a sync takes, so that its followers answer clients too. */
+    private static final int DISTANT_GROUP = 0;
+
+    private static final long DISTANT_DELAY_MS = 2;
 
     @FunctionalInterface
     interface Partition {
@@ -107,6 +113,10 @@ final class PartitionProxy implements AutoCloseable {
             byte[] buffer = new byte[16 << 10];
             while (true) {
                 int length = readOrEnd(input, buffer);
+                if (isDistant(source) && isDistant(target)) {
+                    Thread.sleep(DISTANT_DELAY_MS);
+                }
+
                 awaitOpenPath(source, target);
                 if (length < 0) {
                     return;
@@ -116,6 +126,10 @@ final class PartitionProxy implements AutoCloseable {
         } catch (IOException | InterruptedException closed) {
             // Closing both sockets ends the opposite direction too.
         }
+    }
+
+    private static boolean isDistant(int node) {
+        return node != CLIENT && NodeIds.getGroup(node) == DISTANT_GROUP;
     }
 
     private static int readOrEnd(Socket input, byte[] buffer) {
