@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import io.tidemark.server.config.Setting;
+import java.util.Map;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.LocalPorts;
@@ -91,7 +93,7 @@ final class DemoCommand implements Callable<Integer> {
         Workload workload = WorkloadGenerator.generate(options);
         GroupLayout layout = ClusterDirectory.selectLayout(workload.exchange(), null);
         var plan = ClusterPlan.createLocal(
-                layout, basePort == null ? LocalPorts.findFreeRange(layout) : basePort, Tuning.DEFAULTS);
+                layout, basePort == null ? LocalPorts.findFreeRange(layout) : basePort, new Tuning(Map.of(Setting.WARM_UP_CPU_SECONDS, 0L)));
         var cluster = ClusterDirectory.create(directory, plan, workload.exchange());
         var nodes = new LocalCluster(cluster);
         Path historyFile = directory.resolve("history.csv");

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.warmup.WarmUp;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.io.StorageException;
@@ -42,8 +43,12 @@ final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Topology topology = Topology.read(topologyFile);
         NodeConfig config = topology.getNode(nodeName);
+        var settings = new NodeSettings(topology, config, getLostReplica(topology, config));
+        WarmUp.warmUpNode(topology, config);
         CompletableFuture<Boolean> isClosed = new CompletableFuture<>();
-        try (Node node = new Node(new NodeSettings(topology, config, getLostReplica(topology, config)))) {
+        try (Node node = new Node(settings)) {
+            // Moves the opening state to the old generation now, so that no collection copies it while orders wait.
+            System.gc();
             Thread.setDefaultUncaughtExceptionHandler(NodeCommand::haltProcess);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 node.requestStop();

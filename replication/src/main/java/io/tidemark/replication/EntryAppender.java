@@ -70,6 +70,11 @@ final class EntryAppender {
         return log.canAppend() ? getDueTimeNs() : Math.max(getDueTimeNs(), log.getNextAppendTimeNs());
     }
 
+    /** Returns the time of the next entry if all earlier ones are applied and it waits only for its interval. */
+    long getPacedUntilNs() {
+        return appendedCount == appliedCount && !records.isEmpty() ? getDueTimeNs() : Long.MIN_VALUE;
+    }
+
     /** Notes an applied entry of this term. Both arguments are log times. */
     void onEntryApplied(long termStartTimeNs, long nextDeadlineNs) {
         appliedCount++;
@@ -91,7 +96,7 @@ final class EntryAppender {
     }
 
     private long getDueTimeNs() {
-        long earliestNs = lastAppendNs + minEntryIntervalNs;
+        long earliestNs = lastAppendNs + minEntryIntervalNs ;
         if (isEntryRequested || !records.isEmpty()) {
             // Waiting cannot make a full entry larger.
             return records.getByteCount() >= entry.capacity() ? lastAppendNs : earliestNs;

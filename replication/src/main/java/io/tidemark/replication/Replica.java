@@ -110,6 +110,14 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         }
     }
 
+    /**
+     * Returns the clock time before which further input would only wait for the next entry. Until then, or an earlier
+     * deadline of {@link #poll}, the caller need not read its sockets.
+     */
+    public long getPacedUntilNs() {
+        return appender == null ? Long.MIN_VALUE : appender.getPacedUntilNs();
+    }
+
     /** Returns the current instance, which is replaced when a snapshot is loaded. Callers must not modify it. */
     public S getStateMachine() {
         return state.getStateMachine();

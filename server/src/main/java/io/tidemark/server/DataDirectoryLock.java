@@ -20,7 +20,7 @@ import java.util.zip.CRC32C;
  * Reserves a data directory for one process, and records whose data it holds. A log that is replayed by another node, or
  * on other opening data, would silently produce a different state.
  */
-final class DataDirectoryLock implements AutoCloseable {
+public final class DataDirectoryLock implements AutoCloseable {
     static final String FILE_NAME = "node.lock";
 
     private static final String FORMAT_PREFIX = "v1 ";
@@ -68,7 +68,7 @@ final class DataDirectoryLock implements AutoCloseable {
     }
 
     /** Syncs the entry of each new directory, or a power loss could remove it with all the synced files in it. */
-    private static void createDirectoryDurably(Path directory) throws IOException {
+    public static void createDirectoryDurably(Path directory) throws IOException {
         Path parent = directory.getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectoryDurably(parent);

@@ -132,7 +132,11 @@ public final class Node implements AutoCloseable {
         var clients = new ClientRegistry(topology, config.id(), service, authenticator, worker, loop);
         var nodeListener = new NodeListener(loop, tlsContext, network, clients);
         Replica<?> replica = service.getReplica();
-        loop.addPoller(nowNs -> replica.poll());
+        loop.addPoller(nowNs -> {
+            long deadlineNs = replica.poll();
+            loop.deferSocketsUntil(replica.getPacedUntilNs());
+            return deadlineNs;
+        });
         loop.addPoller(clients);
         loop.addPoller(nodeListener);
         if (config.fixAddress() != null && service instanceof GatewayService gateway) {

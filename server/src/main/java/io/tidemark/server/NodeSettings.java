@@ -1,5 +1,6 @@
 package io.tidemark.server;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -38,6 +39,10 @@ import java.util.Locale;
  * @param lostReplica the replica of its group that an operator has declared lost, or {@link LogConfig#NO_REPLICA}
  */
 public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) {
+private static final long GATEWAY_INTERVAL_US_PER_NODE = 50;
+private static final long OTHER_INTERVAL_US_PER_NODE = 70;
+private static final int MAX_UNPACED_NODE_COUNT = 18;
+
     public ServiceContext createServiceContext(Exchange exchange, NodeEnvironment environment) {
         GroupLayout layout = topology.layout();
         ReferenceData referenceData = exchange.referenceData();
@@ -96,11 +101,20 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                         MICROSECONDS.toNanos(tuning.getLong(Setting.CHANNEL_FLUSH_INTERVAL_US))));
     }
 
-    private long getEntryIntervalUs() {
-        return switch (topology.layout().getRole(node.getGroup())) {
-            case GATEWAY -> 0;
-            case ENGINE -> topology.tuning().getLong(Setting.ENGINE_ENTRY_INTERVAL_US);
-            case LEDGER -> topology.tuning().getLong(Setting.LEDGER_ENTRY_INTERVAL_US);
-        };
+/**
+ * An entry costs two syncs and a dozen wake-ups however small it is, so the nodes of a host must share a budget of
+ * entries, or all of them queue for the disk and the cores. Gateways, which orders wait for, get the larger share
+ * (journal/shared-disk.md).
+ */
+private long getEntryIntervalUs() {
+int hostNodeCount = topology.countNodesOnHost(node);
+long gatewayIntervalUs = GATEWAY_INTERVAL_US_PER_NODE * Math.max(0, hostNodeCount - MAX_UNPACED_NODE_COUNT);
+long otherIntervalUs = OTHER_INTERVAL_US_PER_NODE * (hostNodeCount - 1);
+Map<Setting, Long> overrides = topology.tuning().overrides();
+return switch (topology.layout().getRole(node.getGroup())) {
+case GATEWAY -> overrides.getOrDefault(Setting.GATEWAY_ENTRY_INTERVAL_US, gatewayIntervalUs);
+case ENGINE -> overrides.getOrDefault(Setting.ENGINE_ENTRY_INTERVAL_US, otherIntervalUs);
+case LEDGER -> overrides.getOrDefault(Setting.LEDGER_ENTRY_INTERVAL_US, otherIntervalUs);
+};
     }
 }

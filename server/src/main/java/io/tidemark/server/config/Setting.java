@@ -8,7 +8,7 @@ import java.util.List;
 /** The keys of the topology file's {@code [tuning]} table. {@code docs/configuration.md} describes each. */
 @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
 public enum Setting {
-    LOG_IMPLEMENTATION("microraft", List.of("microraft", "raft")),
+    LOG_IMPLEMENTATION("raft", List.of("microraft", "raft")),
     PARK_TIMEOUT_MS(100, 0, 10_000),
     ELECTION_TIMEOUT_MS(350, 10, 60_000),
     LOG_RETENTION_KIB(256 << 10, 16, 1L << 40),
@@ -19,12 +19,14 @@ public enum Setting {
     /** Saves packets between groups but delays fills and cancels. Set it where packets are scarce (journal/channels.md). */
     CHANNEL_FLUSH_INTERVAL_US(0, 0, 100_000),
 
-    /** Saves syncs but delays fills and cancels. Set it where many nodes share a disk (journal/channels.md). */
+    /** Unless they are set, the three entry intervals follow the number of nodes on the host. */
+GATEWAY_ENTRY_INTERVAL_US(0, 0, 100_000),
     ENGINE_ENTRY_INTERVAL_US(0, 0, 100_000),
 
-    /** Saves syncs but delays refills and transfers. Set it where many nodes share a disk (journal/channels.md). */
+    
     LEDGER_ENTRY_INTERVAL_US(0, 0, 100_000),
 
+    WARM_UP_CPU_SECONDS(10, 0, 60),
     METRICS_ACCESS("open_on_loopback", List.of("open_on_loopback", "token")),
     MAX_CONNECTIONS(1_024, 1, 65_536),
     MAX_CONNECTIONS_PER_MEMBER(64, 1, 65_536),

@@ -41,6 +41,14 @@ public record Topology(
                         + nodes.get(nodes.size() - 1).name()));
     }
 
+    /** Returns how many nodes share the cores and, presumably, the disk of {@code node}, including itself. */
+    public int countNodesOnHost(NodeConfig node) {
+        String host = node.address().host();
+        return (int) nodes.stream()
+                .filter(other -> other.address().host().equals(host))
+                .count();
+    }
+
     /** Returns the replica of {@code group} that should lead at first, so that leaders spread evenly over the hosts. */
     public int getPreferredLeader(int group) {
         Map<String, Integer> leaderCounts = new HashMap<>();

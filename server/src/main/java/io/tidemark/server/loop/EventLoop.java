@@ -9,9 +9,11 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that owns all of a node's state. Each iteration waits for a socket, a wake-up or the earliest deadline,
@@ -27,6 +29,7 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
     private enum State {
         RUNNING,
         WAITING,
+        PARKED,
         SIGNALLED
     }
 
@@ -40,6 +43,9 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
     /** Each submitter bounds its own outstanding tasks. */
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
+    
+    private volatile @Nullable Thread thread;
+    private long socketsDeferredUntilNs = Long.MIN_VALUE;
     private boolean isStopped;
     private long iterationCount;
     private long busyTimeNs;
@@ -71,13 +77,25 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
 
     /** Makes the loop run its pollers again. Costs a system call only if the loop is waiting. */
     public void wakeUp() {
-        if (state.getAndSet(State.SIGNALLED) == State.WAITING) {
+        State previousState = state.getAndSet(State.SIGNALLED);
+        if (previousState == State.WAITING) {
             selector.wakeup();
+        } else if (previousState == State.PARKED) {
+            LockSupport.unpark(thread);
         }
+    }
+
+    /**
+     * Lets input collect in the sockets' buffers until {@code timeNs}, instead of waking the loop for each packet. A
+     * deadline or {@link #wakeUp} still starts an iteration, which serves the sockets.
+     */
+    public void deferSocketsUntil(long timeNs) {
+        socketsDeferredUntilNs = timeNs;
     }
 
     /** Runs on the calling thread until {@link #stop}. An exception of a handler, a task or a poller propagates. */
     public void run() throws IOException {
+        thread = Thread.currentThread();
         long timeoutNs = 0;
         while (!isStopped) {
             selectSockets(timeoutNs);
@@ -115,7 +133,13 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
     }
 
     private void selectSockets(long timeoutNs) throws IOException {
-        if (timeoutNs > 0 && state.compareAndSet(State.RUNNING, State.WAITING)) {
+        long nowNs = nanoTime();
+        if ( timeoutNs > 0
+                && nowNs < socketsDeferredUntilNs
+                && state.compareAndSet(State.RUNNING, State.PARKED)) {
+            LockSupport.parkNanos(Math.min(timeoutNs, socketsDeferredUntilNs - nowNs));
+            selector.selectNow(keyCollector);
+        } else if (timeoutNs > 0 && state.compareAndSet(State.RUNNING, State.WAITING)) {
             selector.select(keyCollector, (timeoutNs - 1) / NANOS_PER_MILLI + 1);
         } else {
             selector.selectNow(keyCollector);

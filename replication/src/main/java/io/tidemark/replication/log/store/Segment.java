@@ -15,15 +15,21 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
     static final NumberedFiles FILE_NAMES = new NumberedFiles("segment-");
 
-    private static final ByteBuffer ZEROS = ByteBuffer.allocate(64 << 10).asReadOnlyBuffer();
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(64 << 10).asReadOnlyBuffer();
 
-    private final long sequence;
+    
+    /** The syncs of every log on the device wait behind a step (journal/shared-disk.md). */
+private static final long FILL_STEP_BYTES = 256 << 10;
+
+private final long sequence;
     private final long preparedSize;
     private final IntArrayList recordEnds = new IntArrayList();
     private long firstIndex;
     private long previousTerm;
     private long startPosition;
     private @Nullable DiskFile file;
+private long filledSize;
+private boolean isFilling;
 
     Segment(long sequence, long preparedSize) {
         this.sequence = sequence;
@@ -51,8 +57,7 @@ final class Segment {
     }
 
     /**
-     * Creates the file, or takes over that of {@code recycledSegment}, and writes every block of it, so that a later sync
-     * has no file system metadata to flush. Blocks.
+     * Creates the file, or takes over that of {@code recycledSegment}, and writes its header. Blocks.
      */
     DiskFile prepareFile(Disk disk, @Nullable Segment recycledSegment) throws IOException {
         if (recycledSegment != null) {
@@ -65,16 +70,36 @@ final class Segment {
             preparedFile.write(FileHeader.LENGTH, ZEROS.slice(0, RecordBatch.HEADER_LENGTH));
             preparedFile.sync();
         }
-        for (long offset = preparedFile.getSize(); offset < preparedSize; offset += ZEROS.capacity()) {
-            preparedFile.write(offset, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), preparedSize - offset)));
-        }
+        appendZeros(preparedFile, Math.min(preparedSize, FILL_STEP_BYTES));
         FileHeader.writeFields(preparedFile, sequence);
         preparedFile.sync();
         disk.syncDirectory();
         return preparedFile;
     }
 
-    /** Reads everything behind the file header into {@code records}. */
+    /** Adopts the result of {@link #prepareFile}. */
+void setPreparedFile(DiskFile preparedFile, long fileSize) {
+file = preparedFile;
+filledSize = fileSize;
+}
+
+/**
+ * Extends a prepared file without records by one step of zeros, unless {@code fraction} of it is filled already. A sync
+ * of overwritten blocks has no file system metadata to flush.
+ */
+void fillStep(Disk disk, double fraction) {
+if (!isWritable() || filledSize >= Math.min(1, fraction) * preparedSize ) { return; }
+DiskFile filledFile = getFile();
+long size = Math.min(preparedSize, filledSize + FILL_STEP_BYTES);
+filledSize = size;
+isFilling = true;
+Disk.Task fill = () -> { appendZeros(filledFile, size); filledFile.sync(); };
+disk.submitTask(Disk.Queue.MAINTENANCE, Disk.Task.of(fill, () -> isFilling = false));
+}
+
+double getUsedFraction() { return (double) toFileOffset(getEndPosition()) / preparedSize; }
+
+/** Reads everything behind the file header into {@code records}. */
     void readContent(Disk disk, RecordBatch records) throws IOException {
         try (DiskFile readOnlyFile = disk.openReadOnlyFile(getName())) {
             records.readFrom(readOnlyFile, FileHeader.LENGTH, Math.toIntExact(readOnlyFile.getSize()));
@@ -133,9 +158,8 @@ final class Segment {
         return previousTerm;
     }
 
-    boolean isOpen() {
-        return file != null;
-    }
+    /** Returns false while the file is being prepared or filled, since those zeros could overwrite records. */
+boolean isWritable() { return file != null && !isFilling; }
 
     DiskFile getFile() {
         return Objects.requireNonNull(file);
@@ -150,4 +174,10 @@ final class Segment {
             file.close();
         }
     }
+
+private static void appendZeros(DiskFile file, long size) throws IOException {
+for (long offset = file.getSize(); offset < size; offset += ZEROS.capacity()) {
+file.write(offset, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), size - offset)));
+}
+}
 }

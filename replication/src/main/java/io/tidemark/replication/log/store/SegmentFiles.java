@@ -18,6 +18,7 @@ final class SegmentFiles {
     private static final long MIN_SEGMENT_SIZE = 2 << 10;
     private static final long MAX_SEGMENT_SIZE = 16 << 20;
     private static final int SEGMENTS_PER_BUDGET = 64;
+private static final double FILL_SPEED_RATIO = 1.1;
 
     private final Disk disk;
     private final SnapshotStore snapshots;
@@ -59,8 +60,10 @@ final class SegmentFiles {
     }
 
     boolean isSparePrepared() {
-        return spareSegment.isOpen();
-    }
+        return spareSegment.isWritable(); }
+
+/** Fills the spare slightly faster than {@code activeSegment} is used up, so that the zeros cause no burst of writes. */
+void fillSpare(Segment activeSegment) { spareSegment.fillStep(disk, FILL_SPEED_RATIO * activeSegment.getUsedFraction()); }
 
     /**
      * Appends the spare segment to the list, even if its file is not yet prepared, trims the list and prepares the next
@@ -123,15 +126,17 @@ final class SegmentFiles {
         nextSegmentSize = Math.min(2 * nextSegmentSize, fullSegmentSize);
         disk.submitTask(Disk.Queue.MAINTENANCE, new Disk.Task() {
             private @Nullable DiskFile file;
+private long fileSize;
 
             @Override
             public void run() throws IOException {
                 file = segment.prepareFile(disk, recycledSegment);
+fileSize = file.getSize();
             }
 
             @Override
             public void onComplete() {
-                segment.setFile(Objects.requireNonNull(file));
+                segment.setPreparedFile(Objects.requireNonNull(file), fileSize);
             }
         });
         return segment;

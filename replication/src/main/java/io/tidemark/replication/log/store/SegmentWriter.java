@@ -65,7 +65,7 @@ final class SegmentWriter implements Disk.Task {
 
     void startSync() {
         Segment segment = unsyncedSegments.peek();
-        if (taskSegment == null && segment != null && segment.isOpen()) {
+        if (taskSegment == null && segment != null && segment.isWritable()) {
             taskSegment = segment;
             taskEndPosition = segment.getEndPosition();
             disk.submitTask(Disk.Queue.COMMIT, this);

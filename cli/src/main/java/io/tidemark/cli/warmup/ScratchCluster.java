@@ -1,0 +1,97 @@
+package io.tidemark.cli.warmup;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.server.Node;
+import io.tidemark.server.NodeSettings;
+import io.tidemark.server.config.ClusterFiles;
+import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Setting;
+import io.tidemark.server.config.Topology;
+import io.tidemark.server.config.Tuning;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/**
+ * A gateway, an engine and a ledger shard whose nine nodes are threads of this process. It has its own cluster id,
+ * credentials, directory and loopback ports, so it cannot exchange a message with a real node.
+ */
+final class ScratchCluster implements AutoCloseable {
+    private static final GroupLayout LAYOUT = new GroupLayout(1, 1, 1);
+
+    /** Small enough that the event ring wraps, snapshots are saved and segments are recycled. */
+    private static final Map<Setting, Long> SETTINGS =
+            Map.of(Setting.EVENT_RING_CAPACITY, 4_096L, Setting.LOG_RETENTION_KIB, 8_192L);
+
+    private final PortReservations ports = new PortReservations();
+    private final List<Node> nodes = new ArrayList<>();
+    private final List<FutureTask<Node>> loops = new ArrayList<>();
+
+    /** Starts the nodes, which elect their leaders in the background. */
+    ClusterDirectory startNodes(Path directory, Exchange exchange, boolean usesTls) throws IOException {
+        var plan = new ClusterPlan(
+                LAYOUT,
+                List.of(ClusterPlan.LOOPBACK_HOST),
+                ClusterPlan.DEFAULT_BASE_PORT,
+                usesTls,
+                new Tuning(SETTINGS));
+        Topology topology = assignFreePorts(ClusterFiles.generate(directory, plan, exchange));
+        for (NodeConfig config : topology.nodes()) {
+            Node node = new Node(new NodeSettings(topology, config, LogConfig.NO_REPLICA));
+            var loop = new FutureTask<>(() -> {
+                node.run();
+                return node;
+            });
+            nodes.add(node);
+            loops.add(loop);
+            new Thread(loop, "warm-up-" + config.name()).start();
+        }
+        return new ClusterDirectory(directory, topology);
+    }
+
+    @Override
+    public void close() throws IOException {
+        nodes.forEach(Node::requestStop);
+        try (ports) {
+            for (FutureTask<Node> loop : loops) {
+                loop.get().close();
+            }
+        } catch (ExecutionException e) {
+            throw new IOException("a warm-up node failed: " + e.getCause(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private Topology assignFreePorts(Topology planned) throws IOException {
+        List<NodeConfig> configs = new ArrayList<>();
+        for (NodeConfig node : planned.nodes()) {
+            Endpoint fixAddress = node.fixAddress() == null ? null : ports.reserveLoopbackPort();
+            configs.add(new NodeConfig(
+                    node.id(),
+                    node.name(),
+                    ports.reserveLoopbackPort(),
+                    ports.reserveLoopbackPort(),
+                    fixAddress,
+                    node.bindHost(),
+                    node.dataDirectory()));
+        }
+        return new Topology(
+                planned.clusterId(),
+                LAYOUT,
+                configs,
+                planned.exchangeFile(),
+                planned.nodeCredentialsFile(),
+                planned.tlsDirectory(),
+                planned.tuning());
+    }
+}

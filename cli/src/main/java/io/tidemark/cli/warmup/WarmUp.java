@@ -1,0 +1,144 @@
+package io.tidemark.cli.warmup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.DataDirectoryLock;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Setting;
+import io.tidemark.server.config.Topology;
+import io.tidemark.workload.generate.Preset;
+import io.tidemark.workload.generate.Scenario;
+import io.tidemark.workload.generate.Workload;
+import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.replay.ClosedLoopReplay;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.agrona.IoUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Trades on a {@link ScratchCluster} before a node opens its own log, so that the first real order runs loaded, compiled
+ * code. It uses the real sockets, files and state machines, because code compiled for substitutes would be discarded.
+ * The measurements are in {@code journal/warm-up.md}.
+ */
+public final class WarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+    /** How long the warm-ups of all nodes of a host may occupy its cores. */
+    private static final Duration HOST_BUDGET = Duration.ofSeconds(25);
+
+    private static final Duration TIMEOUT = HOST_BUDGET.plusSeconds(15);
+    private static final long CPU_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
+    private static final int CONNECT_TIMEOUT_MS = 200;
+    private static final int ORDERS_PER_CPU_SECOND = 10_000;
+
+    private final long startNs = System.nanoTime();
+    private final Duration endCpuTime;
+    private long nextCheckNs = startNs;
+
+    private WarmUp(Duration cpuBudget) {
+        endCpuTime = readCpuTime().plus(cpuBudget);
+    }
+
+    /**
+     * Warms up this process for {@code node}, unless the node rejoins a running group: that group needs its third
+     * replica more. A failure costs only speed, so it is logged and the node starts anyway.
+     */
+    public static void warmUpNode(Topology topology, NodeConfig node) {
+        Duration cpuBudget =
+                computeCpuBudget(topology, node, Runtime.getRuntime().availableProcessors());
+        if (cpuBudget.toSeconds() == 0 || isGroupRunning(topology, node)) {
+            return;
+        }
+        try (var ports = new PortReservations()) {
+            for (Endpoint endpoint : node.listEndpoints()) {
+                ports.reservePort(node.getBindAddress(endpoint));
+            }
+            LOG.info("{} warms up for at most {} ms of CPU time", node.name(), cpuBudget.toMillis());
+            Path directory = node.dataDirectory().resolveSibling(node.name() + ".warm-up");
+            tradeOnScratchCluster(directory, cpuBudget, topology.tlsDirectory() != null);
+            // The node then reuses the memory of the scratch cluster.
+            System.gc();
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("starting without a complete warm-up: {}", e.toString());
+        }
+    }
+
+    /** A whole cluster on a few cores serves development or tests, where a quick start matters more. */
+    static Duration computeCpuBudget(Topology topology, NodeConfig node, int coreCount) {
+        int hostNodeCount = topology.countNodesOnHost(node);
+        if (hostNodeCount == topology.nodes().size() && coreCount <= MAX_DEVELOPMENT_CORE_COUNT) {
+            return Duration.ZERO;
+        }
+        return Duration.ofMillis(Math.min(
+                TimeUnit.SECONDS.toMillis(topology.tuning().getLong(Setting.WARM_UP_CPU_SECONDS)),
+                HOST_BUDGET.toMillis() * coreCount / hostNodeCount));
+    }
+
+    /** Replaces {@code directory}, and deletes it afterwards. */
+    static void tradeOnScratchCluster(Path directory, Duration cpuBudget, boolean usesTls) throws IOException {
+        var warmUp = new WarmUp(cpuBudget);
+        Workload workload = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.TRANSFERS)
+                .gatewayCount(1)
+                .engineCount(1)
+                .ordersPerSecond(ORDERS_PER_CPU_SECOND)
+                .quoteLifetime(Duration.ofMillis(100))
+                .duration(cpuBudget)
+                .build());
+        IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
+        DataDirectoryLock.createDirectoryDurably(directory);
+        // The scratch nodes' elections would read like those of real nodes in this process's log.
+        PrintStream logStream = System.err;
+        System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
+        try (var nodes = new ScratchCluster()) {
+            ClusterDirectory cluster = nodes.startNodes(directory, workload.exchange(), usesTls);
+            ClosedLoopReplay.playTape(
+                    workload.tape(),
+                    cluster.createClientConfig(UserRole.OPERATOR),
+                    cluster.readCredentials().getTokens(UserRole.MEMBER),
+                    warmUp::isBudgetSpent);
+        } finally {
+            System.setErr(logStream);
+            IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
+        }
+    }
+
+    private static boolean isGroupRunning(Topology topology, NodeConfig node) {
+        return topology.nodes().stream()
+                .anyMatch(peer -> peer.getGroup() == node.getGroup() && isListening(peer.address()));
+    }
+
+    private static boolean isListening(Endpoint address) {
+        try (var socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MS);
+            return true;
+        } catch (IOException unreachable) {
+            return false;
+        }
+    }
+
+    private boolean isBudgetSpent() {
+        long nowNs = System.nanoTime();
+        if (nowNs - nextCheckNs < 0) {
+            return false;
+        }
+        nextCheckNs = nowNs + CPU_CHECK_INTERVAL_NS;
+        return nowNs - startNs > TIMEOUT.toNanos() || readCpuTime().compareTo(endCpuTime) > 0;
+    }
+
+    private static Duration readCpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    }
+}

@@ -1,0 +1,60 @@
+package io.tidemark.workload.replay;
+
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.Directory;
+import io.tidemark.client.core.NodeProbe;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.workload.tape.Tape;
+import java.io.IOException;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Plays a tape as fast as the cluster answers, ignoring its times and measuring nothing. It never spins and cannot
+ * overload the cluster, so it suits a warm-up on a machine of any speed.
+ */
+public final class ClosedLoopReplay implements ReplayTarget.Listener {
+    private static final int MAX_WINDOW_BITS = 9;
+    private static final long POLL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private int answeredCount;
+
+    private ClosedLoopReplay() {}
+
+    /** Returns when the last row is sent or {@code shouldStop} is true, without waiting for the remaining answers. */
+    public static void playTape(
+            Tape tape, ClientConfig operatorConfig, Map<String, String> memberTokens, BooleanSupplier shouldStop)
+            throws IOException {
+        Directory directory = NodeProbe.fetchDirectory(operatorConfig);
+        var target = new ClusterTarget(
+                tape, tape.getRowCount(), directory, operatorConfig, memberTokens, /* awaitsFills= */ false);
+        var listener = new ClosedLoopReplay();
+        var random = new SplittableRandom(0);
+        try (ReplayTarget.Driver driver = target.openDriver(
+                IntStream.range(0, directory.getLayout().getGroupCount()).toArray(), listener)) {
+            int row = 0;
+            while (row < tape.getRowCount() && !shouldStop.getAsBoolean()) {
+                int endRow = Math.min(tape.getRowCount(), listener.answeredCount + (1 << random.nextInt(MAX_WINDOW_BITS + 1)));
+                while (row < endRow && driver.sendRow(target.getLane(row), row)) {
+                    row++;
+                }
+                driver.poll(System.nanoTime() + POLL_TIMEOUT_NS);
+            }
+
+        }
+    }
+
+    @Override
+    public void onEvent(int row, AccountEventDecoder event) {
+        answeredCount += row == NO_ROW ? 0 : 1;
+    }
+
+    @Override
+    public void onResult(int row, Reason reason) {
+        answeredCount++;
+    }
+}
