@@ -1,13 +1,12 @@
 package io.tidemark.cli;
 
-import io.tidemark.server.config.Setting;
-import java.util.Map;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.LocalPorts;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.workload.generate.Preset;
 import io.tidemark.workload.generate.Scenario;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -93,7 +93,9 @@ final class DemoCommand implements Callable<Integer> {
         Workload workload = WorkloadGenerator.generate(options);
         GroupLayout layout = ClusterDirectory.selectLayout(workload.exchange(), null);
         var plan = ClusterPlan.createLocal(
-                layout, basePort == null ? LocalPorts.findFreeRange(layout) : basePort, new Tuning(Map.of(Setting.WARM_UP_CPU_SECONDS, 0L)));
+                layout,
+                basePort == null ? LocalPorts.findFreeRange(layout) : basePort,
+                new Tuning(Map.of(Setting.WARM_UP_CPU_SECONDS, 0L)));
         var cluster = ClusterDirectory.create(directory, plan, workload.exchange());
         var nodes = new LocalCluster(cluster);
         Path historyFile = directory.resolve("history.csv");

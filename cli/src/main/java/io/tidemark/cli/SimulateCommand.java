@@ -1,8 +1,6 @@
 package io.tidemark.cli;
 
 import io.tidemark.margin.Bounds;
-import io.tidemark.protocol.Codes;
-import io.tidemark.replication.LogImplementation;
 import io.tidemark.simulation.fault.FaultSimulation;
 import io.tidemark.simulation.fault.SeedSweep;
 import java.io.PrintWriter;
@@ -36,9 +34,6 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--max-failures", paramLabel = "N", description = "Stop after this many seeds have failed.")
     int maxFailureCount = 10;
 
-    @Option(names = "--log", paramLabel = "NAME", description = "One of ${COMPLETION-CANDIDATES}.")
-    LogImplementation log = LogImplementation.RAFT;
-
     @Override
     public Integer call() throws InterruptedException {
         Bounds.checkRange("--count", seedCount, 1, Integer.MAX_VALUE);
@@ -50,7 +45,7 @@ final class SimulateCommand implements Callable<Integer> {
         Consumer<String> trace = seedCount == 1 ? output::println : line -> {};
 
         SeedSweep sweep = SeedSweep.runSeeds(
-                firstSeed, seedCount, threadCount, maxFailureCount, seed -> new FaultSimulation(seed, log, trace));
+                firstSeed, seedCount, threadCount, maxFailureCount, seed -> new FaultSimulation(seed, trace));
         if (sweep.failureBySeed().isEmpty()) {
             sweep.counts().forEach((name, count) -> output.printf(Locale.ROOT, "%,14d  %s%n", count, name));
             output.printf(Locale.ROOT, "Passed: %,d of %,d seeds%n", seedCount, seedCount);
@@ -64,7 +59,7 @@ final class SimulateCommand implements Callable<Integer> {
                 output.println(failure);
             }
         });
-        throw new CommandFailedException("replay the first failure with: tidemark simulate --log " + Codes.getCode(log)
-                + " --seed " + sweep.failureBySeed().firstKey());
+        throw new CommandFailedException("replay the first failure with: tidemark simulate --seed "
+                + sweep.failureBySeed().firstKey());
     }
 }

@@ -96,7 +96,7 @@ final class EntryAppender {
     }
 
     private long getDueTimeNs() {
-        long earliestNs = lastAppendNs + minEntryIntervalNs ;
+        long earliestNs = lastAppendNs + minEntryIntervalNs;
         if (isEntryRequested || !records.isEmpty()) {
             // Waiting cannot make a full entry larger.
             return records.getByteCount() >= entry.capacity() ? lastAppendNs : earliestNs;

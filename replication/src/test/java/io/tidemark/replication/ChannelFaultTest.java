@@ -7,27 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.replication.channel.ChannelConfig;
 import io.tidemark.replication.simulated.Fault;
 import io.tidemark.replication.simulated.FaultInjector;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ChannelFaultTest {
-    static Stream<Arguments> listRuns() {
-        return Arrays.stream(LogImplementation.values())
-                .flatMap(log -> IntStream.range(0, Integer.getInteger("seedCount", 10))
-                        .mapToObj(seed -> Arguments.of(log, seed)));
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("seedCount", 10));
     }
 
-    @ParameterizedTest(name = "{0}, seed {1}")
-    @MethodSource("listRuns")
-    void everyMessageArrivesExactlyOnceInOrder(LogImplementation log, int seed) {
-        SequenceCluster cluster = runWithFaults(log, seed);
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void everyMessageArrivesExactlyOnceInOrder(int seed) {
+        SequenceCluster cluster = runWithFaults(seed);
 
         for (int group = 0; group < GROUP_COUNT; group++) {
             SequenceMachine machine = cluster.getMachine(group);
@@ -43,24 +38,21 @@ class ChannelFaultTest {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void seedDeterminesRun(LogImplementation log) {
-        assertThat(runWithFaults(log, 0).getMachine(0).historyHash)
-                .isEqualTo(runWithFaults(log, 0).getMachine(0).historyHash);
+    @Test
+    void seedDeterminesRun() {
+        assertThat(runWithFaults(0).getMachine(0).historyHash)
+                .isEqualTo(runWithFaults(0).getMachine(0).historyHash);
     }
 
-    private static SequenceCluster runWithFaults(LogImplementation log, int seed) {
+    private static SequenceCluster runWithFaults(int seed) {
         var random = new SplittableRandom(seed);
         ChannelConfig channels = ChannelConfig.DEFAULT
                 .withWindowBytes(1 << random.nextInt(6, 21))
                 .withMinFlushIntervalNs(MILLISECONDS.toNanos(random.nextInt(3)));
-        var cluster = new SequenceCluster(seed, log, config -> config.withChannels(channels));
+        var cluster = new SequenceCluster(seed, config -> config.withChannels(channels));
         cluster.simulation.getNetwork().setLatency(random.nextLong(2_000_000), random.nextLong(10_000_000));
         var injector = new FaultInjector(cluster.simulation, random.split(), description -> {});
-        List<Fault> faults = Arrays.stream(Fault.values())
-                .filter(fault -> log != LogImplementation.MICRORAFT || !fault.destroysSyncedData())
-                .toList();
+        List<Fault> faults = List.of(Fault.values());
         for (int step = 0; step < 3000; step++) {
             int length = random.nextInt(200) == 0 ? Outbox.MAX_MESSAGE_LENGTH : random.nextInt(8, 200);
             cluster.sendMessages(

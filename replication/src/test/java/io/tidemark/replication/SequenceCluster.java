@@ -16,11 +16,11 @@ final class SequenceCluster {
     final SimulatedCluster<SequenceMachine> simulation;
 
     SequenceCluster(UnaryOperator<ReplicaConfig> configure) {
-        this(1, LogImplementation.RAFT, configure);
+        this(1, configure);
     }
 
-    SequenceCluster(long seed, LogImplementation implementation, UnaryOperator<ReplicaConfig> configure) {
-        LogFactory logFactory = implementation.createFactory(LogConfig.builder()
+    SequenceCluster(long seed, UnaryOperator<ReplicaConfig> configure) {
+        LogFactory logFactory = LogFactory.fromConfig(LogConfig.builder()
                 .setRetentionBytes(1 << 20)
                 .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
                 .build());

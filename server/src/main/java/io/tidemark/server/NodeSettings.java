@@ -1,6 +1,5 @@
 package io.tidemark.server;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -12,7 +11,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.LogImplementation;
+import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.channel.ChannelConfig;
@@ -31,7 +30,7 @@ import java.nio.file.Files;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 
 /**
  * Derives the configuration of each part of one node from the topology.
@@ -39,9 +38,9 @@ import java.util.Locale;
  * @param lostReplica the replica of its group that an operator has declared lost, or {@link LogConfig#NO_REPLICA}
  */
 public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) {
-private static final long GATEWAY_INTERVAL_US_PER_NODE = 50;
-private static final long OTHER_INTERVAL_US_PER_NODE = 70;
-private static final int MAX_UNPACED_NODE_COUNT = 18;
+    private static final long GATEWAY_INTERVAL_US_PER_NODE = 50;
+    private static final long OTHER_INTERVAL_US_PER_NODE = 70;
+    private static final int MAX_UNPACED_NODE_COUNT = 18;
 
     public ServiceContext createServiceContext(Exchange exchange, NodeEnvironment environment) {
         GroupLayout layout = topology.layout();
@@ -66,10 +65,9 @@ private static final int MAX_UNPACED_NODE_COUNT = 18;
     long computeOpeningDigest() throws IOException {
         MessageDigest digest = Tokens.createSha256();
         Files.copy(topology.exchangeFile(), new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-        List<Object> sharedSettings = List.of(
-                topology.layout().shardCount(),
-                topology.tuning().getText(Setting.LOG_IMPLEMENTATION),
-                topology.tuning().getText(Setting.PARK_TIMEOUT_MS));
+        List<Object> sharedSettings =
+                List.of(topology.layout().shardCount(), topology.tuning().getText(Setting.PARK_TIMEOUT_MS));
+
         return ByteBuffer.wrap(digest.digest(sharedSettings.toString().getBytes(UTF_8)))
                 .getLong();
     }
@@ -92,29 +90,28 @@ private static final int MAX_UNPACED_NODE_COUNT = 18;
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
                 .setLostReplica(lostReplica)
                 .build();
-        var implementation = LogImplementation.valueOf(
-                tuning.getText(Setting.LOG_IMPLEMENTATION).toUpperCase(Locale.ROOT));
+
         return ReplicaConfig.createDefault(
-                        node.id(), topology.layout().getGroupCount(), implementation.createFactory(logConfig))
+                        node.id(), topology.layout().getGroupCount(), LogFactory.fromConfig(logConfig))
                 .withMinEntryIntervalNs(MICROSECONDS.toNanos(getEntryIntervalUs()))
                 .withChannels(ChannelConfig.DEFAULT.withMinFlushIntervalNs(
                         MICROSECONDS.toNanos(tuning.getLong(Setting.CHANNEL_FLUSH_INTERVAL_US))));
     }
 
-/**
- * An entry costs two syncs and a dozen wake-ups however small it is, so the nodes of a host must share a budget of
- * entries, or all of them queue for the disk and the cores. Gateways, which orders wait for, get the larger share
- * (journal/shared-disk.md).
- */
-private long getEntryIntervalUs() {
-int hostNodeCount = topology.countNodesOnHost(node);
-long gatewayIntervalUs = GATEWAY_INTERVAL_US_PER_NODE * Math.max(0, hostNodeCount - MAX_UNPACED_NODE_COUNT);
-long otherIntervalUs = OTHER_INTERVAL_US_PER_NODE * (hostNodeCount - 1);
-Map<Setting, Long> overrides = topology.tuning().overrides();
-return switch (topology.layout().getRole(node.getGroup())) {
-case GATEWAY -> overrides.getOrDefault(Setting.GATEWAY_ENTRY_INTERVAL_US, gatewayIntervalUs);
-case ENGINE -> overrides.getOrDefault(Setting.ENGINE_ENTRY_INTERVAL_US, otherIntervalUs);
-case LEDGER -> overrides.getOrDefault(Setting.LEDGER_ENTRY_INTERVAL_US, otherIntervalUs);
-};
+    /**
+     * An entry costs two syncs and a dozen wake-ups however small it is, so the nodes of a host must share a budget of
+     * entries, or all of them queue for the disk and the cores. Gateways, which orders wait for, get the larger share
+     * (journal/shared-disk.md).
+     */
+    private long getEntryIntervalUs() {
+        int hostNodeCount = topology.countNodesOnHost(node);
+        long gatewayIntervalUs = GATEWAY_INTERVAL_US_PER_NODE * Math.max(0, hostNodeCount - MAX_UNPACED_NODE_COUNT);
+        long otherIntervalUs = OTHER_INTERVAL_US_PER_NODE * (hostNodeCount - 1);
+        Map<Setting, Long> overrides = topology.tuning().overrides();
+        return switch (topology.layout().getRole(node.getGroup())) {
+            case GATEWAY -> overrides.getOrDefault(Setting.GATEWAY_ENTRY_INTERVAL_US, gatewayIntervalUs);
+            case ENGINE -> overrides.getOrDefault(Setting.ENGINE_ENTRY_INTERVAL_US, otherIntervalUs);
+            case LEDGER -> overrides.getOrDefault(Setting.LEDGER_ENTRY_INTERVAL_US, otherIntervalUs);
+        };
     }
 }

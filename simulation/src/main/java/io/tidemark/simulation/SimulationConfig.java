@@ -2,7 +2,6 @@ package io.tidemark.simulation;
 
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.replication.LogFactory;
-import io.tidemark.replication.LogImplementation;
 import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.log.LogConfig;
 import java.time.Duration;
@@ -32,7 +31,7 @@ public record SimulationConfig(
                 2,
                 AllocationPolicy.createDefault(),
                 Duration.ofNanos(100_000),
-                LogImplementation.RAFT.createFactory(log),
+                LogFactory.fromConfig(log),
                 UnaryOperator.identity());
     }
 

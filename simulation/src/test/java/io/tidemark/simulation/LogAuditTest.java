@@ -13,7 +13,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
-import io.tidemark.replication.LogImplementation;
+import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.workload.generate.Preset;
@@ -45,7 +45,7 @@ class LogAuditTest {
                 .build();
         SimulatedExchange exchange = new SimulatedExchange(
                         workload.exchange(),
-                        SimulationConfig.withSeed(1).withLogFactory(LogImplementation.RAFT.createFactory(smallLog)))
+                        SimulationConfig.withSeed(1).withLogFactory(LogFactory.fromConfig(smallLog)))
                 .start();
         exchange.playTape(workload.tape());
         exchange.runFor(Duration.ofSeconds(3));

@@ -74,7 +74,6 @@ class NodeProcessTest {
                 workDirectory,
                 new Exchange(builder.build()),
                 "--tls",
-                "--set=log_implementation=raft",
                 "--set=event_ring_capacity=16384",
                 "--set=client_idle_timeout_ms=120000",
                 "--set=metrics_access=token",

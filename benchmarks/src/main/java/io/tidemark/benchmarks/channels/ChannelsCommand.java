@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.replication.LogImplementation;
+import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
@@ -124,8 +124,7 @@ public final class ChannelsCommand implements Runnable {
                     .setRetentionBytes(4 << 20)
                     .setBufferBytes(1 << 20)
                     .build();
-            ReplicaConfig config = ReplicaConfig.createDefault(
-                            node, GROUP_COUNT, LogImplementation.RAFT.createFactory(log))
+            ReplicaConfig config = ReplicaConfig.createDefault(node, GROUP_COUNT, LogFactory.fromConfig(log))
                     .withMinEntryIntervalNs(group < GATEWAY_COUNT ? 0 : MICROSECONDS.toNanos(entryIntervalUs))
                     .withChannels(ChannelConfig.DEFAULT
                             .withMinFlushIntervalNs(MICROSECONDS.toNanos(flushIntervalUs))

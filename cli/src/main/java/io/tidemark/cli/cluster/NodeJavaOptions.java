@@ -27,10 +27,11 @@ final class NodeJavaOptions {
                 // Growing the heap takes a full collection. Pages that are never touched cost nothing.
                 "-Xms256m",
                 role == Role.LEDGER ? "-Xmn64m" : "-Xmn32m",
-// What survives one collection is a pooled object, so copying it again would only lengthen the next pause.
-"-XX:MaxTenuringThreshold=1",
-// The state is read at random, so most cache misses would also be TLB misses.
-"-XX:+UseTransparentHugePages",
+                // What survives one collection is a pooled object, so copying it again would only lengthen the next
+                // pause.
+                "-XX:MaxTenuringThreshold=1",
+                // The state is read at random, so most cache misses would also be TLB misses.
+                "-XX:+UseTransparentHugePages",
                 "-XX:CICompilerCount=2",
                 // The counters wake a thread 20 times a second, and their mapped file can stall a safepoint.
                 "-XX:-UsePerfData",

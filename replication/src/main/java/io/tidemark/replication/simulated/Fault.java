@@ -21,10 +21,5 @@ public enum Fault {
     WIPED_DISK,
     ROLLED_BACK_DISK,
     FLIPPED_BIT,
-    TRUNCATED_FILE;
-
-    /** Returns whether the fault destroys data that was synced. */
-    public boolean destroysSyncedData() {
-        return this == WIPED_DISK || this == ROLLED_BACK_DISK || this == FLIPPED_BIT || this == TRUNCATED_FILE;
-    }
+    TRUNCATED_FILE
 }

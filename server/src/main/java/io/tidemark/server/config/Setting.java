@@ -8,7 +8,6 @@ import java.util.List;
 /** The keys of the topology file's {@code [tuning]} table. {@code docs/configuration.md} describes each. */
 @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
 public enum Setting {
-    LOG_IMPLEMENTATION("raft", List.of("microraft", "raft")),
     PARK_TIMEOUT_MS(100, 0, 10_000),
     ELECTION_TIMEOUT_MS(350, 10, 60_000),
     LOG_RETENTION_KIB(256 << 10, 16, 1L << 40),
@@ -20,10 +19,9 @@ public enum Setting {
     CHANNEL_FLUSH_INTERVAL_US(0, 0, 100_000),
 
     /** Unless they are set, the three entry intervals follow the number of nodes on the host. */
-GATEWAY_ENTRY_INTERVAL_US(0, 0, 100_000),
+    GATEWAY_ENTRY_INTERVAL_US(0, 0, 100_000),
     ENGINE_ENTRY_INTERVAL_US(0, 0, 100_000),
 
-    
     LEDGER_ENTRY_INTERVAL_US(0, 0, 100_000),
 
     WARM_UP_CPU_SECONDS(10, 0, 60),

@@ -43,7 +43,6 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
     /** Each submitter bounds its own outstanding tasks. */
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
-    
     private volatile @Nullable Thread thread;
     private long socketsDeferredUntilNs = Long.MIN_VALUE;
     private boolean isStopped;
@@ -134,9 +133,7 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
 
     private void selectSockets(long timeoutNs) throws IOException {
         long nowNs = nanoTime();
-        if ( timeoutNs > 0
-                && nowNs < socketsDeferredUntilNs
-                && state.compareAndSet(State.RUNNING, State.PARKED)) {
+        if (timeoutNs > 0 && nowNs < socketsDeferredUntilNs && state.compareAndSet(State.RUNNING, State.PARKED)) {
             LockSupport.parkNanos(Math.min(timeoutNs, socketsDeferredUntilNs - nowNs));
             selector.selectNow(keyCollector);
         } else if (timeoutNs > 0 && state.compareAndSet(State.RUNNING, State.WAITING)) {

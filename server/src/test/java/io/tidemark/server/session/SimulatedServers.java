@@ -64,7 +64,6 @@ public final class SimulatedServers {
 
     public SimulatedServers(Path directory, Map<String, String> settings) throws IOException {
         Map<String, String> allSettings = new HashMap<>(settings);
-        allSettings.put("log_implementation", "raft");
         var plan = ClusterPlan.createLocal(
                 new GroupLayout(2, 1, 1), ClusterPlan.DEFAULT_BASE_PORT, Tuning.parse(allSettings));
         topology = ClusterFiles.generate(directory, plan, EXCHANGE);

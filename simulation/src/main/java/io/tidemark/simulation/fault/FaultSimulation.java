@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.replication.LogImplementation;
+import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.channel.ChannelConfig;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.Fault;
@@ -41,10 +41,10 @@ public final class FaultSimulation {
     private final Map<String, Long> counts = new TreeMap<>();
 
     /** {@code trace} receives a line for each fault and each stage of the run. */
-    public FaultSimulation(long seed, LogImplementation log, Consumer<String> trace) {
+    public FaultSimulation(long seed, Consumer<String> trace) {
         this.trace = trace;
         random = new SplittableRandom(seed);
-        exchange = new SimulatedExchange(RandomExchange.createExchange(random.split()), drawConfig(log));
+        exchange = new SimulatedExchange(RandomExchange.createExchange(random.split()), drawConfig());
         workload = new RandomWorkload(random.split(), exchange);
         exchange.addCommitListener(new PromiseCheck(exchange));
         exchange.addCommitListener(new DurabilityCheck(exchange.getCluster()));
@@ -55,7 +55,6 @@ public final class FaultSimulation {
         double inclusionProbability = random.nextDouble(0.1, 1);
         faults = Arrays.stream(Fault.values())
                 .filter(fault -> random.nextDouble() < inclusionProbability)
-                .filter(fault -> log != LogImplementation.MICRORAFT || !fault.destroysSyncedData())
                 .toList();
     }
 
@@ -123,7 +122,7 @@ public final class FaultSimulation {
         addCount("faults", 1);
     }
 
-    private SimulationConfig drawConfig(LogImplementation log) {
+    private SimulationConfig drawConfig() {
         LogConfig logConfig = LogConfig.builder()
                 .setRetentionBytes((long) LogConfig.MIN_RETENTION_BYTES << random.nextInt(5))
                 .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
@@ -137,7 +136,7 @@ public final class FaultSimulation {
         return SimulationConfig.withSeed(random.nextLong())
                 .withShardCount(random.nextInt(1, 3))
                 .withRoundTripTime(Duration.ofNanos(drawDurationNs(Duration.ofNanos(50_000), Duration.ofMillis(3))))
-                .withLogFactory(log.createFactory(logConfig))
+                .withLogFactory(LogFactory.fromConfig(logConfig))
                 .withReplicaTuning(config -> config.withChannels(channels).withMinEntryIntervalNs(entryIntervalNs));
     }
 

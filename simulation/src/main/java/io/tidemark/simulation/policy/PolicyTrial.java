@@ -5,7 +5,7 @@ import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.replication.LogImplementation;
+import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.simulation.AccountEvent;
 import io.tidemark.simulation.Call;
@@ -53,7 +53,7 @@ public final class PolicyTrial {
                 .withShardCount(SHARD_COUNT)
                 .withPolicy(policy)
                 .withRoundTripTime(roundTripTime)
-                .withLogFactory(LogImplementation.RAFT.createFactory(log))
+                .withLogFactory(LogFactory.fromConfig(log))
                 .withReplicaTuning(replica -> replica.withMinEntryIntervalNs(ENTRY_INTERVAL_NS));
         PolicyTrial trial = new PolicyTrial(workload, config);
         trial.playTape(workload.tape());

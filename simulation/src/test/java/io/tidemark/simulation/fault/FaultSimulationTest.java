@@ -2,18 +2,14 @@ package io.tidemark.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.replication.LogImplementation;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class FaultSimulationTest {
     @Test
     void fixedSeedsKeepEveryPromiseAndReachHardCases() throws InterruptedException {
-        SeedSweep sweep =
-                SeedSweep.runSeeds(1, 60, 2, 1, seed -> new FaultSimulation(seed, LogImplementation.RAFT, line -> {}));
+        SeedSweep sweep = SeedSweep.runSeeds(1, 60, 2, 1, seed -> new FaultSimulation(seed, line -> {}));
 
         assertThat(sweep.failureBySeed())
                 .as("replay with ./tidemark simulate --seed N")
@@ -34,15 +30,14 @@ class FaultSimulationTest {
                         "rejected: engine_unavailable");
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void seedDeterminesRun(LogImplementation log) {
-        assertThat(recordRun(log)).isEqualTo(recordRun(log));
+    @Test
+    void seedDeterminesRun() {
+        assertThat(recordRun()).isEqualTo(recordRun());
     }
 
-    private static List<String> recordRun(LogImplementation log) {
+    private static List<String> recordRun() {
         List<String> lines = new ArrayList<>();
-        lines.add(new FaultSimulation(1, log, lines::add).run().toString());
+        lines.add(new FaultSimulation(1, lines::add).run().toString());
         return lines;
     }
 }

@@ -38,13 +38,13 @@ public final class ClosedLoopReplay implements ReplayTarget.Listener {
                 IntStream.range(0, directory.getLayout().getGroupCount()).toArray(), listener)) {
             int row = 0;
             while (row < tape.getRowCount() && !shouldStop.getAsBoolean()) {
-                int endRow = Math.min(tape.getRowCount(), listener.answeredCount + (1 << random.nextInt(MAX_WINDOW_BITS + 1)));
+                int endRow = Math.min(
+                        tape.getRowCount(), listener.answeredCount + (1 << random.nextInt(MAX_WINDOW_BITS + 1)));
                 while (row < endRow && driver.sendRow(target.getLane(row), row)) {
                     row++;
                 }
                 driver.poll(System.nanoTime() + POLL_TIMEOUT_NS);
             }
-
         }
     }
 

@@ -17,19 +17,18 @@ final class Segment {
 
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(64 << 10).asReadOnlyBuffer();
 
-    
     /** The syncs of every log on the device wait behind a step (journal/shared-disk.md). */
-private static final long FILL_STEP_BYTES = 256 << 10;
+    private static final long FILL_STEP_BYTES = 256 << 10;
 
-private final long sequence;
+    private final long sequence;
     private final long preparedSize;
     private final IntArrayList recordEnds = new IntArrayList();
     private long firstIndex;
     private long previousTerm;
     private long startPosition;
     private @Nullable DiskFile file;
-private long filledSize;
-private boolean isFilling;
+    private long filledSize;
+    private boolean isFilling;
 
     Segment(long sequence, long preparedSize) {
         this.sequence = sequence;
@@ -78,28 +77,35 @@ private boolean isFilling;
     }
 
     /** Adopts the result of {@link #prepareFile}. */
-void setPreparedFile(DiskFile preparedFile, long fileSize) {
-file = preparedFile;
-filledSize = fileSize;
-}
+    void setPreparedFile(DiskFile preparedFile, long fileSize) {
+        file = preparedFile;
+        filledSize = fileSize;
+    }
 
-/**
- * Extends a prepared file without records by one step of zeros, unless {@code fraction} of it is filled already. A sync
- * of overwritten blocks has no file system metadata to flush.
- */
-void fillStep(Disk disk, double fraction) {
-if (!isWritable() || filledSize >= Math.min(1, fraction) * preparedSize ) { return; }
-DiskFile filledFile = getFile();
-long size = Math.min(preparedSize, filledSize + FILL_STEP_BYTES);
-filledSize = size;
-isFilling = true;
-Disk.Task fill = () -> { appendZeros(filledFile, size); filledFile.sync(); };
-disk.submitTask(Disk.Queue.MAINTENANCE, Disk.Task.of(fill, () -> isFilling = false));
-}
+    /**
+     * Extends a prepared file without records by one step of zeros, unless {@code fraction} of it is filled already. A sync
+     * of overwritten blocks has no file system metadata to flush.
+     */
+    void fillStep(Disk disk, double fraction) {
+        if (!isWritable() || filledSize >= Math.min(1, fraction) * preparedSize) {
+            return;
+        }
+        DiskFile filledFile = getFile();
+        long size = Math.min(preparedSize, filledSize + FILL_STEP_BYTES);
+        filledSize = size;
+        isFilling = true;
+        Disk.Task fill = () -> {
+            appendZeros(filledFile, size);
+            filledFile.sync();
+        };
+        disk.submitTask(Disk.Queue.MAINTENANCE, Disk.Task.of(fill, () -> isFilling = false));
+    }
 
-double getUsedFraction() { return (double) toFileOffset(getEndPosition()) / preparedSize; }
+    double getUsedFraction() {
+        return (double) toFileOffset(getEndPosition()) / preparedSize;
+    }
 
-/** Reads everything behind the file header into {@code records}. */
+    /** Reads everything behind the file header into {@code records}. */
     void readContent(Disk disk, RecordBatch records) throws IOException {
         try (DiskFile readOnlyFile = disk.openReadOnlyFile(getName())) {
             records.readFrom(readOnlyFile, FileHeader.LENGTH, Math.toIntExact(readOnlyFile.getSize()));
@@ -159,7 +165,9 @@ double getUsedFraction() { return (double) toFileOffset(getEndPosition()) / prep
     }
 
     /** Returns false while the file is being prepared or filled, since those zeros could overwrite records. */
-boolean isWritable() { return file != null && !isFilling; }
+    boolean isWritable() {
+        return file != null && !isFilling;
+    }
 
     DiskFile getFile() {
         return Objects.requireNonNull(file);
@@ -175,9 +183,9 @@ boolean isWritable() { return file != null && !isFilling; }
         }
     }
 
-private static void appendZeros(DiskFile file, long size) throws IOException {
-for (long offset = file.getSize(); offset < size; offset += ZEROS.capacity()) {
-file.write(offset, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), size - offset)));
-}
-}
+    private static void appendZeros(DiskFile file, long size) throws IOException {
+        for (long offset = file.getSize(); offset < size; offset += ZEROS.capacity()) {
+            file.write(offset, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), size - offset)));
+        }
+    }
 }

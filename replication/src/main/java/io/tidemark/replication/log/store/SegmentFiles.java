@@ -18,7 +18,7 @@ final class SegmentFiles {
     private static final long MIN_SEGMENT_SIZE = 2 << 10;
     private static final long MAX_SEGMENT_SIZE = 16 << 20;
     private static final int SEGMENTS_PER_BUDGET = 64;
-private static final double FILL_SPEED_RATIO = 1.1;
+    private static final double FILL_SPEED_RATIO = 1.1;
 
     private final Disk disk;
     private final SnapshotStore snapshots;
@@ -60,10 +60,13 @@ private static final double FILL_SPEED_RATIO = 1.1;
     }
 
     boolean isSparePrepared() {
-        return spareSegment.isWritable(); }
+        return spareSegment.isWritable();
+    }
 
-/** Fills the spare slightly faster than {@code activeSegment} is used up, so that the zeros cause no burst of writes. */
-void fillSpare(Segment activeSegment) { spareSegment.fillStep(disk, FILL_SPEED_RATIO * activeSegment.getUsedFraction()); }
+    /** Fills the spare slightly faster than {@code activeSegment} is used up, so that the zeros cause no burst of writes. */
+    void fillSpare(Segment activeSegment) {
+        spareSegment.fillStep(disk, FILL_SPEED_RATIO * activeSegment.getUsedFraction());
+    }
 
     /**
      * Appends the spare segment to the list, even if its file is not yet prepared, trims the list and prepares the next
@@ -126,12 +129,12 @@ void fillSpare(Segment activeSegment) { spareSegment.fillStep(disk, FILL_SPEED_R
         nextSegmentSize = Math.min(2 * nextSegmentSize, fullSegmentSize);
         disk.submitTask(Disk.Queue.MAINTENANCE, new Disk.Task() {
             private @Nullable DiskFile file;
-private long fileSize;
+            private long fileSize;
 
             @Override
             public void run() throws IOException {
                 file = segment.prepareFile(disk, recycledSegment);
-fileSize = file.getSize();
+                fileSize = file.getSize();
             }
 
             @Override

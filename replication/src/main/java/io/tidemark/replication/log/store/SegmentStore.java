@@ -118,7 +118,7 @@ public final class SegmentStore {
             syncedIndex = Math.max(syncedIndex, firstIndex - 1);
         }
         writer.appendRecord(segment, record);
-files.fillSpare(segment);
+        files.fillSpare(segment);
         lastIndex++;
         lastTerm = record.getTerm();
     }

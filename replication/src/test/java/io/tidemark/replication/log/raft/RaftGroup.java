@@ -3,7 +3,7 @@ package io.tidemark.replication.log.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.replication.LogImplementation;
+import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.LogReplayer;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaConfig;
@@ -36,7 +36,7 @@ final class RaftGroup {
                 seed,
                 1,
                 (node, environment) -> new Replica<>(
-                        ReplicaConfig.createDefault(node, 1, LogImplementation.RAFT.createFactory(config.build())),
+                        ReplicaConfig.createDefault(node, 1, LogFactory.fromConfig(config.build())),
                         outbox -> createMachine(),
                         environment));
     }

@@ -1,0 +1,39 @@
+# MicroRaft or a purpose-built log
+
+## Problem
+
+Both logs were built behind `ReplicatedLog`, on the same segment store and sockets. The rule was to keep the library unless
+ours is at least 1.3 times better on p99, or alone meets the failure requirements.
+
+## Latency on one machine
+
+`benchmarks/run load --preset tidemark --gateways 2 --engines 1 --rate 100000 --duration 8`, alternately with each log, on a
+quiet 32-vCPU AMD EPYC virtual machine with one disk. Each node had warmed up on the log that it then used. Every run passed
+the audit without a rejection. Accept latency in ms:
+
+| Run | MicroRaft p50 / p99 / p99.9 | Cores | Purpose-built p50 / p99 / p99.9 | Cores |
+|---|---|---|---|---|
+| 1 | 2.97 / 21.3 / 34.8 | 7.4 | 2.28 / 8.8 / 14.9 | 5.9 |
+| 2 | 2.80 / 8.5 / 11.4 | 7.4 | 2.21 / 8.5 / 12.8 | 6.1 |
+| 3 | 2.68 / 8.6 / 12.7 | 7.3 | 1.86 / 7.6 / 13.2 | 5.7 |
+
+The expectation, from a spike, was a factor of two. **The median p99 is the same**, because at that time compilation and
+scheduling set the tail of both. Ours has a 21% lower median and uses 20% less CPU. Latency does not decide.
+
+## Failures
+
+The figures are from the simulator; [microraft.md](microraft.md) has the details.
+
+| Requirement | MicroRaft | Purpose-built |
+|---|---|---|
+| A replica with an empty, old or damaged disk catches up before it votes | No: 26 of 100 seeds failed, 18 by losing a committed entry | Yes |
+| Power loss loses nothing that was acknowledged | Yes | Yes |
+| Service within 300 ms of a kill and 500 ms of a pause | No: 1,245 ms for both | 1.3 ms and 351 ms |
+| Snapshots do not pause orders | No: every replica serializes on its event loop | A follower serializes in the background |
+| Memory does not grow with the log | No: entries since the last snapshot stay on the heap | A ring of 4 MiB |
+| Catch-up under load | A new leader searches one entry per round trip | Streams 2 MiB ahead |
+
+## Decision
+
+The purpose-built log alone meets the requirements. Commit 3a74770 added the adapter, and commit REMOVAL removed it with
+its switch.
