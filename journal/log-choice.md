@@ -35,5 +35,5 @@ The figures are from the simulator; [microraft.md](microraft.md) has the details
 
 ## Decision
 
-The purpose-built log alone meets the requirements. Commit 3a74770 added the adapter, and commit REMOVAL removed it with
+The purpose-built log alone meets the requirements. Commit 3a74770 added the adapter, and commit 946e67c removed it with
 its switch.
