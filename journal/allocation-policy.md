@@ -141,6 +141,50 @@ These runs used the state machines alone, with a fixed 5 ms for each hop and com
    again (property test). An early request from a flooding member was answered with an empty allocation, which revoked its
    denial: 1,419 extra requests in 2 s (flood test).
 
+## A member beyond its credit
+
+On real processes, the drain at 130% gave 347 `credit_unavailable` and no `insufficient_funds`. It looked like an overloaded
+machine, but the state machines alone reproduced it. Cancels keep freeing credit, so the ledger can prove of no single claim
+that it does not fit. The queue then grows until clients cancel their parked orders.
+
+All rows use the state machines alone, full size, 3 s, seed 1. Waits are in ms.
+
+| Version | 130%, 5 ms a hop: p99 / longest wait | Cancelled while parked | Market maker's rejects at 100% | At 95%, 20 ms a hop |
+|---|---|---|---|---|
+| Before | 697 / 1,092 | 4,845 | 0 | 0 |
+| Request the whole queue at once | 741 / 957 | 7,474 | 0 | |
+| Instead, hold the queue to the ledger's bound | 434 / 850 | 0 | 0 | |
+| Also request the whole queue once it is overdue | 655 / 820 | 3,900 | 0 | |
+| Leave holders with a recent grant out of the bound | 147 / 179 | 0 | 0 | 10,768 |
+| Overdue after 50 ms + 8 refills, not + 4 | 181 / 231 | 0 | 1,189 | 1,297 |
+| Overdue after 100 ms + 8 refills (kept) | 233 / 292 | 0 | 0 | 0 |
+
+- Requesting the whole queue at once empties the pool, so everyone is swept. At 90% and 20 ms a hop, p99 rose from 109 to
+  180 ms and requests doubled. Grants of half of the pool instead of a third had the same effect at 130%.
+- The full bound is too loose: 48 queues together exceed it while each one alone does not. Credit granted to another holder
+  after a claim arrived is contention, so it need not count.
+- The last three rows trade quick true rejects against false ones just under the limit. False rejects have a target, so they won.
+- Wrong guess: that the 1,189 rejects came from one ordinary denial emptying a queue. Asking twice changed nothing.
+- A sweep takes two refills, which at 20 ms a hop is too near the 100 ms timeout. Extending the timeout to four refill times by
+  itself cut `credit_unavailable` from 98 to 27 (`small`, 130%). The final version has 17 there, beside 385 true rejects.
+
+## Opening slices under tight limits
+
+Ordinary traffic with `--limit-room 0`, measured the same way. The tables at the top predate this change.
+
+| Lent at the open | Misses, member + group limits | False rejects | Requests per 1,000 |
+|---|---|---|---|
+| Half | 515 + 591 | 34 | 21.1 |
+| Half, first refill at half of the slice | 465 + 593 | 36 | 21.2 |
+| 3/4 of group limits (kept) | 474 + 191 | 13 | 19.2 |
+| 3/4 of all limits | 471 + 191 | 13 | 12.0 |
+| The same, half of a member's share by account count | 437 + 191 | 13 | 12.0 |
+| 7/8 of all limits | 628 + 137 | 12 | 14.1 |
+
+Three quarters of member limits saves requests but no miss, and doubles the drain's p99 wait at 90% from 5 to 10 ms. Shares by
+account count gained nothing even with 70% of each member's accounts on one gateway (458 misses against 460). The kept row
+also gives a sole gateway the whole limit. That was not measured apart, but such an owner can then miss only at the limit.
+
 ## What is left
 
 At 90% a quiet gateway holds 0.1% of the equity, which the drain uses in 2 ms. A refill takes two commits, so each switch

@@ -19,3 +19,15 @@ The first version passed six scenarios on real processes, yet had two bugs, whic
 "It fitted when it was sent" fails on races. In `position-limit-race` on the `small` preset, 232 orders had to be rejected and exactly 232 were, yet 80 of them fitted when sent: gateways do not decide in send order. "It fitted when it was answered" errs the same way after any later release. A reject therefore counts as false if no moment between the two justifies it. This lets a slow answer hide behind a wider window, so the rejects that fitted only at first are printed too.
 
 Releasing margin when `cancelled` arrives would excuse a slow cancel path. It is released when the cancel is sent, for the lots that the cancel turns out to remove.
+
+## Speed
+
+A minute at peak is 75 million rows. Times are for 8.3 million rows and the logs of a stopped 27-process cluster, on a shared 32-core machine at a load average of about 20, one run each. About 5 s of each is start-up and the final comparison.
+
+| Version | Time |
+|---|---|
+| One parser, one thread for each of the two checkers | 23.2 s |
+| Blocks of 4 MiB parsed in parallel, and rows checked in 16 partitions by account | 13.6 s |
+| The ideal exchange overlaps the next block, and log entries are compared in bulk | 12.0 s |
+
+Partitions by member were rejected on paper: one member has 40% of the rows, and groups span members. The ideal exchange therefore stays sequential. It is the bottleneck when rejects are many: a full-size run of 12 million rows with 790,000 rejects took 29 s, at a load average of 100.

@@ -53,7 +53,9 @@ A periodic pass leaves a member's marks up to 1 s old. That is harmless for reca
 
 Lots opened at price 0 need no margin, so no check at the gateway bounds a position's later value. A shard cannot refuse a
 fill or a mark, and an exception would stop all three replicas at the same entry for good. Member totals are therefore
-128-bit sums, and only the published figures saturate.
+128-bit sums, and only the published figures saturate. An account whose gross margin exceeds 64 bits counts as needing the
+maximum. `ExtremeValueTest` drives the whole simulated cluster with the largest quantities, lot values, marks, rates, transfers
+and settlements; 60 seeds of 300 requests stopped no group, and four of them run in the build.
 
 ## Do the tests notice?
 

@@ -40,12 +40,6 @@ public final class Holder {
     /** A refill is sized as this multiple of the forecast. */
     private static final int REFILL_DEMAND_FACTOR = 6;
 
-    /** The park timeout is at least this many mean refill times. */
-    private static final int TIMEOUT_REFILL_COUNT = 4;
-
-    /** With 4, a slow network caused rejects at 95% utilization (journal/allocation-policy.md). */
-    private static final int OVERDUE_REFILL_COUNT = 8;
-
     /** Keeps the sum of all queued claims within a {@code long}. */
     private static final long MAX_QUEUED_CLAIM = 1L << 44;
 
@@ -67,9 +61,10 @@ public final class Holder {
     private final List<Slice> slices = new ArrayList<>();
     private final Queue<Slice> dirtySlices = new ArrayDeque<>();
     private final ParkedClaims parkedClaims = new ParkedClaims();
+    private final RefillTime refillTime = new RefillTime();
     private int epoch;
     private long requestCount;
-    private long meanRefillTimeNs;
+
     private long nowNs;
     private long demandWindow;
     private int forecastWindowCount;
@@ -92,7 +87,7 @@ public final class Holder {
     public void beginEntry(long nowNs) {
         this.nowNs = nowNs;
         demandWindow = nowNs / DEMAND_WINDOW_NS;
-        forecastWindowCount = SAFETY_WINDOW_COUNT + (int) (meanRefillTimeNs / DEMAND_WINDOW_NS);
+        forecastWindowCount = SAFETY_WINDOW_COUNT + (int) (refillTime.getMeanNs() / DEMAND_WINDOW_NS);
     }
 
     /** Returns the slice of {@code resource}, deriving its opening amount on first use. */
@@ -228,10 +223,8 @@ public final class Holder {
         } while (!dirtySlices.isEmpty());
     }
 
-    /** Returns the policy's timeout, extended while refills are so slow that a sweep, which takes two, could exceed it. */
     public long getParkTimeoutNs() {
-        return Math.max(
-                policy.parkTimeoutNs(), TIMEOUT_REFILL_COUNT * Math.min(meanRefillTimeNs, policy.parkTimeoutNs()));
+        return refillTime.extendTimeoutNs(policy.parkTimeoutNs());
     }
 
     public long getNextDeadlineNs() {
@@ -271,7 +264,7 @@ public final class Holder {
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(epoch);
         output.writeLong(requestCount);
-        output.writeLong(meanRefillTimeNs);
+        refillTime.writeSnapshot(output);
         output.writeInt(slices.size());
         for (Slice slice : slices) {
             slice.writeSnapshot(output);
@@ -283,7 +276,7 @@ public final class Holder {
     public void readSnapshot(DataInput input) throws IOException {
         epoch = input.readInt();
         requestCount = input.readLong();
-        meanRefillTimeNs = input.readLong();
+        refillTime.readSnapshot(input);
         Invariant.check(slices.isEmpty(), "no slice handle exists before the snapshot is read");
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             addSlice(Slice.readSnapshot(input));
@@ -358,12 +351,7 @@ public final class Holder {
 
     private boolean isDenied(Slice slice, long amount, long arrivalNs) {
         return amount >= slice.denialThreshold
-                || (slice.exceedsShortageBound(amount, arrivalNs) && isOverdue(arrivalNs));
-    }
-
-    /** Returns whether a claim has waited for the cancels that were sent before it, whose credit takes a few refills. */
-    private boolean isOverdue(long arrivalNs) {
-        return nowNs - arrivalNs >= Rebalancer.BUSY_DURATION_NS + OVERDUE_REFILL_COUNT * meanRefillTimeNs;
+                || (slice.exceedsShortageBound(amount, arrivalNs) && refillTime.isOverdue(nowNs - arrivalNs));
     }
 
     private void grantParkedClaims(Slice slice) {
@@ -406,7 +394,7 @@ public final class Holder {
         if (!isDue) {
             return;
         }
-        if (!claims.isEmpty() && isOverdue(claims.get(0).arrivalNs)) {
+        if (!claims.isEmpty() && refillTime.isOverdue(nowNs - claims.get(0).arrivalNs)) {
             // Empties the pool if the queue needs that much. The sweep that follows makes the ledger's bound tight.
             requiredAmount = SaturatingMath.add(requiredAmount, slice.queuedAmount);
         }
@@ -444,8 +432,7 @@ public final class Holder {
 
     private void completeRequest(Slice slice) {
         if (slice.requestTimeNs != Slice.NO_REQUEST) {
-            long refillTimeNs = Math.min(nowNs - slice.requestTimeNs, AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS);
-            meanRefillTimeNs += (refillTimeNs - meanRefillTimeNs) / 4;
+            refillTime.addSample(nowNs - slice.requestTimeNs);
             slice.requestTimeNs = Slice.NO_REQUEST;
         }
     }

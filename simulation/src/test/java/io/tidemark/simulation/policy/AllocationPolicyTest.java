@@ -43,7 +43,8 @@ class AllocationPolicyTest {
                 .extracting(AccountEvent::reason)
                 .hasSizeGreaterThan(500)
                 .containsOnly(Reason.INSUFFICIENT_FUNDS);
-        assertThat(trial.getAnswerLatency(100)).isLessThan(Duration.ofMillis(300));
+        // A growing queue reaches 500 ms, the shortest lifetime of a quote.
+        assertThat(trial.getAnswerLatency(100)).isLessThan(Duration.ofMillis(400));
     }
 
     @Test
