@@ -93,14 +93,7 @@ final class FaultRun implements AutoCloseable {
     /** Copies the disks of running nodes as a snapshot of their volumes would. */
     void saveDisks(List<NodeConfig> nodes) throws Exception {
         cluster.sendSignal("STOP", nodes);
-        copyDisks(nodes);
-        cluster.sendSignal("CONT", nodes);
-    }
-
-    void copyDisks(List<NodeConfig> nodes) throws IOException {
-        for (NodeConfig node : nodes) {
-            Disks.replaceWithCopy(node.dataDirectory(), directory.resolve(node.name()));
-        }
+        for (NodeConfig node : nodes) { Disks.replaceWithCopy(node.dataDirectory(), directory.resolve(node.name())); } cluster.sendSignal("CONT", nodes);
     }
 
     void restoreDisks(List<NodeConfig> nodes) throws IOException {

@@ -84,11 +84,13 @@ class FaultTest {
         run.tradeThroughFault(fault, selectReplicas(group -> 1));
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"DELETED_DISK", "OLD_DISK", "DAMAGED_DISK", "FULL_DISK"})
-    void replicaWithAFailedDiskIsRebuiltAndThenCompletesAMajority(Fault fault) throws Exception {
-        List<NodeConfig> rebuiltNodes = selectReplicas(group -> group % 2);
-        run.tradeThroughFault(fault, rebuiltNodes);
+    /** Each group gets another fault, because starting a process is the slowest step. */
+@Test void replicasWithFailedDisksAreRebuiltAndThenCompleteAMajority() throws Exception {
+List<Fault> faults = List.of(Fault.OLD_DISK, Fault.DAMAGED_DISK, Fault.FULL_DISK, Fault.DAMAGED_DISK, Fault.DELETED_DISK);
+List<NodeConfig> rebuiltNodes = selectReplicas(group -> group % 2);
+for (NodeConfig node : rebuiltNodes) { faults.get(node.getGroup()).injectFault(run, List.of(node)); }
+run.awaitProgress();
+run.cluster.commands.startMissingNodes();
 
         List<NodeConfig> otherNodes = new ArrayList<>();
         for (NodeConfig rebuilt : rebuiltNodes) {
@@ -181,9 +183,7 @@ class FaultTest {
     void backupRestoresEveryOrderAndBalance() throws Exception {
         List<NodeConfig> nodes = run.cluster.listNodes();
         String figures = run.awaitIdleFigures();
-        run.cluster.commands.runCommand("cluster", "stop").assertSuccess();
-        run.copyDisks(nodes);
-        run.cluster.commands.startMissingNodes();
+        run.saveDisks(nodes);
         try (var operator = OperatorClient.connect(run.cluster.commands.createOperatorConfig())) {
             assertThat(operator.depositFunds(TightExchange.FLOODER, 1, BigDecimal.ONE)
                             .get())
