@@ -103,7 +103,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 return deadlineNs;
             }
             long nowNs = environment.clock().nanoTime();
-            deadlineNs = Math.min(deadlineNs, channels.poll(nowNs));
+            deadlineNs = Math.min(deadlineNs, channels.poll(nowNs, log.getNetworkCommitTimeNs()));
             if (!appender.tryAppendEntry(nowNs, channels)) {
                 return Math.min(deadlineNs, appender.getDeadlineNs());
             }

@@ -66,7 +66,8 @@ final class ChannelLink {
     }
 
     /** Sends what is due and returns the next deadline. */
-    long poll(long nowNs) {
+    long poll(long nowNs, long flushIntervalNs) {
+        sender.setFlushIntervalNs(flushIntervalNs);
         sender.updateResponsiveness(nowNs);
         if (sender.getMonitor().pollProbe(nowNs) || isBroadcastDue) {
             isBroadcastDue = false;

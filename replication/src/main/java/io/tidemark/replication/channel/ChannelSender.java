@@ -13,6 +13,7 @@ final class ChannelSender {
     private long ackPosition;
     private long loggedAckPosition;
     private boolean isStallLogged;
+    private long flushIntervalNs;
     private long nextFlushNs = Long.MIN_VALUE;
 
     ChannelSender(int destinationGroup, LeaderContext context) {
@@ -36,6 +37,10 @@ final class ChannelSender {
 
     boolean hasUnacknowledgedMessages() {
         return ackPosition < backlog.getEndPosition();
+    }
+
+    void setFlushIntervalNs(long flushIntervalNs) {
+        this.flushIntervalNs = flushIntervalNs;
     }
 
     void onAck(long position) {
@@ -90,7 +95,8 @@ final class ChannelSender {
     void onPayloadSent(int length, long nowNs) {
         nextPosition += length;
         if (nextPosition == backlog.getEndPosition()) {
-            nextFlushNs = nowNs + context.config().minFlushIntervalNs();
+            // A quiet channel may send a second packet at once, so that a credit request does not wait behind a lease.
+            nextFlushNs = Math.max(Math.min(nextFlushNs, nowNs) + flushIntervalNs, nowNs);
         }
     }
 

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ChannelTransport implements Network.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChannelTransport.class);
+    private static final long MAX_ADAPTIVE_FLUSH_INTERVAL_NS = 10_000_000;
 
     private final int localGroup;
     private final ChannelConfig config;
@@ -74,17 +75,24 @@ public final class ChannelTransport implements Network.Listener {
         Arrays.fill(links, null);
     }
 
-    /** Sends what is due and returns the next deadline. */
-    public long poll(long nowNs) {
+    /**
+     * Sends what is due and returns the next deadline.
+     *
+     * @param commitTimeNs a busy channel sends one packet in this time. It rises when packets queue, so the channels yield
+     *     to the log (journal/packet-rate.md)
+     */
+    public long poll(long nowNs, long commitTimeNs) {
         LeaderContext leader = context;
         if (leader == null) {
             return Long.MAX_VALUE;
         }
         pollLoopback(leader);
+        long flushIntervalNs =
+                Math.max(config.minFlushIntervalNs(), Math.min(commitTimeNs, MAX_ADAPTIVE_FLUSH_INTERVAL_NS));
         long deadlineNs = Long.MAX_VALUE;
         for (int group = 0; group < links.length; group++) {
             if (links[group] != null || (group != localGroup && isInUse(group, leader.state()))) {
-                deadlineNs = Math.min(deadlineNs, getOrCreateLink(group, leader).poll(nowNs));
+                deadlineNs = Math.min(deadlineNs, getOrCreateLink(group, leader).poll(nowNs, flushIntervalNs));
             }
         }
         return deadlineNs;

@@ -54,6 +54,11 @@ public interface ReplicatedLog extends Network.Listener {
         return false;
     }
 
+    /** Returns a leader's smoothed commit latency where a network hop outlasts a sync, and otherwise 0. */
+    default long getNetworkCommitTimeNs() {
+        return 0;
+    }
+
     long getCommitIndex();
 
     /** Starts to transfer leadership to the most up-to-date follower. Does nothing unless this replica leads. */

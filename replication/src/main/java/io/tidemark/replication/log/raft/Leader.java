@@ -42,6 +42,10 @@ final class Leader {
         return Math.max(pipeline.getNextAppendTimeNs(), isDraining(nowNs) ? handoverDeadlineNs : Long.MIN_VALUE);
     }
 
+    long getNetworkCommitTimeNs() {
+        return pipeline.getNetworkCommitTimeNs();
+    }
+
     void appendEntry(DirectBuffer payload, int offset, int length, long nowNs) {
         pipeline.appendEntry(payload, offset, length, nowNs);
     }

@@ -48,6 +48,10 @@ final class Pipeline {
         return lastAppendNs;
     }
 
+    long getNetworkCommitTimeNs() {
+        return timer.isHopSlowerThanSync() ? timer.getMeanLatencyNs() : 0;
+    }
+
     ReplicationStream getPrimary() {
         return primary;
     }

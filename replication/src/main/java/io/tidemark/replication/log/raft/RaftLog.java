@@ -126,6 +126,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public long getNetworkCommitTimeNs() {
+        return leader == null ? 0 : leader.getNetworkCommitTimeNs();
+    }
+
+    @Override
     public long getCommitIndex() {
         return context.getCommitIndex();
     }
