@@ -9,6 +9,7 @@ import io.tidemark.protocol.wire.MarkDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,6 +22,7 @@ final class EngineFeeds {
     private final PositionLimits limits;
     private final long[] fillCounts;
     private final long[] markCounts;
+    private final BitSet filledMembers = new BitSet();
 
     EngineFeeds(Shard shard, Members members, Corrector corrector, FundsMonitor monitor, PositionLimits limits) {
         this.shard = shard;
@@ -46,8 +48,17 @@ final class EngineFeeds {
                     pool, referenceData.getAccountGateway(fill.account()), fill.epoch(), fill.frozenAmount());
             shard.lender.settle(pool, engineGroup, 0, fill.topUpAmount());
             corrector.applyFill(member, fill);
-            monitor.onFiguresChanged(member);
+            filledMembers.set(member.index);
         }
+    }
+
+    /** Updates the figures and pools of the members with new fills. Must precede any use of those. */
+    void publishFills() {
+        members.recomputeFilledAccounts();
+        for (int index = filledMembers.nextSetBit(0); index >= 0; index = filledMembers.nextSetBit(index + 1)) {
+            monitor.onFiguresChanged(members.getMember(index));
+        }
+        filledMembers.clear();
     }
 
     void onMark(int engineGroup, MarkDecoder mark) {

@@ -109,6 +109,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     /** Applies a {@code LoggedTransfer} or a {@code LoggedCommand}, as {@code AdminCodec} encodes them. */
     @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
+        feeds.publishFills();
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case LoggedTransferDecoder.TEMPLATE_ID ->
@@ -136,6 +137,14 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             }
             case LeaseRequestDecoder.TEMPLATE_ID ->
                 leases.onLeaseRequest(sourceGroup, Messages.wrapDecoder(leaseRequestDecoder, buffer, offset));
+            default -> onRareMessage(sourceGroup, buffer, offset);
+        }
+    }
+
+    /** Unlike the frequent messages, these may read a requirement. */
+    private void onRareMessage(int sourceGroup, DirectBuffer buffer, int offset) {
+        feeds.publishFills();
+        switch (Messages.getTemplateId(buffer, offset)) {
             case BarrierDecoder.TEMPLATE_ID ->
                 leases.onBarrier(
                         shard.layout.getIndexInRole(sourceGroup),
@@ -151,6 +160,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     /** Losses and margin are recorded before withdrawals are decided, and both before anything is granted. */
     @Override
     public void endEntry() {
+        feeds.publishFills();
         leases.endEntry();
         corrector.runSlice(monitor::onFiguresChanged);
         settlement.settleIfReady();

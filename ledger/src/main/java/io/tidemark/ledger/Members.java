@@ -10,16 +10,21 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The members that a shard owns, and their positions. */
 final class Members {
+    private static final long NO_VERSION = -1;
+
     private final Shard shard;
     private final Marks marks;
     private final List<MemberState> members = new ArrayList<>();
@@ -28,6 +33,16 @@ final class Members {
 
     /** The sums over each member's accounts, stored under the member's index. */
     private PositionStore memberPositions = new PositionStore();
+
+    /** By account, a cache of its last computed requirement and of the version of the valuation that it used. */
+    private final LongArrayList requirements = new LongArrayList();
+
+    private final LongArrayList requirementVersions = new LongArrayList();
+
+    /** The accounts with fills that their member's requirement does not reflect yet. Empty between entries. */
+    private final IntArrayList filledAccounts = new IntArrayList();
+
+    private final BitSet isFilled = new BitSet();
 
     private int knownMemberCount;
     private int knownAccountCount;
@@ -55,6 +70,8 @@ final class Members {
             }
         }
         for (; knownAccountCount < referenceData.getAccountCount(); knownAccountCount++) {
+            requirements.addLong(0);
+            requirementVersions.addLong(NO_VERSION);
             MemberState member = findMember(referenceData.getAccountMember(knownAccountCount));
             if (member != null) {
                 member.accounts.addInt(knownAccountCount);
@@ -85,20 +102,41 @@ final class Members {
         return memberPositions;
     }
 
-    /** Updates the positions, and the member's profit and requirement at its current valuation. */
+    /** Updates the positions and the member's profit. Its requirement follows in {@link #recomputeFilledAccounts}. */
     void applyFill(MemberState member, FillReportDecoder fill) {
         int account = fill.account();
         int contract = fill.contract();
         boolean isLong = isLongSide(fill);
         long lots = getPositionChange(fill);
-        member.requirement.addProduct(-1, member.valuation.computeRequirement(accountPositions, account));
+        if (!isFilled.get(account)) {
+            isFilled.set(account);
+            filledAccounts.addInt(account);
+            if (requirementVersions.getLong(account) != member.valuation.version) {
+                cacheRequirement(member, account);
+            }
+        }
         accountPositions.addLots(account, contract, isLong, lots);
         memberPositions.addLots(member.index, contract, isLong, lots);
-        member.requirement.addProduct(1, member.valuation.computeRequirement(accountPositions, account));
         long gainPerLongLot = member.valuation.getLotValue(contract)
                 - shard.getReferenceData().computeLotValue(contract, fill.price());
         member.profit.addProduct(isLong ? lots : -lots, gainPerLongLot);
         member.fillCount++;
+    }
+
+    /**
+     * Brings the members' requirements up to date with their fills. A market maker's account takes microseconds to compute,
+     * so this is done once for all fills of an entry (journal/scale-out.md).
+     */
+    void recomputeFilledAccounts() {
+        for (int i = 0; i < filledAccounts.size(); i++) {
+            int account = filledAccounts.getInt(i);
+            MemberState member = getMember(shard.getReferenceData().getAccountMember(account));
+            member.requirement.addProduct(-1, requirements.getLong(account));
+            cacheRequirement(member, account);
+            member.requirement.addProduct(1, requirements.getLong(account));
+        }
+        filledAccounts.clear();
+        isFilled.clear();
     }
 
     /** Adds to {@code sum} what the member's positions gain when the marks move from {@code from} to {@code to}. */
@@ -147,6 +185,11 @@ final class Members {
         for (MemberState member : members) {
             member.readSnapshot(input, shard.getReferenceData(), readVersions);
         }
+    }
+
+    private void cacheRequirement(MemberState member, int account) {
+        requirements.setLong(account, member.valuation.computeRequirement(accountPositions, account));
+        requirementVersions.setLong(account, member.valuation.version);
     }
 
     private void addCarriedPositions(MemberState member, int account) {
