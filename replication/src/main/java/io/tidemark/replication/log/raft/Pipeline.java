@@ -17,8 +17,6 @@ import org.agrona.DirectBuffer;
  * two copies, and answers clients without the hop back to the leader (journal/follower-answers.md).
  */
 final class Pipeline {
-    /** Experiment: entries wait for the leader's sync, and share one packet with its report. */
-    private static final boolean SYNCS_BEFORE_SENDING = Boolean.getBoolean("tidemark.syncBeforeSending");
 
     private final RaftContext context;
     private final SegmentStore log;
@@ -120,13 +118,9 @@ final class Pipeline {
     long replicateEntries(int snapshotFollower, long nowNs) {
         log.startSync();
         boolean reportsSyncs = context.config.allowsEarlyCommit() && timer.isHopSlowerThanSync();
-        boolean isHeld = SYNCS_BEFORE_SENDING && reportsSyncs && log.isSyncing();
-        if (!isHeld) {
-            primary.releaseEntries();
-        }
+        primary.releaseEntries();
         long overdueNs = timer.getOverdueTimeNs(Math.min(log.getSyncedIndex(), primary.getCountedIndex()) + 1);
-        if (nowNs >= overdueNs || (!context.config.isStandbyLazy() && !isHeld)) {
-            primary.releaseEntries();
+        if (nowNs >= overdueNs || !context.config.isStandbyLazy()) {
             standby.releaseEntries();
             overdueNs = Long.MAX_VALUE;
         }
