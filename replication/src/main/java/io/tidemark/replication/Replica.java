@@ -64,6 +64,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         channels.openChannel(group);
     }
 
+    /** Makes messages to {@code group} share packets where the network is slow, by waiting for up to one commit latency. */
+    public void paceChannel(int group) {
+        channels.paceChannel(group);
+    }
+
     /**
      * Copies a command of at most {@link #MAX_COMMAND_LENGTH} bytes into a coming entry. Commands are applied in the
      * order submitted; any suffix of them may be lost with the leadership.

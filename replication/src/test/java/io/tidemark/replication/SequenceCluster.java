@@ -9,6 +9,7 @@ import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** A running simulated cluster of {@link SequenceMachine}s. */
@@ -24,13 +25,14 @@ final class SequenceCluster {
                 .setRetentionBytes(1 << 20)
                 .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
                 .build());
-        simulation = new SimulatedCluster<>(
-                seed,
-                GROUP_COUNT,
-                (node, environment) -> new Replica<>(
-                        configure.apply(ReplicaConfig.createDefault(node, GROUP_COUNT, logFactory)),
-                        SequenceMachine::new,
-                        environment));
+        simulation = new SimulatedCluster<>(seed, GROUP_COUNT, (node, environment) -> {
+            var replica = new Replica<>(
+                    configure.apply(ReplicaConfig.createDefault(node, GROUP_COUNT, logFactory)),
+                    SequenceMachine::new,
+                    environment);
+            IntStream.range(0, GROUP_COUNT).forEach(replica::paceChannel);
+            return replica;
+        });
         simulation.startStoppedNodes();
         runForMs(3000);
     }

@@ -65,9 +65,9 @@ final class ChannelLink {
         sender.logDeferredAck();
     }
 
-    /** Sends what is due and returns the next deadline. */
-    long poll(long nowNs, long flushIntervalNs) {
-        sender.setFlushIntervalNs(flushIntervalNs);
+    /** Sends what is due and returns the next deadline. Messages behind a packet sent now wait for {@code nextRoundNs}. */
+    long poll(long nowNs, long nextRoundNs) {
+        sender.setNextRoundNs(nextRoundNs);
         sender.updateResponsiveness(nowNs);
         if (sender.getMonitor().pollProbe(nowNs) || isBroadcastDue) {
             isBroadcastDue = false;

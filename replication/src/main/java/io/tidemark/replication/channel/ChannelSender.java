@@ -13,7 +13,7 @@ final class ChannelSender {
     private long ackPosition;
     private long loggedAckPosition;
     private boolean isStallLogged;
-    private long flushIntervalNs;
+    private long nextRoundNs;
     private long nextFlushNs = Long.MIN_VALUE;
 
     ChannelSender(int destinationGroup, LeaderContext context) {
@@ -39,8 +39,8 @@ final class ChannelSender {
         return ackPosition < backlog.getEndPosition();
     }
 
-    void setFlushIntervalNs(long flushIntervalNs) {
-        this.flushIntervalNs = flushIntervalNs;
+    void setNextRoundNs(long nextRoundNs) {
+        this.nextRoundNs = nextRoundNs;
     }
 
     void onAck(long position) {
@@ -95,8 +95,7 @@ final class ChannelSender {
     void onPayloadSent(int length, long nowNs) {
         nextPosition += length;
         if (nextPosition == backlog.getEndPosition()) {
-            // A quiet channel may send a second packet at once, so that a credit request does not wait behind a lease.
-            nextFlushNs = Math.max(Math.min(nextFlushNs, nowNs) + flushIntervalNs, nowNs);
+            nextFlushNs = Math.max(nowNs + context.config().minFlushIntervalNs(), nextRoundNs);
         }
     }
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ChannelTransport implements Network.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChannelTransport.class);
-    private static final long MAX_ADAPTIVE_FLUSH_INTERVAL_NS = 10_000_000;
+    private static final long MAX_ROUND_INTERVAL_NS = 10_000_000;
 
     private final int localGroup;
     private final ChannelConfig config;
@@ -27,10 +27,12 @@ public final class ChannelTransport implements Network.Listener {
     private final ChannelCounters counters = new ChannelCounters();
     private final ChannelPacket receivedPacket = new ChannelPacket();
     private final boolean[] opened;
+    private final boolean[] paced;
     private final @Nullable PeerLeader[] peerLeaders;
     private final @Nullable ChannelLink[] links;
     private @Nullable LeaderContext context;
     private long loopbackPosition;
+    private long nextRoundNs = Long.MIN_VALUE;
 
     /** {@code onUnsentAcknowledged} receives a group that acknowledges more than this leader's log has sent to it. */
     public ChannelTransport(
@@ -40,6 +42,7 @@ public final class ChannelTransport implements Network.Listener {
         this.config = config;
         this.network = network;
         opened = new boolean[groupCount];
+        paced = new boolean[groupCount];
         peerLeaders = new PeerLeader[groupCount];
         links = new ChannelLink[groupCount];
     }
@@ -64,6 +67,11 @@ public final class ChannelTransport implements Network.Listener {
         opened[group] = true;
     }
 
+    /** Limits the channel to {@code group} to one partly filled packet in each round of {@link #poll}. */
+    public void paceChannel(int group) {
+        paced[group] = true;
+    }
+
     /** Starts sending and receiving. {@code state} must include every entry of the earlier terms. */
     public void startLeading(long term, ChannelState state, ChannelInput input) {
         context = new LeaderContext(term, config, state, input, network, ChannelPacket.allocate(), counters);
@@ -78,7 +86,7 @@ public final class ChannelTransport implements Network.Listener {
     /**
      * Sends what is due and returns the next deadline.
      *
-     * @param commitTimeNs a busy channel sends one packet in this time. It rises when packets queue, so the channels yield
+     * @param commitTimeNs the length of a round. It rises when packets queue, so that the paced channels yield
      *     to the log (journal/packet-rate.md)
      */
     public long poll(long nowNs, long commitTimeNs) {
@@ -87,12 +95,14 @@ public final class ChannelTransport implements Network.Listener {
             return Long.MAX_VALUE;
         }
         pollLoopback(leader);
-        long flushIntervalNs =
-                Math.max(config.minFlushIntervalNs(), Math.min(commitTimeNs, MAX_ADAPTIVE_FLUSH_INTERVAL_NS));
+        if (nowNs >= nextRoundNs) {
+            nextRoundNs = nowNs + Math.min(commitTimeNs, MAX_ROUND_INTERVAL_NS);
+        }
         long deadlineNs = Long.MAX_VALUE;
         for (int group = 0; group < links.length; group++) {
             if (links[group] != null || (group != localGroup && isInUse(group, leader.state()))) {
-                deadlineNs = Math.min(deadlineNs, getOrCreateLink(group, leader).poll(nowNs, flushIntervalNs));
+                deadlineNs = Math.min(
+                        deadlineNs, getOrCreateLink(group, leader).poll(nowNs, paced[group] ? nextRoundNs : nowNs));
             }
         }
         return deadlineNs;

@@ -50,14 +50,10 @@ public interface ReplicatedLog extends Network.Listener {
     boolean isRecovering();
 
     /** Returns whether this replica is a follower that learns of commits before its leader. */
-    default boolean commitsEarly() {
-        return false;
-    }
+    boolean commitsEarly();
 
     /** Returns a leader's smoothed commit latency where a network hop outlasts a sync, and otherwise 0. */
-    default long getNetworkCommitTimeNs() {
-        return 0;
-    }
+    long getNetworkCommitTimeNs();
 
     long getCommitIndex();
 

@@ -4,6 +4,7 @@ import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Outbox;
@@ -38,6 +39,10 @@ public record ServiceContext(
         for (int group = 0; group < layout.getGroupCount(); group++) {
             if (layout.getRole(group) != layout.getRole(getGroup())) {
                 replica.openChannel(group);
+            }
+            // Credit moves between gateways and shards while orders wait for it, so those channels are not paced.
+            if (layout.getRole(group) == Role.ENGINE || layout.getRole(getGroup()) == Role.ENGINE) {
+                replica.paceChannel(group);
             }
         }
         return replica;
