@@ -112,7 +112,7 @@ final class Matcher {
     /** Asks the ledger for what the live orders lack at the current margin rates, since a resting order cannot wait. */
     void anticipateTopUps() {
         for (Order order : orders.selectOrders(candidate -> computeRestingTopUp(candidate) > 0)) {
-            holder.anticipate(getFundsSlice(order), computeRestingTopUp(order));
+            holder.addExpectedDemand(getFundsSlice(order), computeRestingTopUp(order));
         }
     }
 
@@ -175,7 +175,7 @@ final class Matcher {
             // wait, because that would hold up the book.
             long makerTopUp = computeTopUp(maker, quantity, lotMargin);
             if (makerTopUp > 0 && !holder.tryTake(getFundsSlice(maker), makerTopUp)) {
-                holder.anticipate(getFundsSlice(maker), makerTopUp);
+                holder.addExpectedDemand(getFundsSlice(maker), makerTopUp);
                 cancel(maker, Reason.CREDIT_UNAVAILABLE);
             } else {
                 pinnedCredit -= takerTopUp;

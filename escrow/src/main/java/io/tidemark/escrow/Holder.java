@@ -142,6 +142,11 @@ public final class Holder {
      */
     public void anticipate(Slice slice, long amount) {
         slice.queuedAmount += Math.min(amount, MAX_QUEUED_CLAIM);
+        addExpectedDemand(slice, amount);
+    }
+
+    /** Asks for a refill unless the slice covers {@code amount} on top of its recent demand. */
+    public void addExpectedDemand(Slice slice, long amount) {
         slice.addDemand(amount, demandWindow);
         if (slice.netDemand > slice.idle && slice.denialThreshold == Slice.NO_DENIAL) {
             slice.refillCeiling = Long.MAX_VALUE;
