@@ -40,14 +40,8 @@ final class Valuation {
         return calculator.getLotValue(contract);
     }
 
-    /** Returns the account's requirement in cents, or {@code Long.MAX_VALUE} if its gross margin exceeds that. */
     long computeRequirement(PositionStore positions, int account) {
-        try {
-            return calculator.computeRequirement(positions, account);
-        } catch (ArithmeticException overflow) {
-            // Lots opened near price 0 can need any margin later. The member is in a margin call either way.
-            return Long.MAX_VALUE;
-        }
+        return calculator.computeRequirement(positions, account);
     }
 
     /** Writes the version, and the contents unless {@code writtenVersions} shows that the snapshot has them. */

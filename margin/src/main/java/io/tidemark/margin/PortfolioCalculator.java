@@ -146,7 +146,7 @@ public final class PortfolioCalculator {
         return Math.subtractExact(computeValue(positions, account), positions.getCost(account));
     }
 
-    /** Returns the account's portfolio requirement in cents. */
+    /** Returns the account's portfolio requirement in cents, or {@code Long.MAX_VALUE} if a term exceeds that. */
     public long computeRequirement(PositionStore positions, int account) {
         try {
             long grossCents = accumulateExposures(positions, account);
@@ -164,6 +164,9 @@ public final class PortfolioCalculator {
                 selectCandidateSpreads(product);
             }
             return Math.min(Math.addExact(scanCents - consumeCandidateSpreads(), calendarCents), grossCents);
+        } catch (ArithmeticException overflow) {
+            // Lots opened near price 0 can need any margin later. The member is in a margin call either way.
+            return Long.MAX_VALUE;
         } finally {
             while (heldProductCount > 0) {
                 exposures[heldProducts[--heldProductCount]].clear();

@@ -96,7 +96,7 @@ class PortfolioCalculatorTest {
     }
 
     @Test
-    void overflowThrowsAndLeavesTheCalculatorUsable() {
+    void overflowSaturatesAndLeavesTheCalculatorUsable() {
         ReferenceData data = ReferenceData.builder()
                 .addProduct("P", "0", "0", 10, 10)
                 .addContract("A", "P", 0, "1", "1", "1", "1", "1", "1000000", 1)
@@ -108,7 +108,7 @@ class PortfolioCalculatorTest {
         store.addLots(0, 1, true, Bounds.MAX_POSITION_LIMIT);
         store.addLots(1, 0, true, 1);
 
-        assertThatThrownBy(() -> calculator.computeRequirement(store, 0)).isInstanceOf(ArithmeticException.class);
+        assertThat(calculator.computeRequirement(store, 0)).isEqualTo(Long.MAX_VALUE);
         assertThat(calculator.computeRequirement(store, 1)).isEqualTo(Money.parse("1000000"));
     }
 
