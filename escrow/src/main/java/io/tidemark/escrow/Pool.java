@@ -160,11 +160,15 @@ public final class Pool {
         return Math.max(0, bound);
     }
 
-    /** Like {@link #getAvailableBound}, without {@code loan} and the holders that are using their credit themselves. */
+    /** Like {@link #getAvailableBound}, without {@code loan}. Of a recent grant, only the surplus counts as idle. */
     long getUncontendedBound(Loan loan, long nowNs) {
         long bound = getAvailableBound();
         for (Loan other : loans) {
-            bound -= other == loan || nowNs < other.busyUntilNs ? other.getRecoverable() : 0;
+            if (other == loan) {
+                bound -= other.getRecoverable();
+            } else if (nowNs < other.busyUntilNs) {
+                bound -= Math.max(0, other.getRecoverable() - other.grantSurplus);
+            }
         }
         return Math.max(0, bound);
     }

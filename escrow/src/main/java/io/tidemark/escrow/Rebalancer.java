@@ -106,6 +106,7 @@ final class Rebalancer {
         long amount = required + Math.max(0, level - request.idleAmount());
         pool.claimSize = request.smallestClaim();
         loan.busyUntilNs = nowNs + BUSY_DURATION_NS;
+        loan.grantSurplus = amount - required + request.idleAmount();
         if (nowNs < pool.exhaustedUntilNs) {
             // The holder uses what it can at once. The rest counts as available until it answers.
             loan.idleLimit = SaturatingMath.add(loan.idleLimit, amount);
