@@ -91,6 +91,7 @@ class MemberClientTest {
         follower.offerEvents();
         assertThat(follower.expectMessage(new SubscribeDecoder()).position()).isEqualTo(FIRST_POSITION);
 
+        follower.sendBatch(encodeFollowerBatch(1, 50), 2);
         follower.sendBatch(encodeFollowerBatch(0, 50), 1, 2);
         expectSequences(1, 2);
         leader.sendEvent(45, event -> event.sequence(1));

@@ -148,6 +148,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return log.commitsEarly();
     }
 
+    /** Returns whether this follower has applied entries beyond the commit index that its leader last sent. */
+    public boolean isAheadOfLeader() {
+        return log.isAheadOfLeader();
+    }
+
     /** Starts a planned transfer of leadership. Does nothing unless this node leads. */
     public void startHandover() {
         log.startHandover();

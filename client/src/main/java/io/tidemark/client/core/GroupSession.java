@@ -166,7 +166,10 @@ final class GroupSession implements LeaderTracker.Listener {
         }
     }
 
-    /** Between two sessions the batch is dropped, so that the next session starts exactly at {@code eventCount}. */
+    /**
+     * Drops a batch that overtakes events which its follower left to the leader. It also drops one between two sessions, so
+     * that the next session starts exactly at {@code eventCount}.
+     */
     @Override
     public void onFollowerBatch(UnsafeBuffer buffer, int offset, int length) {
         long eventIndex = Messages.wrapDecoder(followerBatch, buffer, offset).eventIndex();

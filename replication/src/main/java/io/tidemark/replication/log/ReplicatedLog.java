@@ -52,6 +52,9 @@ public interface ReplicatedLog extends Network.Listener {
     /** Returns whether this replica is a follower that learns of commits before its leader. */
     boolean commitsEarly();
 
+    /** Returns whether this follower has applied entries beyond the commit index that its leader last sent. */
+    boolean isAheadOfLeader();
+
     /** Returns a leader's smoothed commit latency where a network hop outlasts a sync, and otherwise 0. */
     long getNetworkCommitTimeNs();
 

@@ -62,7 +62,7 @@ final class FollowerFeed implements Poller, FrameSink {
         return output.canSend();
     }
 
-    /** Sends the events of an {@code EventBatch} as a {@code FollowerBatch}. */
+    /** Sends the events of an {@code EventBatch} as a {@code FollowerBatch}, unless the leader already has. */
     @Override
     public boolean send(DirectBuffer buffer, int offset, int length) {
         int eventsLength = length - Messages.getFixedLength(buffer, offset);
@@ -70,6 +70,6 @@ final class FollowerFeed implements Poller, FrameSink {
                 .eventIndex(eventIndex);
         frame.putBytes(HEADER_LENGTH, buffer, offset + length - eventsLength, eventsLength);
         eventIndex += eventsLength / EventRing.EVENT_LENGTH;
-        return output.send(frame, 0, HEADER_LENGTH + eventsLength);
+        return !service.getReplica().isAheadOfLeader() || output.send(frame, 0, HEADER_LENGTH + eventsLength);
     }
 }

@@ -26,6 +26,7 @@ final class Follower {
     private boolean receivesSyncReports;
     private long termFirstIndex = Long.MAX_VALUE;
     private long leaderSyncedIndex;
+    private long leaderCommitIndex;
 
     /**
      * Starts to follow {@code leader}.
@@ -70,6 +71,7 @@ final class Follower {
         // unsynced entries still answers once per heartbeat interval.
         isResponseDue |= recordsLength == 0 || (nowNs >= nextResponseNs && acknowledgedIndex < matchIndex);
         streamId = append.streamId();
+        leaderCommitIndex = append.commitIndex();
         receivesSyncReports = append.flags().reportsSyncs();
         matchIndex = Math.max(matchIndex, Math.max(append.previousIndex(), context.getCommitIndex()));
         records.copyFrom(append.buffer(), append.limit(), recordsLength);
@@ -85,6 +87,10 @@ final class Follower {
     void onLeaderSynced(LeaderSyncedDecoder report) {
         termFirstIndex = report.firstIndex();
         leaderSyncedIndex = report.syncedIndex();
+    }
+
+    boolean isAheadOfLeader() {
+        return applier.getAppliedIndex() > leaderCommitIndex;
     }
 
     boolean commitsEarly() {

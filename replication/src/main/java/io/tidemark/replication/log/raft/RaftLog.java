@@ -131,6 +131,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isAheadOfLeader() {
+        return follower != null && follower.isAheadOfLeader();
+    }
+
+    @Override
     public long getCommitIndex() {
         return context.getCommitIndex();
     }
