@@ -93,7 +93,10 @@ final class FaultRun implements AutoCloseable {
     /** Copies the disks of running nodes as a snapshot of their volumes would. */
     void saveDisks(List<NodeConfig> nodes) throws Exception {
         cluster.sendSignal("STOP", nodes);
-        for (NodeConfig node : nodes) { Disks.replaceWithCopy(node.dataDirectory(), directory.resolve(node.name())); } cluster.sendSignal("CONT", nodes);
+        for (NodeConfig node : nodes) {
+            Disks.replaceWithCopy(node.dataDirectory(), directory.resolve(node.name()));
+        }
+        cluster.sendSignal("CONT", nodes);
     }
 
     void restoreDisks(List<NodeConfig> nodes) throws IOException {

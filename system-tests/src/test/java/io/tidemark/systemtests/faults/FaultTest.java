@@ -85,12 +85,16 @@ class FaultTest {
     }
 
     /** Each group gets another fault, because starting a process is the slowest step. */
-@Test void replicasWithFailedDisksAreRebuiltAndThenCompleteAMajority() throws Exception {
-List<Fault> faults = List.of(Fault.OLD_DISK, Fault.DAMAGED_DISK, Fault.FULL_DISK, Fault.DAMAGED_DISK, Fault.DELETED_DISK);
-List<NodeConfig> rebuiltNodes = selectReplicas(group -> group % 2);
-for (NodeConfig node : rebuiltNodes) { faults.get(node.getGroup()).injectFault(run, List.of(node)); }
-run.awaitProgress();
-run.cluster.commands.startMissingNodes();
+    @Test
+    void replicasWithFailedDisksAreRebuiltAndThenCompleteAMajority() throws Exception {
+        List<Fault> faults =
+                List.of(Fault.OLD_DISK, Fault.DAMAGED_DISK, Fault.FULL_DISK, Fault.DAMAGED_DISK, Fault.DELETED_DISK);
+        List<NodeConfig> rebuiltNodes = selectReplicas(group -> group % 2);
+        for (NodeConfig node : rebuiltNodes) {
+            faults.get(node.getGroup()).injectFault(run, List.of(node));
+        }
+        run.awaitProgress();
+        run.cluster.commands.startMissingNodes();
 
         List<NodeConfig> otherNodes = new ArrayList<>();
         for (NodeConfig rebuilt : rebuiltNodes) {

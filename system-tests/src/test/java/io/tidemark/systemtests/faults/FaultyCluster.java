@@ -40,7 +40,8 @@ final class FaultyCluster implements AutoCloseable {
 
     FaultyCluster(Path dataDirectory, Exchange exchange, int shardCount) throws IOException {
         layout = ClusterDirectory.selectLayout(exchange, shardCount);
-        Tuning tuning = Tuning.parse(Map.of("log_retention_kib", Integer.toString(LOG_RETENTION_KIB)));
+        Tuning tuning = Tuning.parse(
+                Map.of("warm_up_cpu_seconds", "0", "log_retention_kib", Integer.toString(LOG_RETENTION_KIB)));
         var plan = new ClusterPlan(
                 layout, List.of(PROXY_HOST), ForkPorts.findFreeRange(layout), /* usesTls= */ false, tuning);
         Path topologyFile =
