@@ -30,6 +30,11 @@ public final class LogReplayer<S extends StateMachine> {
         return state.getStateMachine();
     }
 
+    /** Makes the entries available that a running replica has committed in the meantime. */
+    public void rescanLog() throws IOException {
+        reader.rescanLog();
+    }
+
     /** Applies the next committed entry. Returns false if there is none. */
     public boolean applyNextEntry() throws IOException {
         if (!reader.nextEntry()) {

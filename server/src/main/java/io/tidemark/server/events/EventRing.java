@@ -42,6 +42,10 @@ public final class EventRing {
         }
     }
 
+    public int getCapacity() {
+        return members.length;
+    }
+
     /** Returns the position of the oldest event. */
     public long getStartPosition() {
         return Math.max(startPosition, endPosition - members.length);

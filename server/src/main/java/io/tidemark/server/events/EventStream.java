@@ -87,6 +87,11 @@ public final class EventStream {
             return position < ring.getStartPosition();
         }
 
+        /** Returns whether the client is so far behind that the answers to further requests could push it off the ring. */
+        public boolean isLagging() {
+            return ring.getEndPosition() - position > ring.getCapacity() / 4;
+        }
+
         /** Reports the progress over other members' events, so that a quiet member later resumes within the ring. */
         public void sendPosition() {
             if (position > sentPosition && chunkFrames.isEmpty() && sink.canSend()) {

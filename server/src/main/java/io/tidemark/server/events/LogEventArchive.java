@@ -64,10 +64,14 @@ public final class LogEventArchive implements EventArchive {
         if (gateway.getEventPosition() > collector.firstPosition) {
             return GapNotice.encodeGap(gateway, collector.firstPosition, collector.memberFilter);
         }
+        boolean hasRescanned = false;
         while (collector.byteCount < maxByteCount) {
             if (!source.applyNextEntry()) {
-                releaseCache();
-                break;
+                if (hasRescanned) {
+                    break;
+                }
+                source.rescanLog();
+                hasRescanned = true;
             }
         }
         return collector.finishChunk(gateway.getEventPosition());
@@ -76,15 +80,35 @@ public final class LogEventArchive implements EventArchive {
     private LogReplayer<Gateway> getOrOpenReplayer(long position) throws IOException {
         if (replayer == null || replayer.getStateMachine().getEventPosition() > position) {
             releaseCache();
-            GatewayListener listener = (eventPosition, member, buffer, offset, length) ->
-                    eventSink.onAccountEvent(eventPosition, member, buffer, offset, length);
-            replayer = new LogReplayer<>(
-                    new CommittedLogReader(disk),
-                    groupCount,
-                    outbox -> gatewayFactory.apply(outbox, listener),
-                    (group, buffer, offset, length) -> {});
+            replayer = openAtNearestSnapshot(position);
         }
         return replayer;
+    }
+
+    /** Starts at the latest snapshot that does not exceed {@code position}, or else at the oldest retained state. */
+    private LogReplayer<Gateway> openAtNearestSnapshot(long position) throws IOException {
+        List<Long> snapshotIndexes = CommittedLogReader.listSnapshotIndexes(disk);
+        for (int i = snapshotIndexes.size() - 1; i >= 0; i--) {
+            try {
+                LogReplayer<Gateway> candidate = openReplayer(snapshotIndexes.get(i));
+                if (candidate.getStateMachine().getEventPosition() <= position) {
+                    return candidate;
+                }
+            } catch (IOException e) {
+                log.logWarning("cannot replay from snapshot {}: {}", snapshotIndexes.get(i), e.getMessage());
+            }
+        }
+        return openReplayer(0);
+    }
+
+    private LogReplayer<Gateway> openReplayer(long minSnapshotIndex) throws IOException {
+        GatewayListener listener = (position, member, buffer, offset, length) ->
+                eventSink.onAccountEvent(position, member, buffer, offset, length);
+        return new LogReplayer<>(
+                new CommittedLogReader(disk, minSnapshotIndex),
+                groupCount,
+                outbox -> gatewayFactory.apply(outbox, listener),
+                (group, buffer, offset, length) -> {});
     }
 
     private static final class EventCollector implements GatewayListener {

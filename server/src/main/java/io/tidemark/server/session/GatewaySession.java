@@ -41,6 +41,9 @@ final class GatewaySession implements Session {
         if (client.options().isDropCopy()) {
             throw new ProtocolViolationException(ErrorCode.NOT_AUTHORIZED, "a drop-copy session may send no request");
         }
+        if (events.isLagging()) {
+            return false;
+        }
         // No order may precede the command that registers its client for cancel on disconnect.
         if (service.hasDeferredCommands() || !intake.offerBatch(buffer, offset, length, nowNs)) {
             return false;

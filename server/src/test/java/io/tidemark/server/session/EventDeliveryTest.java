@@ -51,6 +51,44 @@ class EventDeliveryTest {
     }
 
     @Test
+    void requestsOfALaggingClientWaitUntilItHasItsEvents() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of("event_ring_capacity", "256"));
+        TestClient trader = servers.openSession(GATEWAY, "ALPHA");
+        TestClient lagging = servers.openSession(GATEWAY, "ALPHA", "BETA");
+        RoleService gateway = servers.getServer(servers.awaitLeader(GATEWAY)).service();
+        lagging.isReading = false;
+        for (int round = 1; round <= 10; round++) {
+            trader.sendOrders(ALPHA_ACCOUNT, 100);
+            trader.awaitEvents(100 * round);
+        }
+
+        lagging.isReading = true;
+        lagging.sendOrders(BETA_ACCOUNT, 1);
+        servers.runUntil(() -> !lagging.hasUnreadRequests());
+
+        assertThat(lagging.events).hasSize(1_000);
+        assertThat(gateway.getEventPosition()).isEqualTo(1_000);
+        assertThat(lagging.awaitEvents(1_001).get(1_000).account()).isEqualTo(BETA_ACCOUNT);
+    }
+
+    @Test
+    void positionBetweenTheLatestSnapshotAndTheRingResumesWithoutAGap() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of("event_ring_capacity", "128", "log_retention_kib", "512"));
+        TestClient trader = servers.openSession(GATEWAY, "ALPHA");
+        int orderCount = 4_000;
+        for (int sentCount = 100; sentCount <= orderCount; sentCount += 100) {
+            trader.sendOrders(ALPHA_ACCOUNT, 100);
+            trader.awaitEvents(sentCount);
+        }
+        servers.runFor(Duration.ofSeconds(1));
+
+        TestClient late = servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA")
+                .openSession(session -> session.resumePosition(3_750));
+
+        assertThat(late.awaitEvents(250)).isEqualTo(trader.events.subList(3_750, orderCount));
+    }
+
+    @Test
     void manyClientsBehindTheRingEachGetEveryEvent() throws IOException {
         var servers = new SimulatedServers(directory, Map.of("event_ring_capacity", "1024"));
         TestClient trader = servers.openSession(GATEWAY, "ALPHA");

@@ -18,9 +18,9 @@ import java.util.List;
  */
 public final class CommittedLogReader {
     private final Disk disk;
-    private final SegmentScanner scanner;
     private final Snapshot snapshot;
-    private final Iterator<Segment> remainingSegments;
+    private SegmentScanner scanner;
+    private Iterator<Segment> remainingSegments;
     private long commitIndex;
     private long lastStoredIndex;
     private long lastReadIndex;
@@ -31,12 +31,32 @@ public final class CommittedLogReader {
     }
 
     public CommittedLogReader(Disk disk) throws IOException {
+        this(disk, 0);
+    }
+
+    /** Starts from the oldest usable snapshot whose index is at least {@code minSnapshotIndex}. */
+    public CommittedLogReader(Disk disk, long minSnapshotIndex) throws IOException {
         this.disk = disk;
         scanner = new SegmentScanner(disk);
-        snapshot = findOldestSnapshot(verifySegments());
+        snapshot = findOldestSnapshot(verifySegments(minSnapshotIndex + 1));
         lastReadIndex = snapshot.index();
         commitIndex = Math.max(commitIndex, snapshot.index());
         remainingSegments = scanner.findSegmentsFrom(snapshot.index() + 1).iterator();
+    }
+
+    /** Returns the indexes of the snapshot files in ascending order. */
+    public static List<Long> listSnapshotIndexes(Disk disk) throws IOException {
+        return SnapshotFile.FILE_NAMES.listNumbers(disk);
+    }
+
+    /** Extends the reader to the entries that a running replica has committed in the meantime. */
+    public void rescanLog() throws IOException {
+        scanner = new SegmentScanner(disk);
+        if (verifySegments(lastReadIndex + 1) > lastReadIndex + 1) {
+            throw createTrimmedError();
+        }
+        remainingSegments = scanner.findSegmentsFrom(lastReadIndex + 1).iterator();
+        isSegmentOpen = false;
     }
 
     /** Returns the index behind which reading starts. It is 0 if the whole log is retained. */
@@ -56,11 +76,7 @@ public final class CommittedLogReader {
 
     /** Returns the index of the newest snapshot file, or 0 if there is none. */
     public long findLatestSnapshotIndex() throws IOException {
-        long latestIndex = 0;
-        for (long index : SnapshotFile.FILE_NAMES.listNumbers(disk)) {
-            latestIndex = Math.max(latestIndex, index);
-        }
-        return latestIndex;
+        return listSnapshotIndexes(disk).stream().reduce(0L, Math::max);
     }
 
     /** Passes the snapshot at {@code index} to {@code reader}, unless it is damaged or has been deleted. */
@@ -110,9 +126,13 @@ public final class CommittedLogReader {
     private void openNextSegment() throws IOException {
         isSegmentOpen = remainingSegments.hasNext() && tryOpenSegment(remainingSegments.next());
         if (!isSegmentOpen) {
-            throw new IOException("entry " + (lastReadIndex + 1) + " in " + disk
-                    + " was trimmed while it was being read: read again, or raise the retention budget");
+            throw createTrimmedError();
         }
+    }
+
+    private IOException createTrimmedError() {
+        return new IOException("entry " + (lastReadIndex + 1) + " in " + disk
+                + " was trimmed while it was being read: read again, or raise the retention budget");
     }
 
     private boolean tryOpenSegment(Segment segment) throws IOException {
@@ -124,10 +144,10 @@ public final class CommittedLogReader {
         }
     }
 
-    /** Scans backward up to the first gap, finds the commit index, and returns the first index behind that gap. */
-    private long verifySegments() throws IOException {
-        List<Segment> segments = scanner.findSegmentsFrom(1);
-        long firstIndex = 1;
+    /** Scans backward to a gap or {@code minIndex}, finds the commit index, and returns the first index behind that. */
+    private long verifySegments(long minIndex) throws IOException {
+        List<Segment> segments = scanner.findSegmentsFrom(minIndex);
+        long firstIndex = minIndex;
         for (int i = segments.size() - 1; i >= 0 && tryOpenSegment(segments.get(i)); i--) {
             while (scanner.nextRecord()) {
                 commitIndex = Math.max(commitIndex, getEntry().getCommitIndex());
@@ -138,7 +158,7 @@ public final class CommittedLogReader {
             }
             firstIndex = segments.get(i).getFirstIndex();
         }
-        return firstIndex;
+        return Math.max(firstIndex, minIndex);
     }
 
     private Snapshot findOldestSnapshot(long firstIndex) throws IOException {
