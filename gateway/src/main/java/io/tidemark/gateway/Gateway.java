@@ -352,8 +352,7 @@ public final class Gateway implements StateMachine {
 
         @Override
         public @Nullable OrderState findOrder(int account, long orderId) {
-            Order order = orders.find(account, orderId);
-            return order == null ? null : new OrderState(order.quantity, order.filledQuantity, order.getLimitPrice());
+            return orders.find(account, orderId);
         }
 
         @Override

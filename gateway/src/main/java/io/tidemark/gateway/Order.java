@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.gateway.fix.OrderEntry;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * An accepted order that has not ended. Instances are pooled and refer to each other by slot, so the order path stores
  * no references that the garbage collector would have to track.
  */
-final class Order {
+final class Order implements OrderEntry.OrderState {
     /** Identifies the order at its engine. A later order has a larger key. */
     long key;
 
@@ -55,6 +56,39 @@ final class Order {
 
     private short cancelReason;
 
+    // The value of the fills can exceed 64 bits, so it is kept as its quotient and remainder by filledQuantity.
+    private long averagePriceFloor;
+    private int averagePriceRemainder;
+
+    void clearFills() {
+        filledQuantity = 0;
+        averagePriceFloor = 0;
+        averagePriceRemainder = 0;
+    }
+
+    void addFill(int lots, long fillPrice) {
+        filledQuantity += lots;
+        long difference = fillPrice - averagePriceFloor;
+        long remainder = (long) Math.floorMod(difference, filledQuantity) * lots + averagePriceRemainder;
+        averagePriceFloor += Math.floorDiv(difference, filledQuantity) * lots + remainder / filledQuantity;
+        averagePriceRemainder = (int) (remainder % filledQuantity);
+    }
+
+    @Override
+    public long getAveragePrice() {
+        return averagePriceFloor < 0 && averagePriceRemainder > 0 ? averagePriceFloor + 1 : averagePriceFloor;
+    }
+
+    @Override
+    public int getQuantity() {
+        return quantity;
+    }
+
+    @Override
+    public int getFilledQuantity() {
+        return filledQuantity;
+    }
+
     /** Returns why the gateway has asked the engine to remove the order, or {@code NONE}. */
     Reason getCancelReason() {
         return Reason.get(cancelReason);
@@ -77,8 +111,8 @@ final class Order {
         return quantity - filledQuantity;
     }
 
-    /** Returns {@link Messages#NO_PRICE} for a market order. */
-    long getLimitPrice() {
+    @Override
+    public long getLimitPrice() {
         return isMarket ? Messages.NO_PRICE : price;
     }
 
@@ -114,6 +148,10 @@ final class Order {
         output.writeBoolean(isImmediateOrCancel);
         output.writeLong(cancelRequestId);
         output.writeShort(cancelReason);
+        if (filledQuantity > 0) {
+            output.writeLong(averagePriceFloor);
+            output.writeInt(averagePriceRemainder);
+        }
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -135,5 +173,9 @@ final class Order {
         isImmediateOrCancel = input.readBoolean();
         cancelRequestId = input.readLong();
         cancelReason = input.readShort();
+        if (filledQuantity > 0) {
+            averagePriceFloor = input.readLong();
+            averagePriceRemainder = input.readInt();
+        }
     }
 }

@@ -54,7 +54,7 @@ final class OrderLifecycle {
         order.freezePrice = request.freezePrice;
         order.lotMargin = lotMargin;
         order.quantity = (int) request.quantity;
-        order.filledQuantity = 0;
+        order.clearFills();
         order.cancelRequestId = 0;
         order.setCancelReason(Reason.NONE);
         hold(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
@@ -104,7 +104,7 @@ final class OrderLifecycle {
         AccountState account = accounts.getAccount(order.account);
         int lots = fill.quantity();
         Invariant.check(lots > 0 && lots <= order.getOpenQuantity(), "a fill fits the open quantity", order.key, lots);
-        order.filledQuantity += lots;
+        order.addFill(lots, fill.price());
         order.heldLots -= lots;
         addFrozen(order, account, -fill.frozenAmount());
         positions.applyFill(order, lots);

@@ -193,9 +193,36 @@ class FixOrderEntryTest extends GatewayFixture {
         dropCopy.expectMessages(
                 "797=Y|17=ACCOUNT:1|11=a",
                 "797=Y|17=ACCOUNT:2|37=ACCOUNT:1|150=0",
-                "150=F|38=5|44=100|31=99|14=2|151=3",
+                "150=F|38=5|44=100|31=99|14=2|151=3|6=99",
                 "150=8|58=unknown_contract",
                 "35=j|372=D|380=6");
+    }
+
+    @Test
+    void dropCopyAveragesTheFillsThatPrecedeItsLogon() {
+        placeOrder(ACCOUNT, 1, 5, 100);
+        fillOrder(1, 1, -100);
+        FixTestConnection dropCopy = new FixTestConnection(this, MEMBER, "COPY").logOn("9406=Y|");
+
+        fillOrder(1, 2, 10);
+
+        dropCopy.expectMessages("150=F|14=3|6=-26.666666666");
+    }
+
+    @Test
+    void evictingAnEarlierDaysUseOfAClOrdIdKeepsTheCurrentOne() {
+        trader.sendOrder("a", 0, "100");
+        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+        trader.sendOrder("a", 1, "100");
+        trader.sendMessages(33_000, "D", index -> "11=" + index + "|1=ACCOUNT|55=MINI|54=1|40=1|38=0|");
+        trader.skipMessages();
+
+        // These take the instances that the eviction has released.
+        trader.sendOrder("b", 2, "100");
+        trader.sendOrder("0", 3, "100");
+        trader.sendMessage("H", "11=a|55=MINI|54=1|");
+
+        trader.expectMessages("150=0|11=b|38=2", "150=0|11=0|38=3", "150=I|11=a|37=ACCOUNT:-2|39=0");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.fix.ConnectionListener;
 import io.tidemark.gateway.fix.MessageStore;
+import io.tidemark.gateway.fix.StoredMessage;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.FixDisconnectEncoder;
 import io.tidemark.protocol.wire.FixInputEncoder;
@@ -84,9 +85,9 @@ final class FixTestConnection implements ConnectionListener {
     List<String> readMessages() {
         List<String> messages = new ArrayList<>();
         for (; nextReadSeqNum < store.getNextSeqNum(); nextReadSeqNum++) {
-            MessageStore.Message message = store.getMessage(nextReadSeqNum);
-            String body = ISO_8859_1.decode(message.body()).toString().replace('\1', '|');
-            messages.add("35=" + message.type() + "|34=" + nextReadSeqNum + "|" + body);
+            StoredMessage message = store.readMessage(nextReadSeqNum, new StoredMessage());
+            String body = ISO_8859_1.decode(message.getBody()).toString().replace('\1', '|');
+            messages.add("35=" + message.getType() + "|34=" + nextReadSeqNum + "|" + body);
         }
         return messages;
     }

@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Turns each account event into reports for the session that entered the order and for the member's drop copies. */
 final class EventRouter {
     private final OrderEntry orderEntry;
+    private final AccountNames accountNames;
     private final Reports reports;
+    private final FixOrder binaryOrder = new FixOrder();
 
-    EventRouter(OrderEntry orderEntry, Reports reports) {
+    EventRouter(OrderEntry orderEntry, AccountNames accountNames, Reports reports) {
         this.orderEntry = orderEntry;
+        this.accountNames = accountNames;
         this.reports = reports;
     }
 
@@ -39,32 +42,29 @@ final class EventRouter {
     }
 
     private void reportCancelReject(FixSession session, AccountEventDecoder event, boolean isReplace) {
-        FixRequest request = session.orders.takeRequest(event.requestId());
-        if (request != null) {
-            session.orders.retireId(request.clOrdId());
-            FixOrder order = request.order();
-            reports.sendCancelReject(session, order, request.clOrdId(), order.clOrdId, isReplace, event.reason());
+        ClOrdId answeredId = session.orders.takeRequest(event.requestId());
+        if (answeredId != null) {
+            session.orders.retireId(answeredId);
+            FixOrder order = answeredId.getOrder();
+            reports.sendCancelReject(session, order, answeredId, order.getClOrdId(), isReplace, event.reason());
         }
     }
 
     /** Returns the order with the event applied, or null if it is not one of the session's. */
     private @Nullable FixOrder reportToOwner(FixSession session, AccountEventDecoder event) {
         FixOrder order = session.orders.findLiveOrder(event.orderId());
-        FixRequest request = session.orders.takeRequest(event.requestId());
+        ClOrdId answeredId = session.orders.takeRequest(event.requestId());
         // A binary client's new order with the same negative id is rejected, which says nothing about this order.
-        if (order == null || (request == null && event.eventType() == EventType.REJECTED)) {
+        if (order == null || (answeredId == null && event.eventType() == EventType.REJECTED)) {
             return null;
         }
-        String origClOrdId = null;
-        if (request != null && !request.clOrdId().equals(order.clOrdId)) {
-            origClOrdId = order.clOrdId;
+        ClOrdId origClOrdId = null;
+        if (answeredId != null && answeredId.requestId != order.orderId) {
+            origClOrdId = order.getClOrdId();
             session.orders.retireId(origClOrdId);
-            order.clOrdId = request.clOrdId();
+            order.clOrdId = answeredId;
         }
         applyEvent(order, event);
-        if (event.eventType() == EventType.FILLED) {
-            order.addFilledValue(event.price(), event.quantity());
-        }
         if (order.hasEnded()) {
             session.orders.retireOrder(order);
         }
@@ -76,9 +76,8 @@ final class EventRouter {
 
     private FixOrder describeBinaryOrder(AccountEventDecoder event) {
         ReferenceData referenceData = orderEntry.getReferenceData();
-        FixOrder order = new FixOrder(
-                FixOrder.NO_CL_ORD_ID,
-                referenceData.getAccountName(event.account()),
+        FixOrder order = binaryOrder.reset(
+                accountNames.getName(event.account()),
                 event.contract() < 0
                         ? "[N/A]"
                         : referenceData.getContract(event.contract()).name(),

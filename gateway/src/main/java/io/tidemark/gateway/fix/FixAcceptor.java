@@ -37,8 +37,9 @@ public final class FixAcceptor {
     public FixAcceptor(int gateway, OrderEntry orderEntry, LongFunction<ConnectionListener> connections) {
         this.connections = connections;
         reports = new Reports(gateway, sender);
-        orderRequests = new OrderRequests(gateway, orderEntry, reports);
-        eventRouter = new EventRouter(orderEntry, reports);
+        var accountNames = new AccountNames(orderEntry);
+        orderRequests = new OrderRequests(gateway, orderEntry, accountNames, reports);
+        eventRouter = new EventRouter(orderEntry, accountNames, reports);
         lifecycle = new SessionLifecycle(sessions, sender, orderEntry, connections);
         protocol = new SessionProtocol(lifecycle, sender, orderRequests, connections);
     }

@@ -8,39 +8,49 @@ import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.math.BigInteger;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What an execution report says about an order. */
+/** What an execution report says about an order. Instances are reused. */
 final class FixOrder {
     /** The {@link #orderId} of an order that the gateway has never seen. */
     static final long NO_ORDER_ID = 0;
 
-    /** {@code ClOrdID} of an order that was entered over the binary protocol. */
-    static final String NO_CL_ORD_ID = "";
+    String account = "";
+    String symbol = "";
+    char side;
+    long orderId;
 
-    final String account;
-    final String symbol;
-    final char side;
-    long orderId = NO_ORDER_ID;
+    /** Of the new order, or of the latest replace or cancel that took effect. Null for an order of the binary protocol. */
+    @Nullable
+    ClOrdId clOrdId;
 
-    /** Of the new order, or of the latest replace or cancel that took effect. */
-    String clOrdId;
-
-    char status = OrdStatusValues.PendingNew;
-    long price = Messages.NO_PRICE;
+    char status;
+    long price;
     long quantity;
     long filledQuantity;
+    long averagePrice;
     int tradingDay;
 
-    /** The sum of price times quantity over the fills, which can exceed 64 bits. */
-    private BigInteger filledValue = BigInteger.ZERO;
+    /** The number of ids that refer to this order. Owned by {@link SessionOrders}. */
+    int idCount;
 
-    FixOrder(String clOrdId, String account, String symbol, char side) {
-        this.clOrdId = clOrdId;
+    FixOrder reset(String account, String symbol, char side) {
         this.account = account;
         this.symbol = symbol;
         this.side = side;
+        orderId = NO_ORDER_ID;
+        clOrdId = null;
+        status = OrdStatusValues.PendingNew;
+        price = Messages.NO_PRICE;
+        quantity = 0;
+        filledQuantity = 0;
+        averagePrice = 0;
+        return this;
+    }
+
+    ClOrdId getClOrdId() {
+        return Objects.requireNonNull(clOrdId);
     }
 
     boolean hasEnded() {
@@ -53,17 +63,6 @@ final class FixOrder {
         return hasEnded() ? 0 : quantity - filledQuantity;
     }
 
-    /** Rounds toward zero, in the ninth decimal. */
-    long computeAveragePrice() {
-        return filledQuantity == 0
-                ? 0
-                : filledValue.divide(BigInteger.valueOf(filledQuantity)).longValueExact();
-    }
-
-    void addFilledValue(long fillPrice, long fillQuantity) {
-        filledValue = filledValue.add(BigInteger.valueOf(fillPrice).multiply(BigInteger.valueOf(fillQuantity)));
-    }
-
     /** Applies any event but the rejection of a cancel or a replace. {@code state} is null for a rejected order. */
     void applyEvent(AccountEventDecoder event, OrderEntry.@Nullable OrderState state) {
         if (state == null) {
@@ -72,9 +71,10 @@ final class FixOrder {
             status = OrdStatusValues.Rejected;
             return;
         }
-        quantity = state.quantity();
-        filledQuantity = state.filledQuantity();
-        price = state.price();
+        quantity = state.getQuantity();
+        filledQuantity = state.getFilledQuantity();
+        price = state.getLimitPrice();
+        averagePrice = state.getAveragePrice();
         if (event.eventType() == EventType.CANCELLED) {
             status = event.reason() == Reason.EXPIRED ? OrdStatusValues.Expired : OrdStatusValues.Canceled;
         } else if (filledQuantity == 0) {
@@ -85,7 +85,6 @@ final class FixOrder {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        output.writeUTF(clOrdId);
         output.writeUTF(account);
         output.writeUTF(symbol);
         output.writeChar(side);
@@ -95,18 +94,22 @@ final class FixOrder {
         output.writeLong(quantity);
         output.writeLong(filledQuantity);
         output.writeInt(tradingDay);
-        output.writeUTF(filledValue.toString());
+        output.writeLong(averagePrice);
+        output.writeUTF(getClOrdId().toString());
+        output.writeLong(getClOrdId().requestId);
     }
 
     static FixOrder readSnapshot(DataInput input) throws IOException {
-        FixOrder order = new FixOrder(input.readUTF(), input.readUTF(), input.readUTF(), input.readChar());
+        FixOrder order = new FixOrder().reset(input.readUTF(), input.readUTF(), input.readChar());
         order.orderId = input.readLong();
         order.status = input.readChar();
         order.price = input.readLong();
         order.quantity = input.readLong();
         order.filledQuantity = input.readLong();
         order.tradingDay = input.readInt();
-        order.filledValue = new BigInteger(input.readUTF());
+        order.averagePrice = input.readLong();
+        order.clOrdId = new ClOrdId().setText(input.readUTF());
+        order.clOrdId.requestId = input.readLong();
         return order;
     }
 }

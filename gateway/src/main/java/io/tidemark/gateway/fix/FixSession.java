@@ -16,8 +16,8 @@ final class FixSession {
     final String targetCompId;
 
     final InboundSequence inbound = new InboundSequence();
-    final MessageStore store = new MessageStore();
-    final SessionOrders orders = new SessionOrders();
+    final MessageStore store;
+    final SessionOrders orders;
 
     long connectionId = NO_CONNECTION;
     boolean isDropCopy;
@@ -26,11 +26,13 @@ final class FixSession {
     long lastSendTimeNs;
     boolean hasSentTestRequest;
 
-    FixSession(long clientId, int member, String senderCompId, String targetCompId) {
+    FixSession(long clientId, int member, String senderCompId, String targetCompId, SessionPools pools) {
         this.clientId = clientId;
         this.member = member;
         this.senderCompId = senderCompId;
         this.targetCompId = targetCompId;
+        store = new MessageStore(pools.chunks);
+        orders = new SessionOrders(pools);
     }
 
     boolean isConnected() {
@@ -53,8 +55,8 @@ final class FixSession {
         output.writeBoolean(hasSentTestRequest);
     }
 
-    static FixSession readSnapshot(DataInput input) throws IOException {
-        FixSession session = new FixSession(input.readLong(), input.readInt(), input.readUTF(), input.readUTF());
+    static FixSession readSnapshot(DataInput input, SessionPools pools) throws IOException {
+        FixSession session = new FixSession(input.readLong(), input.readInt(), input.readUTF(), input.readUTF(), pools);
         session.inbound.readSnapshot(input);
         session.store.readSnapshot(input);
         session.orders.readSnapshot(input);

@@ -19,6 +19,7 @@ final class InboundMessage {
 
     private final FIXMessage message = new FIXMessage(FixLimits.MAX_FIELD_COUNT, FixLimits.MAX_VALUE_LENGTH + 1);
     private final byte[] bytes = new byte[FixLimits.MAX_MESSAGE_LENGTH];
+    private final ByteBuffer view = ByteBuffer.wrap(bytes);
     private int length;
 
     /** The leader has parsed the same fields before it logged them. */
@@ -26,7 +27,7 @@ final class InboundMessage {
         length = fields.capacity();
         fields.getBytes(0, bytes, 0, length);
         try {
-            boolean isParsed = message.get(ByteBuffer.wrap(bytes, 0, length));
+            boolean isParsed = message.get(view.clear().limit(length));
             Invariant.check(isParsed, "a logged FIX message is well-formed");
         } catch (IOException error) {
             throw new UncheckedIOException(error);
@@ -51,8 +52,8 @@ final class InboundMessage {
         return value != null && value.contentEquals(expected);
     }
 
-    /** Returns a value of printable ASCII characters that is short enough to be stored and sent back. */
-    String getId(int tag) throws InvalidFieldException {
+    /** Returns printable ASCII that is short enough to be stored and sent back. It is valid until the next message. */
+    CharSequence getId(int tag) throws InvalidFieldException {
         FIXValue value = getValue(tag);
         boolean isValid = value.length() <= FixLimits.MAX_ID_LENGTH;
         for (int index = 0; index < value.length(); index++) {
@@ -61,7 +62,7 @@ final class InboundMessage {
         if (!isValid) {
             throw createValueError(tag, "must have at most " + FixLimits.MAX_ID_LENGTH + " printable ASCII characters");
         }
-        return value.toString();
+        return value;
     }
 
     /** Returns a value that is one of the characters of {@code choices}. */

@@ -11,8 +11,18 @@ public interface OrderEntry {
     /** The account or contract of a mass cancel that selects all. */
     int ALL = -1;
 
-    /** The confirmed state of a live order. {@code price} is {@link Messages#NO_PRICE} for a market order. */
-    record OrderState(long quantity, long filledQuantity, long price) {}
+    /** The confirmed state of a live order. */
+    interface OrderState {
+        int getQuantity();
+
+        int getFilledQuantity();
+
+        /** Returns {@link Messages#NO_PRICE} for a market order. */
+        long getLimitPrice();
+
+        /** Returns the mean price of the filled lots, rounded toward zero, or 0 if there are none. */
+        long getAveragePrice();
+    }
 
     ReferenceData getReferenceData();
 

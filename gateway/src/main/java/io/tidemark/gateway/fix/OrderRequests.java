@@ -47,6 +47,7 @@ final class OrderRequests {
 
     private final int gateway;
     private final OrderEntry orderEntry;
+    private final AccountNames accountNames;
     private final Reports reports;
     private final UnsafeBuffer request =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH]);
@@ -54,14 +55,20 @@ final class OrderRequests {
     private final CancelOrderEncoder cancel = new CancelOrderEncoder();
     private final ReplaceOrderEncoder replace = new ReplaceOrderEncoder();
 
+    // Of the current message.
+    private final FixOrder receivedOrder = new FixOrder();
+    private final ClOrdId clOrdId = new ClOrdId();
+    private final ClOrdId origClOrdId = new ClOrdId();
+
     /** Counts down from 0. The id of an order is that of the request that entered it. */
     private long lastRequestId;
 
     private int tradingDay;
 
-    OrderRequests(int gateway, OrderEntry orderEntry, Reports reports) {
+    OrderRequests(int gateway, OrderEntry orderEntry, AccountNames accountNames, Reports reports) {
         this.gateway = gateway;
         this.orderEntry = orderEntry;
+        this.accountNames = accountNames;
         this.reports = reports;
     }
 
@@ -70,19 +77,16 @@ final class OrderRequests {
     }
 
     void onNewOrder(FixSession session, InboundMessage message) throws InvalidFieldException {
-        String accountName = message.getId(FIX44Tags.Account);
+        CharSequence accountName = message.getId(FIX44Tags.Account);
         int account = findAccount(session, accountName);
         FixOrder order = readOrder(
-                message,
-                account == ReferenceData.NOT_FOUND
-                        ? accountName
-                        : orderEntry.getReferenceData().getAccountName(account));
+                message, account == ReferenceData.NOT_FOUND ? accountName.toString() : accountNames.getName(account));
         order.quantity = message.getDecimal(FIX44Tags.OrderQty, 0);
         order.price = readPrice(message);
         TimeInForce timeInForce = readTimeInForce(message);
         Effect effect = readEffect(message);
 
-        FixOrder earlierOrder = findDuplicate(session, order.clOrdId);
+        FixOrder earlierOrder = findDuplicate(session, clOrdId);
         if (earlierOrder != null && message.getFlag(FIX44Tags.PossResend)) {
             reports.sendStatus(session, earlierOrder, null);
         } else if (earlierOrder != null) {
@@ -92,10 +96,9 @@ final class OrderRequests {
         } else if (session.orders.getLiveOrderCount() == FixLimits.MAX_LIVE_ORDERS_PER_SESSION) {
             reports.sendOrderReject(session, order, Reason.OVERLOADED);
         } else {
-            order.orderId = --lastRequestId;
-            order.tradingDay = tradingDay;
+            long orderId = --lastRequestId;
             Messages.wrapEncoder(newOrder, request, 0)
-                    .orderId(order.orderId)
+                    .orderId(orderId)
                     .quantity(order.quantity)
                     .price(order.price)
                     .account(account)
@@ -103,14 +106,15 @@ final class OrderRequests {
                     .side(toSide(order.side))
                     .effect(effect)
                     .timeInForce(timeInForce);
-            submitRequest(session, order.orderId, new FixRequest(order, order.clOrdId));
+            session.orders.addOrder(order, orderId, tradingDay);
+            orderEntry.applyRequest(session.clientId, orderId, request);
         }
     }
 
     void onCancelOrReplace(FixSession session, InboundMessage message) throws InvalidFieldException {
         boolean isReplace = message.getType() == FIX44MsgTypes.OrderCancelReplaceRequest;
-        String clOrdId = message.getId(FIX44Tags.ClOrdID);
-        String origClOrdId = message.getId(FIX44Tags.OrigClOrdID);
+        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
+        origClOrdId.setText(message.getId(FIX44Tags.OrigClOrdID));
         long quantity = isReplace ? message.getDecimal(FIX44Tags.OrderQty, 0) : 0;
         long price = isReplace ? readPrice(message) : 0;
         FixOrder order = session.orders.findByClOrdId(origClOrdId);
@@ -132,12 +136,14 @@ final class OrderRequests {
             } else {
                 Messages.wrapEncoder(cancel, request, 0).orderId(order.orderId).account(account);
             }
-            submitRequest(session, --lastRequestId, new FixRequest(order, clOrdId));
+            long requestId = --lastRequestId;
+            session.orders.addRequest(order, clOrdId, requestId);
+            orderEntry.applyRequest(session.clientId, requestId, request);
         }
     }
 
     void onMassCancel(FixSession session, InboundMessage message) throws InvalidFieldException {
-        String clOrdId = message.getId(FIX44Tags.ClOrdID);
+        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
         char type = message.getChoice(FIX44Tags.MassCancelRequestType, MASS_CANCEL_TYPES);
         boolean hasContract = type == MassCancelRequestTypeValues.CancelOrdersForASecurity;
         boolean hasAccount = message.hasField(FIX44Tags.Account);
@@ -161,9 +167,9 @@ final class OrderRequests {
     void onStatusRequest(FixSession session, InboundMessage message) throws InvalidFieldException {
         FixOrder unknownOrder = readOrder(message, "");
         unknownOrder.status = OrdStatusValues.Rejected;
-        String statusRequestId =
+        CharSequence statusRequestId =
                 message.hasField(FIX44Tags.OrdStatusReqID) ? message.getId(FIX44Tags.OrdStatusReqID) : null;
-        FixOrder order = session.orders.findByClOrdId(unknownOrder.clOrdId);
+        FixOrder order = session.orders.findByClOrdId(clOrdId);
         reports.sendStatus(session, order != null ? order : unknownOrder, statusRequestId);
     }
 
@@ -177,23 +183,16 @@ final class OrderRequests {
         tradingDay = input.readInt();
     }
 
-    private void submitRequest(FixSession session, long requestId, FixRequest fixRequest) {
-        session.orders.addRequest(requestId, fixRequest);
-        orderEntry.applyRequest(session.clientId, requestId, request);
-    }
-
     /** An id may be used again on a later trading day, once its order has ended and its request is answered. */
-    private @Nullable FixOrder findDuplicate(FixSession session, String clOrdId) {
-        FixOrder order = session.orders.findByClOrdId(clOrdId);
-        boolean isReusable = order != null
-                && order.hasEnded()
-                && order.tradingDay != tradingDay
-                && !session.orders.isActive(clOrdId);
+    private @Nullable FixOrder findDuplicate(FixSession session, ClOrdId id) {
+        FixOrder order = session.orders.findByClOrdId(id);
+        boolean isReusable =
+                order != null && order.hasEnded() && order.tradingDay != tradingDay && !session.orders.isUnanswered(id);
         return isReusable ? null : order;
     }
 
     /** Returns {@code NOT_FOUND} also for an account of another member or another gateway. */
-    private int findAccount(FixSession session, String name) {
+    private int findAccount(FixSession session, CharSequence name) {
         ReferenceData referenceData = orderEntry.getReferenceData();
         int account = referenceData.findAccount(name);
         boolean isUsable = account != ReferenceData.NOT_FOUND
@@ -202,22 +201,24 @@ final class OrderRequests {
         return isUsable ? account : ReferenceData.NOT_FOUND;
     }
 
-    /** An order shares its names with the reference data, because the collector copies every object that it retains. */
+    /** Allocates only for an unknown symbol. */
     private FixOrder readOrder(InboundMessage message, String account) throws InvalidFieldException {
         ReferenceData referenceData = orderEntry.getReferenceData();
-        String symbol = message.getId(FIX44Tags.Symbol);
+        CharSequence symbol = message.getId(FIX44Tags.Symbol);
         int contract = referenceData.findContract(symbol);
-        return new FixOrder(
-                message.getId(FIX44Tags.ClOrdID),
+        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
+        receivedOrder.reset(
                 account,
                 contract == ReferenceData.NOT_FOUND
-                        ? symbol
+                        ? symbol.toString()
                         : referenceData.getContract(contract).name(),
                 message.getChoice(FIX44Tags.Side, SIDES));
+        receivedOrder.clOrdId = clOrdId;
+        return receivedOrder;
     }
 
     private static boolean matchesOrder(InboundMessage message, FixOrder order) throws InvalidFieldException {
-        return message.getId(FIX44Tags.Symbol).equals(order.symbol)
+        return order.symbol.contentEquals(message.getId(FIX44Tags.Symbol))
                 && message.getChoice(FIX44Tags.Side, SIDES) == order.side
                 && (!message.hasField(FIX44Tags.Account) || message.hasValue(FIX44Tags.Account, order.account));
     }

@@ -22,6 +22,8 @@ import io.tidemark.protocol.wire.TimeInForce;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the application messages that the acceptor sends. */
@@ -34,6 +36,7 @@ final class Reports {
     private final int gateway;
     private final MessageSender sender;
     private final StringBuilder idText = new StringBuilder();
+    private final Map<Reason, String> reasonCodes = new EnumMap<>(Reason.class);
     private long localIdCount;
 
     Reports(int gateway, MessageSender sender) {
@@ -42,7 +45,7 @@ final class Reports {
     }
 
     /** Reports an account event. Its {@code ExecID} is the account and the event's sequence number. */
-    void sendExecution(FixSession session, FixOrder order, @Nullable String origClOrdId, AccountEventDecoder event) {
+    void sendExecution(FixSession session, FixOrder order, @Nullable ClOrdId origClOrdId, AccountEventDecoder event) {
         FieldWriter report = beginReport(order, getExecType(event))
                 .addText(FIX44Tags.ExecID, formatId(order.account, event.sequence()))
                 .addChar(
@@ -63,7 +66,7 @@ final class Reports {
         } else if (event.eventType() == EventType.REJECTED) {
             addRejectReason(report, event.reason());
         } else if (event.reason() != Reason.NONE) {
-            report.addText(FIX44Tags.Text, Codes.getCode(event.reason()));
+            report.addText(FIX44Tags.Text, getCode(event.reason()));
         }
         if (session.isDropCopy) {
             report.addChar(FIX44Tags.CopyMsgIndicator, 'Y');
@@ -79,7 +82,7 @@ final class Reports {
         sender.send(session, FIX44MsgTypes.ExecutionReport, report);
     }
 
-    void sendStatus(FixSession session, FixOrder order, @Nullable String statusRequestId) {
+    void sendStatus(FixSession session, FixOrder order, @Nullable CharSequence statusRequestId) {
         FieldWriter report = beginReport(order, ExecTypeValues.OrderStatus).addText(FIX44Tags.ExecID, STATUS_EXEC_ID);
         if (statusRequestId != null) {
             report.addText(FIX44Tags.OrdStatusReqID, statusRequestId);
@@ -93,8 +96,8 @@ final class Reports {
     void sendCancelReject(
             FixSession session,
             @Nullable FixOrder order,
-            String clOrdId,
-            String origClOrdId,
+            ClOrdId clOrdId,
+            ClOrdId origClOrdId,
             boolean isReplace,
             Reason reason) {
         int rejectReason = switch (reason) {
@@ -113,11 +116,11 @@ final class Reports {
                                 ? CxlRejResponseToValues.OrderCancelReplaceRequest
                                 : CxlRejResponseToValues.OrderCancelRequest)
                 .addInteger(FIX44Tags.CxlRejReason, rejectReason)
-                .addText(FIX44Tags.Text, Codes.getCode(reason));
+                .addText(FIX44Tags.Text, getCode(reason));
         sender.send(session, FIX44MsgTypes.OrderCancelReject, reject);
     }
 
-    void sendMassCancelReport(FixSession session, String clOrdId, char requestType, Reason reason) {
+    void sendMassCancelReport(FixSession session, CharSequence clOrdId, char requestType, Reason reason) {
         FieldWriter report = sender.beginBody()
                 .addText(FIX44Tags.ClOrdID, clOrdId)
                 .addText(FIX44Tags.OrderID, createLocalId())
@@ -129,7 +132,7 @@ final class Reports {
             report.addText(FIX44Tags.MassCancelRejectReason, MassCancelRejectReasonValues.InvalidOrUnknownSecurity);
         }
         if (reason != Reason.NONE) {
-            report.addText(FIX44Tags.Text, Codes.getCode(reason));
+            report.addText(FIX44Tags.Text, getCode(reason));
         }
         sender.send(session, FIX44MsgTypes.OrderMassCancelReport, report);
     }
@@ -151,9 +154,9 @@ final class Reports {
                 .addChar(FIX44Tags.Side, order.side)
                 .addInteger(FIX44Tags.LeavesQty, order.getLeavesQuantity())
                 .addInteger(FIX44Tags.CumQty, order.filledQuantity)
-                .addPrice(FIX44Tags.AvgPx, order.computeAveragePrice())
+                .addPrice(FIX44Tags.AvgPx, order.averagePrice)
                 .addTimestamp(FIX44Tags.TransactTime, sender.getWallTimeMs());
-        if (!order.clOrdId.equals(FixOrder.NO_CL_ORD_ID)) {
+        if (order.clOrdId != null) {
             report.addText(FIX44Tags.ClOrdID, order.clOrdId);
         }
         // Only the status of an unknown order has neither an account nor terms.
@@ -183,6 +186,10 @@ final class Reports {
         return idText.append(account).append(':').append(number);
     }
 
+    private String getCode(Reason reason) {
+        return reasonCodes.computeIfAbsent(reason, Codes::getCode);
+    }
+
     private static char getExecType(AccountEventDecoder event) {
         return switch (event.eventType()) {
             case ACCEPTED -> ExecTypeValues.New;
@@ -193,7 +200,7 @@ final class Reports {
         };
     }
 
-    private static void addRejectReason(FieldWriter report, Reason reason) {
+    private void addRejectReason(FieldWriter report, Reason reason) {
         int rejectReason = switch (reason) {
             case UNKNOWN_CONTRACT -> OrdRejReasonValues.UnknownSymbol;
             case UNKNOWN_ACCOUNT -> OrdRejReasonValues.UnknownAccount;
@@ -211,6 +218,6 @@ final class Reports {
                     CREDIT_UNAVAILABLE -> OrdRejReasonValues.OrderExceedsLimit;
             default -> OrdRejReasonValues.Other;
         };
-        report.addInteger(FIX44Tags.OrdRejReason, rejectReason).addText(FIX44Tags.Text, Codes.getCode(reason));
+        report.addInteger(FIX44Tags.OrdRejReason, rejectReason).addText(FIX44Tags.Text, getCode(reason));
     }
 }

@@ -99,8 +99,10 @@ final class SessionLifecycle {
         char encryptMethod = logon.getChoice(FIX44Tags.EncryptMethod, "0");
         boolean isDropCopy = logon.getFlag(DROP_COPY_TAG);
         boolean cancelsOnDisconnect = logon.getFlag(CANCEL_ON_DISCONNECT_TAG);
-        FixSession session =
-                selectSession(member, logon.getId(FIX44Tags.SenderCompID), logon.getId(FIX44Tags.TargetCompID));
+        FixSession session = selectSession(
+                member,
+                logon.getId(FIX44Tags.SenderCompID).toString(),
+                logon.getId(FIX44Tags.TargetCompID).toString());
         if (isReset) {
             session.inbound.advanceTo(1);
             session.store.reset();

@@ -1,33 +1,43 @@
 package io.tidemark.gateway.fix;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.Object2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One session's orders by {@code ClOrdID}. An id is <em>active</em> while its request is unanswered or it is the current
  * id of a live order. Then it is <em>retired</em>: it still serves status requests and the duplicate check, until it is
- * evicted.
+ * evicted. An order returns to its pool with the last of its ids.
  */
 final class SessionOrders {
-    private final Map<String, FixOrder> ordersByActiveId = new LinkedHashMap<>();
-    private final Map<String, FixOrder> ordersByRetiredId = new LinkedHashMap<>();
+    private final SessionPools pools;
+
+    /** The latest use of each text. */
+    private final Map<ClOrdId, ClOrdId> idsByText = new Object2ObjectHashMap<>();
+
+    private final Queue<ClOrdId> retiredIds = new ArrayDeque<>();
+    private final Long2ObjectHashMap<ClOrdId> unansweredIds = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<FixOrder> liveOrders = new Long2ObjectHashMap<>();
-    private final Map<Long, FixRequest> requestsById = new LinkedHashMap<>();
+
+    SessionOrders(SessionPools pools) {
+        this.pools = pools;
+    }
 
     @Nullable
-    FixOrder findByClOrdId(String clOrdId) {
-        FixOrder order = ordersByActiveId.get(clOrdId);
-        return order != null ? order : ordersByRetiredId.get(clOrdId);
+    FixOrder findByClOrdId(ClOrdId text) {
+        ClOrdId id = idsByText.get(text);
+        return id == null ? null : id.order;
     }
 
     @Nullable
@@ -35,8 +45,9 @@ final class SessionOrders {
         return liveOrders.get(orderId);
     }
 
-    boolean isActive(String clOrdId) {
-        return ordersByActiveId.containsKey(clOrdId);
+    boolean isUnanswered(ClOrdId text) {
+        ClOrdId id = idsByText.get(text);
+        return id != null && unansweredIds.containsKey(id.requestId);
     }
 
     int getLiveOrderCount() {
@@ -44,70 +55,125 @@ final class SessionOrders {
     }
 
     int getRetiredIdCount() {
-        return ordersByRetiredId.size();
+        return retiredIds.size();
     }
 
-    void addRequest(long requestId, FixRequest request) {
-        requestsById.put(requestId, request);
-        ordersByRetiredId.remove(request.clOrdId());
-        ordersByActiveId.put(request.clOrdId(), request.order());
-        liveOrders.put(request.order().orderId, request.order());
+    /** Adds a copy of {@code receivedOrder}, and its request. */
+    void addOrder(FixOrder receivedOrder, long orderId, int tradingDay) {
+        FixOrder order = pools.orders.acquire().reset(receivedOrder.account, receivedOrder.symbol, receivedOrder.side);
+        order.orderId = orderId;
+        order.tradingDay = tradingDay;
+        order.price = receivedOrder.price;
+        order.quantity = receivedOrder.quantity;
+        order.clOrdId = addRequest(order, receivedOrder.getClOrdId(), orderId);
+        liveOrders.put(orderId, order);
     }
 
-    /** Removes and returns the request, or returns null if it is not this session's. */
+    ClOrdId addRequest(FixOrder order, CharSequence clOrdId, long requestId) {
+        ClOrdId id = addId(order, clOrdId, requestId);
+        unansweredIds.put(requestId, id);
+        return id;
+    }
+
+    /** Marks the request as answered and returns its id, or returns null if it is not this session's. */
     @Nullable
-    FixRequest takeRequest(long requestId) {
-        return requestsById.remove(requestId);
+    ClOrdId takeRequest(long requestId) {
+        return unansweredIds.remove(requestId);
     }
 
-    void retireId(String clOrdId) {
-        ordersByRetiredId.put(clOrdId, requireNonNull(ordersByActiveId.remove(clOrdId)));
+    void retireId(ClOrdId id) {
+        retiredIds.add(id);
     }
 
     void retireOrder(FixOrder order) {
         liveOrders.remove(order.orderId);
-        retireId(order.clOrdId);
+        retireId(order.getClOrdId());
     }
 
     void evictRetiredIds(int count) {
-        Iterator<String> oldestFirst = ordersByRetiredId.keySet().iterator();
         for (int remaining = count; remaining > 0; remaining--) {
-            oldestFirst.next();
-            oldestFirst.remove();
+            ClOrdId id = retiredIds.remove();
+            ClOrdId latestUse = idsByText.remove(id);
+            if (latestUse != null && latestUse.requestId != id.requestId) {
+                // The text was used again on a later trading day.
+                idsByText.put(latestUse, latestUse);
+            }
+            releaseId(id);
         }
     }
 
-    /** Repeats an order with each reference to it. {@link #readSnapshot} merges the copies. */
+    /** Repeats an order with each of its ids. {@link #readSnapshot} merges the copies. */
     void writeSnapshot(DataOutput output) throws IOException {
-        for (Map<String, FixOrder> ordersById : List.of(ordersByActiveId, ordersByRetiredId)) {
-            output.writeInt(ordersById.size());
-            for (Map.Entry<String, FixOrder> entry : ordersById.entrySet()) {
-                output.writeUTF(entry.getKey());
-                entry.getValue().writeSnapshot(output);
-            }
-        }
-        output.writeInt(requestsById.size());
-        for (Map.Entry<Long, FixRequest> entry : requestsById.entrySet()) {
-            output.writeLong(entry.getKey());
-            output.writeUTF(entry.getValue().clOrdId());
-        }
+        List<ClOrdId> activeIds = Stream.concat(
+                        unansweredIds.values().stream(),
+                        liveOrders.values().stream().map(FixOrder::getClOrdId))
+                .distinct()
+                .sorted(Comparator.comparingLong(id -> id.requestId))
+                .toList();
+        writeIds(output, retiredIds);
+        writeIds(output, activeIds);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Map<Long, FixOrder> restoredOrders = new HashMap<>();
-        for (Map<String, FixOrder> ordersById : List.of(ordersByActiveId, ordersByRetiredId)) {
-            for (int remaining = input.readInt(); remaining > 0; remaining--) {
-                String clOrdId = input.readUTF();
-                FixOrder copy = FixOrder.readSnapshot(input);
-                ordersById.put(clOrdId, restoredOrders.computeIfAbsent(copy.orderId, orderId -> copy));
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            retireId(readId(input, restoredOrders));
+        }
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            FixOrder order = readId(input, restoredOrders).getOrder();
+            if (!order.hasEnded()) {
+                liveOrders.put(order.orderId, order);
             }
         }
-        restoredOrders.values().removeIf(FixOrder::hasEnded);
-        liveOrders.putAll(restoredOrders);
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            long requestId = input.readLong();
-            String clOrdId = input.readUTF();
-            requestsById.put(requestId, new FixRequest(requireNonNull(ordersByActiveId.get(clOrdId)), clOrdId));
+    }
+
+    private ClOrdId addId(FixOrder order, CharSequence text, long requestId) {
+        ClOrdId id = pools.ids.acquire().setText(text);
+        id.order = order;
+        id.requestId = requestId;
+        order.idCount++;
+        // A put alone would keep an earlier use as the key, which changes once it is back in the pool.
+        idsByText.remove(id);
+        idsByText.put(id, id);
+        return id;
+    }
+
+    /** Reports name an order by its current id even after that is evicted, so the two return to their pools together. */
+    private void releaseId(ClOrdId id) {
+        FixOrder order = id.getOrder();
+        if (!isCurrentId(id)) {
+            pools.ids.release(id);
         }
+        if (--order.idCount == 0) {
+            pools.ids.release(order.getClOrdId());
+            pools.orders.release(order);
+        }
+    }
+
+    private static boolean isCurrentId(ClOrdId id) {
+        return id.requestId == id.getOrder().getClOrdId().requestId;
+    }
+
+    private void writeIds(DataOutput output, Collection<ClOrdId> ids) throws IOException {
+        output.writeInt(ids.size());
+        for (ClOrdId id : ids) {
+            id.getOrder().writeSnapshot(output);
+            output.writeUTF(id.toString());
+            output.writeLong(id.requestId);
+            output.writeBoolean(unansweredIds.containsKey(id.requestId));
+        }
+    }
+
+    private ClOrdId readId(DataInput input, Map<Long, FixOrder> restoredOrders) throws IOException {
+        FixOrder copy = FixOrder.readSnapshot(input);
+        FixOrder order = restoredOrders.computeIfAbsent(copy.orderId, orderId -> copy);
+        ClOrdId id = addId(order, input.readUTF(), input.readLong());
+        if (isCurrentId(id)) {
+            order.clOrdId = id;
+        }
+        if (input.readBoolean()) {
+            unansweredIds.put(id.requestId, id);
+        }
+        return id;
     }
 }

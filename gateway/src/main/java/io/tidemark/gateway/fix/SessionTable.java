@@ -4,7 +4,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -17,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** The FIX sessions of a gateway, and the memory that they share. */
 final class SessionTable {
     /** One eviction takes this fraction of what a session retains. */
-    private static final int EVICTION_DIVISOR = 32;
+    private static final int EVICTION_DIVISOR = 256;
 
+    private final SessionPools pools = new SessionPools();
     private final List<FixSession> sessions = new ArrayList<>();
     private final Int2ObjectHashMap<List<FixSession>> sessionsByMember = new Int2ObjectHashMap<>();
     private final Long2ObjectHashMap<FixSession> sessionsByConnection = new Long2ObjectHashMap<>();
@@ -54,7 +54,7 @@ final class SessionTable {
         if (isFull && !removeIdleSession(member)) {
             return null;
         }
-        FixSession session = new FixSession(--lastClientId, member, senderCompId, targetCompId);
+        FixSession session = new FixSession(--lastClientId, member, senderCompId, targetCompId, pools);
         addSession(session);
         return session;
     }
@@ -90,7 +90,7 @@ final class SessionTable {
     void readSnapshot(DataInput input) throws IOException {
         lastClientId = input.readLong();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            addSession(FixSession.readSnapshot(input));
+            addSession(FixSession.readSnapshot(input, pools));
         }
     }
 
@@ -107,6 +107,7 @@ final class SessionTable {
                 .filter(session -> !session.isConnected() && session.orders.getLiveOrderCount() == 0)
                 .min(Comparator.comparingLong(session -> session.lastReceiveTimeNs));
         idleSession.ifPresent(session -> {
+            session.store.reset();
             sessions.remove(session);
             getSessions(member).remove(session);
         });
@@ -114,9 +115,25 @@ final class SessionTable {
     }
 
     private void evictExcess(int limit, ToIntFunction<FixSession> usage, ObjIntConsumer<FixSession> eviction) {
-        while (sessions.stream().mapToLong(usage::applyAsInt).sum() > limit) {
-            FixSession largest = Collections.max(sessions, Comparator.comparingInt(usage));
-            eviction.accept(largest, Math.max(1, usage.applyAsInt(largest) / EVICTION_DIVISOR));
+        long totalUsage = 0;
+        for (int index = 0; index < sessions.size(); index++) {
+            totalUsage += usage.applyAsInt(sessions.get(index));
         }
+        while (totalUsage > limit) {
+            FixSession largest = findLargest(usage);
+            int previousUsage = usage.applyAsInt(largest);
+            eviction.accept(largest, Math.max(1, previousUsage / EVICTION_DIVISOR));
+            totalUsage -= previousUsage - usage.applyAsInt(largest);
+        }
+    }
+
+    private FixSession findLargest(ToIntFunction<FixSession> usage) {
+        FixSession largest = sessions.get(0);
+        for (int index = 1; index < sessions.size(); index++) {
+            if (usage.applyAsInt(sessions.get(index)) > usage.applyAsInt(largest)) {
+                largest = sessions.get(index);
+            }
+        }
+        return largest;
     }
 }

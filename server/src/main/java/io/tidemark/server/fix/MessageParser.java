@@ -31,6 +31,7 @@ public final class MessageParser {
     /** Leaves room for malformed tags, which can grow when they are encoded again. */
     private final ByteBuffer encodedFields = ByteBuffer.allocate(2 * FixLimits.MAX_MESSAGE_LENGTH);
 
+    private final UnsafeBuffer encodedFieldsView = new UnsafeBuffer();
     private FIXMessage message = new FIXMessage(0, 1);
 
     // Of the message at the input's position.
@@ -52,11 +53,14 @@ public final class MessageParser {
     public @Nullable FIXMessage parseMessage(ByteBuffer input) throws ProtocolException {
         while (locateBody(input)) {
             int end = bodyStart + bodyLength + CHECKSUM_FIELD_LENGTH;
-            ByteBuffer frame = input.slice(input.position(), end - input.position());
-            input.position(end);
-            if (parseFrame(frame)) {
-                checkTags(input.slice(bodyStart, bodyLength));
-                return message;
+            int limit = input.limit();
+            try {
+                if (parseFrame(input.limit(end))) {
+                    checkTags(input.position(bodyStart).limit(bodyStart + bodyLength));
+                    return message;
+                }
+            } finally {
+                input.limit(limit).position(end);
             }
         }
         return null;
@@ -72,7 +76,8 @@ public final class MessageParser {
                 encodedFields.flip();
             }
         }
-        return new UnsafeBuffer(encodedFields, 0, encodedFields.limit());
+        encodedFieldsView.wrap(encodedFields, 0, encodedFields.limit());
+        return encodedFieldsView;
     }
 
     /** Returns whether the whole message has arrived. */

@@ -5,6 +5,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.gateway.fix.FieldWriter;
 import io.tidemark.gateway.fix.FixLimits;
 import io.tidemark.gateway.fix.MessageStore;
+import io.tidemark.gateway.fix.StoredMessage;
 import java.nio.ByteBuffer;
 
 /** One connection's cursor in its session's {@link MessageStore}, and the resend that it owes. */
@@ -19,6 +20,7 @@ final class SessionOutput {
     private final MessageStore store;
     private final MessageFramer framer;
     private final FieldWriter gapFill = new FieldWriter();
+    private final StoredMessage message = new StoredMessage();
     private long nextSeqNum;
     private boolean hasSentLogon;
 
@@ -54,9 +56,9 @@ final class SessionOutput {
             if (resendSeqNum < resendEndSeqNum && resendEndSeqNum <= nextSeqNum && hasSentLogon) {
                 writeResend(output, wallTimeMs);
             } else {
-                MessageStore.Message message = store.getMessage(nextSeqNum);
-                framer.beginHeader(message.type(), nextSeqNum++, message.sendingTimeMs());
-                framer.writeMessage(message.body(), output);
+                store.readMessage(nextSeqNum, message);
+                framer.beginHeader(message.getType(), nextSeqNum++, message.getSendingTimeMs());
+                framer.writeMessage(message.getBody(), output);
                 hasSentLogon = true;
             }
         }
@@ -75,9 +77,9 @@ final class SessionOutput {
                     output);
             resendSeqNum = gapEndSeqNum;
         } else {
-            MessageStore.Message message = store.getMessage(resendSeqNum++);
-            beginDuplicate(message.type(), seqNum, message.sendingTimeMs(), wallTimeMs);
-            framer.writeMessage(message.body(), output);
+            store.readMessage(resendSeqNum++, message);
+            beginDuplicate(message.getType(), seqNum, message.getSendingTimeMs(), wallTimeMs);
+            framer.writeMessage(message.getBody(), output);
         }
     }
 
@@ -86,7 +88,7 @@ final class SessionOutput {
         long seqNum = Math.max(resendSeqNum, Math.min(store.getFirstSeqNum(), resendEndSeqNum));
         long endSeqNum = Math.min(resendEndSeqNum, seqNum + MAX_SKIPPED_COUNT);
         while (seqNum < endSeqNum
-                && SKIPPED_TYPES.indexOf(store.getMessage(seqNum).type()) >= 0) {
+                && SKIPPED_TYPES.indexOf(store.readMessage(seqNum, message).getType()) >= 0) {
             seqNum++;
         }
         return seqNum;

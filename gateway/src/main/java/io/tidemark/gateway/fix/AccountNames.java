@@ -1,0 +1,18 @@
+package io.tidemark.gateway.fix;
+
+import java.util.function.IntFunction;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Caches the names of the gateway's accounts, because the reference data creates a string for each call. */
+final class AccountNames {
+    private final Int2ObjectHashMap<String> namesByAccount = new Int2ObjectHashMap<>();
+    private final IntFunction<String> nameSource;
+
+    AccountNames(OrderEntry orderEntry) {
+        nameSource = account -> orderEntry.getReferenceData().getAccountName(account);
+    }
+
+    String getName(int account) {
+        return namesByAccount.computeIfAbsent(account, nameSource);
+    }
+}

@@ -1,0 +1,11 @@
+package io.tidemark.gateway.fix;
+
+/**
+ * What the sessions of a gateway retain for seconds and then evict. As garbage it would survive a young collection, whose
+ * pause delays every client of the gateway.
+ */
+final class SessionPools {
+    final ObjectPool<MessageStore.Chunk> chunks = new ObjectPool<>(MessageStore.Chunk::new);
+    final ObjectPool<FixOrder> orders = new ObjectPool<>(FixOrder::new);
+    final ObjectPool<ClOrdId> ids = new ObjectPool<>(ClOrdId::new);
+}
