@@ -15,9 +15,11 @@ import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryChecker implements Consumer<HistoryRow> {
     /** A fill that its gateway logs later than this after the other side's delivery may follow the end of a replay. */
     private static final long MAX_FILL_DELAY_US = TimeUnit.SECONDS.toMicros(1);
+
+    private static final Set<HistoryType> ACKNOWLEDGEMENTS =
+            EnumSet.of(HistoryType.ACCEPTED, HistoryType.REPLACED, HistoryType.DEPOSITED, HistoryType.WITHDRAWN);
 
     private final ReferenceData referenceData;
     private final Map<String, AccountHistory> accounts = new ConcurrentHashMap<>();
@@ -206,12 +211,12 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
             unansweredCount.increment();
         } else if (answeredRequest != null) {
             unansweredCount.decrement();
-        } else if (row.scheduledUs() != HistoryRow.ABSENT
-                && (row.type() == HistoryType.ACCEPTED || row.type() == HistoryType.REPLACED)) {
-            throw new Violation(
-                    Promise.EXACTLY_ONCE,
-                    "event %d of account %s (%s, order %d) answers no unanswered request with its terms"
-                            .formatted(row.sequence(), row.account(), Codes.getCode(row.type()), row.orderId()));
+        } else if (row.scheduledUs() != HistoryRow.ABSENT && ACKNOWLEDGEMENTS.contains(row.type())) {
+            String subject = row.type().isOrderType()
+                    ? "event %d of account %s (%s, order %d)"
+                            .formatted(row.sequence(), row.account(), Codes.getCode(row.type()), row.orderId())
+                    : "the acknowledgement of " + new TransferKey(row.member(), row.orderId());
+            throw new Violation(Promise.EXACTLY_ONCE, subject + " answers no unanswered request with its terms");
         }
         return answeredRequest;
     }

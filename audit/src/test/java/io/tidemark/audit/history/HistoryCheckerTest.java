@@ -59,6 +59,15 @@ class HistoryCheckerTest {
         assertViolation(Promise.EXACTLY_ONCE, "answers no unanswered request", this::checkRows);
     }
 
+    @Test
+    void detectsATransferThatIsAcknowledgedTwice() {
+        script.add(HistoryType.DEPOSIT, "", 1, 5)
+                .add(HistoryType.DEPOSITED, "", 1, 5)
+                .add(HistoryType.DEPOSITED, "", 1, 5);
+
+        assertViolation(Promise.EXACTLY_ONCE, "transfer 1 of member M answers no unanswered request", this::checkRows);
+    }
+
     private void checkRows() {
         script.rows.forEach(checker);
     }
