@@ -318,7 +318,7 @@ public final class Holder {
         long localAmount = slice.idle + slice.returning + slice.returnedTotal - allocation.returnedTotal();
         long bound = SaturatingMath.add(allocation.availableElsewhere(), localAmount);
         List<Claim> claims = parkedClaims.listClaims(slice);
-        // The bound omits holders with a recent grant. That proves contention only if the grant followed these claims.
+        // A request that closely follows the claims may precede the credit of the cancels that were sent before them.
         boolean isProof =
                 !claims.isEmpty() && slice.requestTimeNs - claims.get(0).arrivalNs >= Rebalancer.BUSY_DURATION_NS;
         if (!isProof || bound >= SaturatingMath.add(sumClaims(claims), slice.queuedAmount)) {

@@ -23,10 +23,6 @@ final class Loan {
     long idleLimit;
 
     long busyUntilNs;
-
-    /** What the latest grant left idle at the holder, after its waiting claims. */
-    long grantSurplus;
-
     long returnedTotal;
     long denialThreshold = NO_DENIAL;
     int allocationNumber;
@@ -64,7 +60,6 @@ final class Loan {
         if (hasProtocolState) {
             output.writeLong(idleLimit);
             output.writeLong(busyUntilNs);
-            output.writeLong(grantSurplus);
             output.writeLong(returnedTotal);
             output.writeLong(denialThreshold);
             output.writeInt(allocationNumber);
@@ -82,7 +77,6 @@ final class Loan {
         if (input.readBoolean()) {
             loan.idleLimit = input.readLong();
             loan.busyUntilNs = input.readLong();
-            loan.grantSurplus = input.readLong();
             loan.returnedTotal = input.readLong();
             loan.denialThreshold = input.readLong();
             loan.allocationNumber = input.readInt();

@@ -160,17 +160,9 @@ public final class Pool {
         return Math.max(0, bound);
     }
 
-    /** Like {@link #getAvailableBound}, without {@code loan}. Of a recent grant, only the surplus counts as idle. */
-    long getUncontendedBound(Loan loan, long nowNs) {
-        long bound = getAvailableBound();
-        for (Loan other : loans) {
-            if (other == loan) {
-                bound -= other.getRecoverable();
-            } else if (nowNs < other.busyUntilNs) {
-                bound -= Math.max(0, other.getRecoverable() - other.grantSurplus);
-            }
-        }
-        return Math.max(0, bound);
+    /** Like {@link #getAvailableBound}, without what may be idle at the holder of {@code loan}. */
+    long getAvailableBoundWithout(Loan loan) {
+        return Math.max(0, getAvailableBound() - loan.getRecoverable());
     }
 
     long getDeficit() {

@@ -106,7 +106,6 @@ final class Rebalancer {
         long amount = required + Math.max(0, level - request.idleAmount());
         pool.claimSize = request.smallestClaim();
         loan.busyUntilNs = nowNs + BUSY_DURATION_NS;
-        loan.grantSurplus = amount - required + request.idleAmount();
         if (nowNs < pool.exhaustedUntilNs) {
             // The holder uses what it can at once. The rest counts as available until it answers.
             loan.idleLimit = SaturatingMath.add(loan.idleLimit, amount);
@@ -213,7 +212,7 @@ final class Rebalancer {
                 .resource(pool.resource)
                 .amount(amount)
                 .allowance(allowance)
-                .availableElsewhere(answersRequest ? pool.getUncontendedBound(loan, nowNs) : Long.MAX_VALUE)
+                .availableElsewhere(answersRequest ? pool.getAvailableBoundWithout(loan) : Long.MAX_VALUE)
                 .returnedTotal(loan.returnedTotal)
                 .epoch(loan.epoch)
                 .answersRequest(Messages.toFlag(answersRequest))
