@@ -79,6 +79,10 @@ final class FaultRun implements AutoCloseable {
         fault.repairFault(this, nodes);
     }
 
+    void awaitUnansweredRequests(int count) throws Exception {
+        waitUntil(count + " requests are unanswered", () -> client.countUnansweredRequests() >= count);
+    }
+
     /** Waits until the ledger has reclaimed one more epoch than {@code earlierCount}. */
     void awaitReclaim(long earlierCount) throws Exception {
         waitUntil("the lost gateway's credit is reclaimed", () -> countReclaims() > earlierCount);

@@ -84,6 +84,20 @@ class FaultTest {
         run.tradeThroughFault(fault, selectReplicas(group -> 1));
     }
 
+    /** The requests are applied but their answers are lost, so the client sends them again, to new leaders. */
+    @Test
+    void requestsWhoseAnswersAreLostApplyOnce() throws Exception {
+        List<NodeConfig> leaders = selectReplicas(group -> 0);
+        run.cluster.setPartition((source, target) -> target == PartitionProxy.CLIENT);
+        run.awaitUnansweredRequests(300);
+        Fault.PAUSE.injectFault(run, leaders);
+        run.cluster.discardStalledBytes();
+        run.cluster.setPartition(Partition.NONE);
+
+        run.awaitProgress();
+        Fault.PAUSE.repairFault(run, leaders);
+    }
+
     /** Each group gets another fault, because starting a process is the slowest step. */
     @Test
     void replicasWithFailedDisksAreRebuiltAndThenCompleteAMajority() throws Exception {

@@ -54,6 +54,9 @@ class RandomFaultTest {
         if (isOutage) {
             fault.injectFault(run, nodes);
             Thread.sleep(random.nextInt(3) == 0 ? random.nextInt(5_000, 14_000) : random.nextInt(1_000));
+            if (random.nextBoolean()) {
+                run.cluster.discardStalledBytes();
+            }
             fault.repairFault(run, nodes);
         } else {
             run.tradeThroughFault(fault, nodes);
