@@ -16,7 +16,8 @@ final class NodeJavaOptions {
     static List<String> listSharedMachineOptions(int nodeCount) {
         return nodeCount > MAX_OPTIMIZED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()
                 ? List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1")
-                : List.of();
+                // A branch that the warm-up did not take would otherwise discard its compiled method at the open.
+: List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
     }
 
     /** The maximum heap stays at the JVM's default, a quarter of the memory, and is used only if the state needs it. */

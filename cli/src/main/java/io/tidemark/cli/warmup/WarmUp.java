@@ -89,12 +89,14 @@ public final class WarmUp {
 
     /** Replaces {@code directory}, and deletes it afterwards. */
     static void tradeOnScratchCluster(Path directory, Duration cpuBudget, boolean usesTls) throws IOException {
-        var warmUp = new WarmUp(cpuBudget);
+        
         Workload workload = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.TRANSFERS)
                 .gatewayCount(1)
                 .engineCount(1)
                 .ordersPerSecond(ORDERS_PER_CPU_SECOND)
-                .quoteLifetime(Duration.ofMillis(100))
+                // Tight credit, so that orders also wait for the ledger.
+.utilizationPercent(90).limitRoomOrders(0)
+.quoteLifetime(Duration.ofMillis(100))
                 .duration(cpuBudget)
                 .build());
         IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
@@ -108,7 +110,7 @@ public final class WarmUp {
                     workload.tape(),
                     cluster.createClientConfig(UserRole.OPERATOR),
                     cluster.readCredentials().getTokens(UserRole.MEMBER),
-                    warmUp::isBudgetSpent);
+                    new WarmUp(cpuBudget)::isBudgetSpent);
         } finally {
             System.setErr(logStream);
             IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);

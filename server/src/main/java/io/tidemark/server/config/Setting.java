@@ -24,7 +24,7 @@ public enum Setting {
 
     LEDGER_ENTRY_INTERVAL_US(0, 0, 100_000),
 
-    WARM_UP_CPU_SECONDS(10, 0, 60),
+    WARM_UP_CPU_SECONDS(20, 0, 60),
     METRICS_ACCESS("open_on_loopback", List.of("open_on_loopback", "token")),
     MAX_CONNECTIONS(1_024, 1, 65_536),
     MAX_CONNECTIONS_PER_MEMBER(64, 1, 65_536),
