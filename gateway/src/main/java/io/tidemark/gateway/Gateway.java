@@ -74,6 +74,7 @@ public final class Gateway implements StateMachine {
     private final Cancellations cancellations;
     private final MassCancels massCancels;
     private final CancelOnDisconnect cancelOnDisconnect;
+    private final Prefetcher prefetcher;
     private final RequestDispatcher dispatcher;
     private final FixAcceptor fixAcceptor;
     private final GatewayReader reader;
@@ -103,7 +104,7 @@ public final class Gateway implements StateMachine {
         leases = new Leases(layout, outbox, writer);
         accounts = new AccountTable(index, layout, settings, holder);
         contracts = new Contracts(settings);
-        positions = new Positions(index, exchange);
+        positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
         credit = new CreditCheck(holder, leases, counters);
         var engines = new EngineChannels(layout, exchange.referenceData(), outbox, writer);
@@ -117,14 +118,9 @@ public final class Gateway implements StateMachine {
         cancellations = new Cancellations(accounts, orders, pendingRequests, parkedRequests, lifecycle, events);
         massCancels = new MassCancels(accounts, contracts, orders, cancellations);
         cancelOnDisconnect = new CancelOnDisconnect(orders, cancellations);
+        prefetcher = new Prefetcher(accounts, contracts, positions, orders);
         dispatcher = new RequestDispatcher(
-                deduplicator,
-                new Prefetcher(accounts, orders),
-                accounts,
-                parkedRequests,
-                cancellations,
-                massCancels,
-                listener);
+                deduplicator, prefetcher, accounts, parkedRequests, cancellations, massCancels, listener);
         reader = new GatewayReader(
                 settings, accounts, contracts, positions, orders, holder, credit, parkedRequests, counters);
     }
@@ -212,6 +208,11 @@ public final class Gateway implements StateMachine {
     }
 
     @Override
+    public int prefetchMessages(DirectBuffer frames, int startOffset, int endOffset) {
+        return prefetcher.prefetchReports(frames, startOffset, endOffset);
+    }
+
+    @Override
     public void endEntry() {
         leases.sendRenewals(holder.getEpoch());
         fixAcceptor.endEntry();
@@ -237,9 +238,9 @@ public final class Gateway implements StateMachine {
         leases.writeSnapshot(output);
         credit.writeSnapshot(output);
         contracts.writeSnapshot(output);
-        positions.writeSnapshot(output);
         accounts.writeSnapshot(output);
         orders.writeSnapshot(output);
+        positions.writeSnapshot(output);
         pendingRequests.writeSnapshot(output, orders);
         parkedRequests.writeSnapshot(output);
         cancelOnDisconnect.writeSnapshot(output);
@@ -259,9 +260,9 @@ public final class Gateway implements StateMachine {
         leases.readSnapshot(input);
         credit.readSnapshot(input);
         contracts.readSnapshot(input);
-        positions.readSnapshot(input);
         accounts.readSnapshot(input);
         orders.readSnapshot(input);
+        positions.readSnapshot(input, accounts, orders);
         pendingRequests.readSnapshot(input, orders);
         parkedRequests.readSnapshot(input, accounts);
         cancelOnDisconnect.readSnapshot(input);

@@ -28,8 +28,18 @@ final class LimitSlices {
         this.productCount = productCount;
     }
 
+    /** For {@link Prefetcher}: reads the slice if it is cached here, and returns a meaningless value. */
+    long loadSlice(int index) {
+        Slice slice = index < slices.length ? slices[index] : null;
+        return slice == null ? 0 : slice.getIdle() + slice.getResource();
+    }
+
+    static int toIndex(int product, boolean isLong) {
+        return 2 * product + (isLong ? 1 : 0);
+    }
+
     Slice getSlice(int product, boolean isLong) {
-        int index = 2 * product + (isLong ? 1 : 0);
+        int index = toIndex(product, isLong);
         if (slices.length == 0) {
             slices = new Slice[2 * productCount];
         }

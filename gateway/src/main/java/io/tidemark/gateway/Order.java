@@ -51,7 +51,7 @@ final class Order implements OrderEntry.OrderState {
     @Nullable
     PendingRequest firstPending;
 
-    /** A slot, owned by {@link OrderTable}. A free order uses it for the free list. */
+    /** A slot, owned by {@link OrderTable}. */
     int nextInBucket;
 
     private short cancelReason;
@@ -59,6 +59,11 @@ final class Order implements OrderEntry.OrderState {
     // The value of the fills can exceed 64 bits, so it is kept as its quotient and remainder by filledQuantity.
     private long averagePriceFloor;
     private int averagePriceRemainder;
+
+    /** For {@link Prefetcher}: reads the start, the middle and the end of the object, and returns a meaningless sum. */
+    long loadFields() {
+        return key + cancelRequestId + cancelReason;
+    }
 
     void clearFills() {
         filledQuantity = 0;

@@ -8,14 +8,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The pool of live orders, indexed by key and by account and order id.
  *
- * <p>Nothing is ever copied or rehashed. The pool grows by one small chunk at a time, a key holds the order's slot in
- * its low bits, and the hash table has a fixed number of buckets that chain through the orders. The rare operations on
- * all orders of a member scan two bytes a slot, because a linked list would cost every order several cache misses.
+ * <p>No order is ever copied: the pool grows by one small chunk at a time, and a key holds the order's slot in its low
+ * bits. The buckets of the hash table chain through the orders. The rare operations on all orders of a member scan two
+ * bytes a slot, because a linked list would cost every order several cache misses.
  */
 final class OrderTable {
     private static final int SLOT_BITS = 20;
@@ -26,7 +27,11 @@ final class OrderTable {
 
     private static final int CHUNK_BITS = 10;
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
-    private static final int BUCKET_BITS = 20;
+    /** The hash table starts small enough for the processor's cache, and grows in few steps. */
+    private static final int INITIAL_BUCKET_COUNT = 1 << 14;
+
+    private static final int BUCKET_GROWTH_FACTOR = 8;
+    private static final int MAX_BUCKET_COUNT = 1 << SLOT_BITS;
 
     /** This many low bits of an order id are not mixed, so an account's consecutive ids share a cache line. */
     private static final int UNMIXED_BITS = 4;
@@ -41,10 +46,13 @@ final class OrderTable {
     /** By chunk and slot: the order's member, or {@link #NO_MEMBER}. */
     private final short[][] members = new short[chunks.length][];
 
-    private final int[] buckets = new int[1 << BUCKET_BITS];
+    private int[] buckets = new int[INITIAL_BUCKET_COUNT];
+    /** A stack, because the slot that was freed last is the most likely to be in the cache. */
+    private final IntArrayList freeSlots = new IntArrayList();
+
     private int chunkCount;
     private int highestUsedSlot;
-    private int firstFreeSlot;
+
     private int orderCount;
     private long lastOrderNumber;
 
@@ -75,6 +83,7 @@ final class OrderTable {
 
     /** Adds an order with a new key. The caller sets the fields other than the key, the account and the order id. */
     Order add(AccountState account, long orderId) {
+        reserveBuckets(orderCount);
         int slot = takeSlot();
         Order order = getBySlot(slot);
         order.key = ++lastOrderNumber << SLOT_BITS | slot;
@@ -103,14 +112,13 @@ final class OrderTable {
         return null;
     }
 
-    /** Returns the order to the pool. The slot freed last is used first, because it is still in the cache. */
+    /** Returns the order to the pool. */
     void remove(Order order, MemberState member) {
         int slot = toSlot(order.key);
         unlinkFromBucket(order, slot);
         setMember(slot, NO_MEMBER);
         order.key = 0;
-        order.nextInBucket = firstFreeSlot;
-        firstFreeSlot = slot;
+        freeSlots.pushInt(slot);
         member.orderCount--;
         orderCount--;
     }
@@ -127,7 +135,8 @@ final class OrderTable {
 
     int toBucket(int account, long orderId) {
         long mixed = ((orderId >>> UNMIXED_BITS) + account * GOLDEN_RATIO) * GOLDEN_RATIO;
-        return (int) (mixed >>> (Long.SIZE - BUCKET_BITS)) ^ ((int) orderId & ((1 << UNMIXED_BITS) - 1));
+        int hash = (int) (mixed >>> (Long.SIZE - SLOT_BITS)) ^ ((int) orderId & ((1 << UNMIXED_BITS) - 1));
+        return hash & (buckets.length - 1);
     }
 
     /** For {@link Prefetcher}: reads the buckets, and returns a meaningless sum. */
@@ -139,23 +148,45 @@ final class OrderTable {
         return sum;
     }
 
-    /** For {@link Prefetcher}: reads the start, the middle and the end of the first order in each bucket. */
-    long loadOrders(int[] bucketIndexes, int count) {
+    /** For {@link Prefetcher}: reads the first order in each bucket. */
+    long loadFirstOrders(int[] bucketIndexes, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            Order order = getBySlot(buckets[bucketIndexes[index]]);
-            sum += order.key + order.frozen + order.nextInBucket;
+            sum += getBySlot(buckets[bucketIndexes[index]]).loadFields();
         }
         return sum;
+    }
+
+    /** For {@link Prefetcher}: reads the orders that have or had these keys. */
+    long loadOrders(long[] keys, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += peekByKey(keys[index]).loadFields();
+        }
+        return sum;
+    }
+
+    /** For {@link Prefetcher}: reads the free orders that the next {@code count} calls of {@link #add} will take. */
+    long loadFreeOrders(int count) {
+        long sum = 0;
+        for (int index = Math.max(0, freeSlots.size() - count); index < freeSlots.size(); index++) {
+            sum += getBySlot(freeSlots.getInt(index)).loadFields();
+        }
+        return sum;
+    }
+
+    /** Like {@link #getByKey}, but the order may have ended. */
+    Order peekByKey(long key) {
+        return getBySlot(toSlot(key));
     }
 
     /** Includes the free list, because it decides the keys of later orders. */
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(lastOrderNumber);
         output.writeInt(highestUsedSlot);
-        output.writeInt(firstFreeSlot);
-        for (int slot = firstFreeSlot; slot != NO_SLOT; slot = getBySlot(slot).nextInBucket) {
-            output.writeInt(getBySlot(slot).nextInBucket);
+        output.writeInt(freeSlots.size());
+        for (int slot : freeSlots.toIntArray()) {
+            output.writeInt(slot);
         }
         output.writeInt(orderCount);
         for (Order order : listOrders()) {
@@ -168,11 +199,12 @@ final class OrderTable {
         lastOrderNumber = input.readLong();
         highestUsedSlot = input.readInt();
         allocateChunks(highestUsedSlot);
-        firstFreeSlot = input.readInt();
-        for (int slot = firstFreeSlot; slot != NO_SLOT; slot = getBySlot(slot).nextInBucket) {
-            getBySlot(slot).nextInBucket = input.readInt();
-        }
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            freeSlots.pushInt(input.readInt());
+        }
+        int restoredCount = input.readInt();
+        reserveBuckets(restoredCount);
+        for (int remaining = restoredCount; remaining > 0; remaining--) {
             long key = input.readLong();
             Order order = getBySlot(toSlot(key));
             order.key = key;
@@ -195,13 +227,11 @@ final class OrderTable {
     }
 
     private int takeSlot() {
-        int slot = firstFreeSlot;
-        if (slot == NO_SLOT) {
+        if (freeSlots.isEmpty()) {
             allocateChunks(++highestUsedSlot);
             return highestUsedSlot;
         }
-        firstFreeSlot = getBySlot(slot).nextInBucket;
-        return slot;
+        return freeSlots.popInt();
     }
 
     private void allocateChunks(int lastSlot) {
@@ -211,17 +241,28 @@ final class OrderTable {
             chunks[chunkCount] = chunk;
             members[chunkCount] = new short[CHUNK_LENGTH];
             Arrays.fill(members[chunkCount++], NO_MEMBER);
+            freeSlots.ensureCapacity(chunkCount * CHUNK_LENGTH);
+        }
+    }
+
+    private void reserveBuckets(int expectedOrderCount) {
+        while (expectedOrderCount > buckets.length / 2 && buckets.length < MAX_BUCKET_COUNT) {
+            buckets = new int[buckets.length * BUCKET_GROWTH_FACTOR];
+            listOrders().forEach(this::linkToBucket);
         }
     }
 
     private void link(Order order, MemberState member) {
-        int slot = toSlot(order.key);
-        int bucket = toBucket(order.account, order.orderId);
-        order.nextInBucket = buckets[bucket];
-        buckets[bucket] = slot;
-        setMember(slot, (short) member.index);
+        linkToBucket(order);
+        setMember(toSlot(order.key), (short) member.index);
         member.orderCount++;
         orderCount++;
+    }
+
+    private void linkToBucket(Order order) {
+        int bucket = toBucket(order.account, order.orderId);
+        order.nextInBucket = buckets[bucket];
+        buckets[bucket] = toSlot(order.key);
     }
 
     private void unlinkFromBucket(Order order, int slot) {

@@ -31,6 +31,17 @@ public interface StateMachine {
     /** Applies the next message of the exactly-once FIFO channel from {@code sourceGroup}. */
     void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length);
 
+    /**
+     * Shows the next messages before they are applied, so that what they need can be loaded into the processor's cache.
+     * It must change no state, and a caller may omit it.
+     *
+     * @param frames holds {@link io.tidemark.replication.channel.MessageFrames} between the two offsets
+     * @return the offset of the frame at which to call again, which exceeds {@code startOffset}
+     */
+    default int prefetchMessages(DirectBuffer frames, int startOffset, int endOffset) {
+        return endOffset;
+    }
+
     /** Ends the entry: the point at which to run expired timers and send batched output. */
     void endEntry();
 

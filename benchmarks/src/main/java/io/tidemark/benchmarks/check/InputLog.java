@@ -1,13 +1,16 @@
 package io.tidemark.benchmarks.check;
 
 import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.channel.MessageFrames;
+import io.tidemark.replication.entry.ReplicatedState;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Inputs of one state machine, in order. A record is {@code [int source][int length][bytes]}. */
 final class InputLog {
-    // The sources of a client's batches. Other sources are group numbers.
+    // The sources of a client's batches. Other sources are group numbers, whose records hold message frames.
     static final int NEW_ORDERS = -1;
     static final int CANCELS_AND_REPLACES = -2;
 
@@ -18,7 +21,9 @@ final class InputLog {
     private static final int RECORD_HEADER_LENGTH = 2 * Integer.BYTES;
 
     private final UnsafeBuffer records;
+    private final UnsafeBuffer currentBatch = new UnsafeBuffer(new byte[0]);
     private int length;
+    private int lastRecordOffset;
     private long newOrderTimeNs;
 
     InputLog() {
@@ -40,6 +45,16 @@ final class InputLog {
 
     void addInput(int source, DirectBuffer buffer, int offset, int inputLength) {
         records.putBytes(addRecord(source, inputLength), buffer, offset, inputLength);
+    }
+
+    void addMessage(int sourceGroup, DirectBuffer buffer, int offset, int messageLength) {
+        if (length == 0 || records.getInt(lastRecordOffset) != sourceGroup) {
+            addRecord(sourceGroup, 0);
+        }
+        int frameOffset = reserveBytes(MessageFrames.HEADER_LENGTH + messageLength);
+        records.putShort(frameOffset, (short) messageLength, ByteOrder.LITTLE_ENDIAN);
+        records.putBytes(frameOffset + MessageFrames.HEADER_LENGTH, buffer, offset, messageLength);
+        records.putInt(lastRecordOffset + Integer.BYTES, length - lastRecordOffset - RECORD_HEADER_LENGTH);
     }
 
     /** Moves all of {@code inputs} into a new entry. */
@@ -71,20 +86,32 @@ final class InputLog {
         switch (source) {
             case ENTRY_START -> machine.beginEntry(records.getLong(offset), 0);
             case ENTRY_END -> machine.endEntry();
-            case NEW_ORDERS -> {
+            case NEW_ORDERS, CANCELS_AND_REPLACES -> {
+                copyBatch(offset, inputLength);
                 long startNs = System.nanoTime();
-                machine.onCommand(records, offset, inputLength);
-                newOrderTimeNs += System.nanoTime() - startNs;
+                machine.onCommand(currentBatch, 0, inputLength);
+                newOrderTimeNs += source == NEW_ORDERS ? System.nanoTime() - startNs : 0;
             }
-            case CANCELS_AND_REPLACES -> machine.onCommand(records, offset, inputLength);
-            default -> machine.onMessage(source, records, offset, inputLength);
+            default -> {
+                copyBatch(offset, inputLength);
+                ReplicatedState.deliverMessages(machine, source, currentBatch, 0, inputLength);
+            }
         }
         return offset + inputLength;
+    }
+
+    /** A node has just copied and checksummed the entry that it applies, whereas a recording is not in the cache. */
+    private void copyBatch(int offset, int batchLength) {
+        if (batchLength > currentBatch.capacity()) {
+            currentBatch.wrap(new byte[batchLength]);
+        }
+        currentBatch.putBytes(0, records, offset, batchLength);
     }
 
     /** Returns the offset of the record's bytes. */
     private int addRecord(int source, int inputLength) {
         int offset = reserveBytes(RECORD_HEADER_LENGTH + inputLength);
+        lastRecordOffset = offset;
         records.putInt(offset, source);
         records.putInt(offset + Integer.BYTES, inputLength);
         return offset + RECORD_HEADER_LENGTH;

@@ -37,7 +37,7 @@ final class LockstepExchange {
         Group(int group, Exchange exchange, OpeningAllocation opening, AllocationPolicy policy) {
             int index = layout.getIndexInRole(group);
             Outbox outbox = new ResponsiveOutbox((destination, buffer, offset, length) ->
-                    groups.get(destination).inputs.addInput(group, buffer, offset, length));
+                    groups.get(destination).inputs.addMessage(group, buffer, offset, length));
             machine = switch (layout.getRole(group)) {
                 case GATEWAY ->
                     new Gateway(

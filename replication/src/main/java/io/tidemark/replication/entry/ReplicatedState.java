@@ -105,8 +105,18 @@ public final class ReplicatedState<S extends StateMachine> {
         long expectedPosition = channels.getReceivedPosition(sourceGroup);
         Invariant.check(position == expectedPosition, "channel has no gap or duplicate", position, expectedPosition);
         channels.advanceReceivedPosition(sourceGroup, endOffset - startOffset);
+        deliverMessages(stateMachine, sourceGroup, buffer, startOffset, endOffset);
+    }
+
+    /** Passes the {@link MessageFrames} between the two offsets to {@code stateMachine}. */
+    public static void deliverMessages(
+            StateMachine stateMachine, int sourceGroup, DirectBuffer buffer, int startOffset, int endOffset) {
         int frameOffset = startOffset;
+        int prefetchedOffset = startOffset;
         while (frameOffset < endOffset) {
+            if (frameOffset == prefetchedOffset) {
+                prefetchedOffset = stateMachine.prefetchMessages(buffer, frameOffset, endOffset);
+            }
             int length = MessageFrames.getMessageLength(buffer, frameOffset);
             stateMachine.onMessage(sourceGroup, buffer, frameOffset + MessageFrames.HEADER_LENGTH, length);
             frameOffset += MessageFrames.HEADER_LENGTH + length;
