@@ -10,6 +10,8 @@ import io.tidemark.benchmarks.load.LoadResult;
 import io.tidemark.benchmarks.load.LoadRun;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.client.OperatorClient;
+import io.tidemark.client.core.NodeProbe;
+import io.tidemark.client.core.NodeStatus;
 import io.tidemark.client.desk.MemberFigures;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.margin.ReferenceData;
@@ -29,6 +31,7 @@ import io.tidemark.workload.replay.ReplayReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -45,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 /** One tape on a new local cluster, or on one that is already running. */
 final class ScenarioRun implements AutoCloseable {
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(1);
 
     private final Workload workload;
     private final LoadOptions options;
@@ -88,6 +92,7 @@ final class ScenarioRun implements AutoCloseable {
                 throw new InvalidInputException(
                         clusterDirectory + " was not created from the --write-exchange output of these options");
             }
+            awaitReadiness(cluster);
         }
         operator = OperatorClient.connect(cluster.createClientConfig(UserRole.OPERATOR));
     }
@@ -197,6 +202,20 @@ final class ScenarioRun implements AutoCloseable {
     @Override
     public void close() {
         CloseHelper.closeAll(operator, localRun);
+    }
+
+    private static void awaitReadiness(ClusterDirectory cluster) throws IOException, InterruptedException {
+        Instant deadline = Instant.now().plus(READINESS_TIMEOUT);
+        try (NodeProbe probe = cluster.openProbe()) {
+            while (!probe.queryStatuses(Duration.ofSeconds(2)).stream()
+                    .allMatch(status -> status.filter(NodeStatus::isReady).isPresent())) {
+                if (Instant.now().isAfter(deadline)) {
+                    throw new IOException(
+                            "some nodes of " + cluster.path() + " are not ready; see 'tidemark cluster status'");
+                }
+                Thread.sleep(500);
+            }
+        }
     }
 
     private Optional<FalseRejectReport> auditHistory() {
