@@ -1,13 +1,18 @@
 package io.tidemark.simulation;
 
 import static io.tidemark.workload.history.HistoryRow.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.audit.history.HistoryChecker;
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.log.LogAudit;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayList;
@@ -16,27 +21,21 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Removes the rows of one trade's history whose absence leaves no gap in the sequence numbers. */
+/** Removes the rows of a history whose absence leaves no gap in the sequence numbers. */
 class IncompleteHistoryTest extends ScriptedTest {
     private static final int SELL_ACCEPTED_INDEX = 4;
     private static final int SELL_FILLED_INDEX = 5;
 
     private final Request.NewOrder buy = createBuy(0, 1, "100");
     private final Request.NewOrder sell = createSell(COUNTERPARTY, 1, "100");
+    private final Request.Transfer deposit = new Request.Transfer(TransferType.DEPOSIT, 0, 1, 5_00);
     private ClusterChecker logs;
     private long fillTimeUs;
 
     @BeforeEach
     void executeTrade() {
-        assertSucceeds(buy, sell);
-        runForMs(1_000);
-        logs = new ClusterChecker(
-                exchange.getOpeningBooks(),
-                exchange.getLayout(),
-                exchange.getConfig().policy());
-        LogAudit.run(
-                logs,
-                node -> Optional.of(exchange.getCluster().getNodes().get(node).getDisk()));
+        assertSucceeds(buy, sell, deposit);
+        auditLogs();
         fillTimeUs = logs.getEventStream("A3").findLoggedFill(2).timeUs();
     }
 
@@ -56,6 +55,65 @@ class IncompleteHistoryTest extends ScriptedTest {
     void acceptsAMissingFillThatItsGatewayLoggedMuchLater() {
         assertThatCode(() -> checkHistoryWithout(SELL_FILLED_INDEX, fillTimeUs - 5_000_000))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void detectsAMissingAcknowledgementOfADeposit() {
+        assertThatThrownBy(() -> checkUnansweredDeposit(deposit.transferId()))
+                .hasMessageContaining("changed the cash by 5.00, but the history has no answer");
+    }
+
+    @Test
+    void acceptsAnUnansweredDepositThatTheLedgerNeverApplied() {
+        assertThatCode(() -> checkUnansweredDeposit(deposit.transferId() + 1)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void acceptsAnUnansweredDepositWhoseLeaderFailedAfterTheCommit() {
+        assertSucceeds(new Request.Transfer(TransferType.DEPOSIT, 0, 2, 5_00));
+        exchange.getCluster()
+                .findLeader(exchange.getLayout().getShardGroup(0))
+                .orElseThrow()
+                .losePower();
+        runForMs(2_000);
+        auditLogs();
+
+        assertThat(logs.getActivity().transferCount()).isEqualTo(2);
+        assertThatCode(() -> checkUnansweredDeposit(2)).doesNotThrowAnyException();
+    }
+
+    private void auditLogs() {
+        runForMs(1_000);
+        logs = new ClusterChecker(
+                exchange.getOpeningBooks(),
+                exchange.getLayout(),
+                exchange.getConfig().policy());
+        LogAudit.run(
+                logs,
+                node -> Optional.of(exchange.getCluster().getNodes().get(node).getDisk()));
+    }
+
+    private void checkUnansweredDeposit(long transferId) {
+        HistoryChecker history = new HistoryChecker(exchange.getReferenceData());
+        history.accept(new HistoryRow(
+                fillTimeUs,
+                HistoryType.DEPOSIT,
+                /* account= */ "",
+                exchange.getReferenceData().getMember(0).name(),
+                /* sequence= */ ABSENT,
+                transferId,
+                /* tradeId= */ ABSENT,
+                /* contract= */ "",
+                Side.NULL_VAL,
+                Effect.NULL_VAL,
+                /* quantity= */ ABSENT,
+                /* price= */ ABSENT,
+                /* amount= */ 5_00,
+                Reason.NONE,
+                TimeInForce.NULL_VAL,
+                /* scheduledUs= */ ABSENT,
+                /* freezePrice= */ ABSENT));
+        history.checkAgainstLogs(logs);
     }
 
     private void checkHistoryWithout(int rowIndex, long timeUs) {

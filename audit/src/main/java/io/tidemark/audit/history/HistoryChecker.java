@@ -109,6 +109,22 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
                                 + Money.format(cents));
             }
         });
+        new TreeMap<>(transfersByMember)
+                .values().stream()
+                        .flatMap(UnansweredRequests::listRequests)
+                        .forEach(request -> checkUnansweredTransfer(request, logs));
+    }
+
+    /** Transfers have no sequence numbers, so only the logs reveal a missing acknowledgement. */
+    private void checkUnansweredTransfer(HistoryRow request, ClusterChecker logs) {
+        TransferKey transfer = new TransferKey(request.member(), request.orderId());
+        long cents = request.type() == HistoryType.DEPOSIT ? request.amount() : -request.amount();
+        if (!transferredCents.containsKey(transfer) && logs.hasAcknowledged(transfer, cents)) {
+            throw new Violation(
+                    Promise.EXACTLY_ONCE,
+                    "%s changed the cash by %s, but the history has no answer to its request"
+                            .formatted(transfer, Money.format(cents)));
+        }
     }
 
     private void addRow(HistoryRow row) {

@@ -6,6 +6,7 @@ import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,10 @@ final class UnansweredRequests<T> {
         requestsByOrderId
                 .computeIfAbsent(rowAccessor.apply(request).orderId(), (long orderId) -> new ArrayList<>(1))
                 .add(request);
+    }
+
+    Stream<T> listRequests() {
+        return requestsByOrderId.values().stream().flatMap(List::stream);
     }
 
     /** Removes and returns the oldest request that the received row {@code answer} can answer, if there is one. */

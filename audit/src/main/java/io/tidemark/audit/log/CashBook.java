@@ -15,15 +15,20 @@ import io.tidemark.protocol.wire.TransferType;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
 
 /** Checks that a member's cash changes only by its transfers, once each, and that a withdrawal follows a recall. */
 final class CashBook {
+    /** A leader that stays in its term for this long after a result has sent that result. */
+    private static final long MAX_ANSWER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final GroupLayout layout;
     private final Ledger ledger;
     private final LoanBook loanBook;
     private final Map<Integer, Long> cashByMember = new HashMap<>();
     private final Map<TransferKey, Long> requestTimes = new HashMap<>();
     private final Map<TransferKey, Long> appliedCents = new HashMap<>();
+    private final Map<TransferKey, Long> acknowledgementTimesNs = new HashMap<>();
     private boolean isRestored;
 
     CashBook(GroupLayout layout, Ledger ledger, LoanBook loanBook) {
@@ -59,7 +64,16 @@ final class CashBook {
         }
     }
 
-    void observeResult(TransferResultDecoder result) {
+    /** Returns whether the transfer moved money, and no failover can have lost its answer. */
+    boolean hasAcknowledged(TransferKey transfer) {
+        return acknowledgementTimesNs.containsKey(transfer);
+    }
+
+    void observeLeaderChange(long logTimeNs) {
+        acknowledgementTimesNs.values().removeIf(timeNs -> logTimeNs - timeNs < MAX_ANSWER_DELAY_NS);
+    }
+
+    void observeResult(TransferResultDecoder result, long logTimeNs) {
         if (result.reason() != Reason.NONE) {
             return;
         }
@@ -69,6 +83,7 @@ final class CashBook {
         if (!isRetry) {
             long cents = result.transferType() == TransferType.DEPOSIT ? result.amount() : -result.amount();
             appliedCents.put(key, cents);
+            acknowledgementTimesNs.put(key, logTimeNs);
             addCash(member, cents);
             if (cents < 0) {
                 checkRecall(member, key);

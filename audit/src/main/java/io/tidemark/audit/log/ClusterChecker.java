@@ -120,6 +120,13 @@ public final class ClusterChecker {
         return appliedCents == null ? ledger.isRestored() : appliedCents == signedCents;
     }
 
+    /** Returns whether a transfer moved {@code signedCents}, and no failover can have lost its answer. */
+    public boolean hasAcknowledged(TransferKey transfer, long signedCents) {
+        int member = getReferenceData().findMember(transfer.member());
+        return mayHaveApplied(transfer, signedCents)
+                && getLedger(layout.getOwnerShard(member)).cashBook.hasAcknowledged(transfer);
+    }
+
     /** Returns whether an operator has changed the reference data since the cluster was created. */
     public boolean isReferenceDataChanged() {
         ReferenceData opening = cluster.exchange().referenceData();

@@ -20,6 +20,7 @@ public abstract class GroupChecker implements StateMachine {
     final ChannelDigest[] sentDigests;
     final ChannelDigest[] receivedDigests;
     private boolean isRestored;
+    private long logTimeNs;
     private long wallTimeUs;
 
     GroupChecker(ClusterDefinition cluster, int group) {
@@ -49,6 +50,10 @@ public abstract class GroupChecker implements StateMachine {
         return isRestored;
     }
 
+    final long getLogTimeNs() {
+        return logTimeNs;
+    }
+
     final long getWallTimeUs() {
         return wallTimeUs;
     }
@@ -67,12 +72,13 @@ public abstract class GroupChecker implements StateMachine {
 
     @Override
     public final void beginEntry(long logTimeNs, long wallTimeUs) {
+        this.logTimeNs = logTimeNs;
         this.wallTimeUs = wallTimeUs;
         getStateMachine().beginEntry(logTimeNs, wallTimeUs);
     }
 
     @Override
-    public final void onLeaderChange() {
+    public void onLeaderChange() {
         getStateMachine().onLeaderChange();
     }
 

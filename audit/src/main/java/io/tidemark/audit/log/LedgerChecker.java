@@ -77,6 +77,12 @@ final class LedgerChecker extends GroupChecker {
     }
 
     @Override
+    public void onLeaderChange() {
+        cashBook.observeLeaderChange(getLogTimeNs());
+        super.onLeaderChange();
+    }
+
+    @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
         if (Messages.getTemplateId(buffer, offset) == LoggedTransferDecoder.TEMPLATE_ID) {
             cashBook.observeRequest(Messages.wrapDecoder(new LoggedTransferDecoder(), buffer, offset));
@@ -142,7 +148,7 @@ final class LedgerChecker extends GroupChecker {
 
     private void observeTransferResult(TransferResultDecoder result) {
         followSettlement();
-        cashBook.observeResult(result);
+        cashBook.observeResult(result, getLogTimeNs());
     }
 
     private void observeFill(int engineGroup, FillReportDecoder fill) {
