@@ -6,6 +6,9 @@ public final class FixLimits {
     public static final int MAX_FIELD_COUNT = 128;
     public static final int MAX_VALUE_LENGTH = 256;
 
+    /** The sessions that a member gets even when the gateway has {@link #MAX_SESSION_COUNT}: order entry and drop copy. */
+    public static final int GUARANTEED_SESSIONS_PER_MEMBER = 2;
+
     static final int MAX_ID_LENGTH = 64;
     static final int MAX_HEARTBEAT_INTERVAL_SECONDS = 300;
     static final long MAX_SEQ_NUM = Long.MAX_VALUE / 2;

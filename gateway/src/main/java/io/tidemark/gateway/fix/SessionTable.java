@@ -49,9 +49,10 @@ final class SessionTable {
                 return session;
             }
         }
-        boolean isFull = sessions.size() == FixLimits.MAX_SESSION_COUNT
-                || getSessions(member).size() == FixLimits.MAX_SESSIONS_PER_MEMBER;
-        if (isFull && !removeIdleSession(member)) {
+        int memberLimit = sessions.size() < FixLimits.MAX_SESSION_COUNT
+                ? FixLimits.MAX_SESSIONS_PER_MEMBER
+                : FixLimits.GUARANTEED_SESSIONS_PER_MEMBER;
+        if (getSessions(member).size() >= memberLimit && !removeIdleSession(member)) {
             return null;
         }
         FixSession session = new FixSession(--lastClientId, member, senderCompId, targetCompId, pools);

@@ -1,5 +1,6 @@
 package io.tidemark.server.fix;
 
+import io.tidemark.gateway.fix.FixLimits;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.replication.Replica;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class FixListener implements Poller {
     private static final long BIND_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Exceeds the sessions plus the unauthenticated connections, so it binds only those that are closing. */
+    /** Exceeds the shared sessions plus the unauthenticated connections, so it binds only those that are closing. */
     private static final int MAX_SOCKET_COUNT = 2_048;
 
     private final EventLoop loop;
@@ -97,7 +98,9 @@ public final class FixListener implements Poller {
 
     /** The id is random, so that it differs from those in the entries of any other leader. */
     private void acceptConnection(SocketChannel channel) throws IOException {
-        if (sockets.size() >= MAX_SOCKET_COUNT) {
+        int guaranteedCount = FixLimits.GUARANTEED_SESSIONS_PER_MEMBER
+                * service.getReferenceData().getMemberCount();
+        if (sockets.size() >= MAX_SOCKET_COUNT + guaranteedCount) {
             channel.close();
             return;
         }

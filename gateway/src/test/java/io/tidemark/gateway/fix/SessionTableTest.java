@@ -1,0 +1,33 @@
+package io.tidemark.gateway.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SessionTableTest {
+    private static final int LAST_MEMBER = 1_000;
+
+    private final SessionTable table = new SessionTable();
+    private long connectionCount;
+
+    @Test
+    void memberGetsItsGuaranteedSessionsOnAGatewayThatOthersHaveFilled() {
+        for (int index = 0; index < FixLimits.MAX_SESSION_COUNT; index++) {
+            assertThat(tryLogOn(index / FixLimits.MAX_SESSIONS_PER_MEMBER)).isTrue();
+        }
+
+        assertThat(tryLogOn(LAST_MEMBER)).isTrue();
+        assertThat(tryLogOn(LAST_MEMBER)).isTrue();
+        assertThat(tryLogOn(LAST_MEMBER)).isFalse();
+        assertThat(table.getSessions()).hasSize(FixLimits.MAX_SESSION_COUNT + 2);
+    }
+
+    private boolean tryLogOn(int member) {
+        long connectionId = ++connectionCount;
+        FixSession session = table.findOrCreate(member, "SENDER" + connectionId, "TIDEMARK");
+        if (session != null) {
+            table.setConnection(session, connectionId);
+        }
+        return session != null;
+    }
+}
