@@ -9,6 +9,7 @@
   <sbe:message name="RequestBatch" id="1">
     <field name="clientId" id="1" type="int64" description="Random and positive, one per client and group; also the id of the first request"/>
     <field name="firstRequestId" id="2" type="int64"/>
+    <field name="member" id="3" type="int32" description="Overwritten by the node: the first member of the connection, or -1"/>
   </sbe:message>
 
   <!-- A request to a gateway. -->
@@ -264,11 +265,13 @@
   <!-- In a gateway's log only: a session with cancel on disconnect has opened. -->
   <sbe:message name="ClientConnected" id="61">
     <field name="clientId" id="1" type="int64"/>
+    <field name="member" id="2" type="int32"/>
   </sbe:message>
 
   <!-- In a gateway's log only: a session with cancel on disconnect has ended. -->
   <sbe:message name="ClientDisconnected" id="62">
     <field name="clientId" id="1" type="int64"/>
+    <field name="member" id="2" type="int32"/>
   </sbe:message>
 
   <!-- In a gateway's log only: a FIX message of an authenticated connection. -->

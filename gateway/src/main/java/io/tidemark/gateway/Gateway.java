@@ -157,6 +157,11 @@ public final class Gateway implements StateMachine {
         return deduplicator.getNextRequestId(clientId);
     }
 
+    /** Returns whether {@code clientId} is unused or belongs to {@code member}. */
+    public boolean canUseClientId(long clientId, int member) {
+        return deduplicator.canUseClientId(clientId, member);
+    }
+
     @Override
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         this.nowNs = logTimeNs;
@@ -185,11 +190,9 @@ public final class Gateway implements StateMachine {
                 fixAcceptor.onDisconnect(
                         wrapDecoder(new FixDisconnectDecoder(), buffer, offset).connectionId());
             case ClientConnectedDecoder.TEMPLATE_ID ->
-                cancelOnDisconnect.onConnected(wrapDecoder(new ClientConnectedDecoder(), buffer, offset)
-                        .clientId());
+                onClientConnected(wrapDecoder(new ClientConnectedDecoder(), buffer, offset));
             case ClientDisconnectedDecoder.TEMPLATE_ID ->
-                cancelOnDisconnect.onDisconnected(wrapDecoder(new ClientDisconnectedDecoder(), buffer, offset)
-                        .clientId());
+                onClientDisconnected(wrapDecoder(new ClientDisconnectedDecoder(), buffer, offset));
             default -> throw Invariant.createViolation("a gateway cannot handle command template " + templateId);
         }
     }
@@ -267,6 +270,18 @@ public final class Gateway implements StateMachine {
         parkedRequests.readSnapshot(input, accounts);
         cancelOnDisconnect.readSnapshot(input);
         fixAcceptor.readSnapshot(input);
+    }
+
+    private void onClientConnected(ClientConnectedDecoder command) {
+        if (deduplicator.claimClientId(command.clientId(), command.member())) {
+            cancelOnDisconnect.onConnected(command.clientId());
+        }
+    }
+
+    private void onClientDisconnected(ClientDisconnectedDecoder command) {
+        if (canUseClientId(command.clientId(), command.member())) {
+            cancelOnDisconnect.onDisconnected(command.clientId());
+        }
     }
 
     private void onClaimResolved(long account, ClaimResult result) {

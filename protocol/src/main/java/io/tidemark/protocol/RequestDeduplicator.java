@@ -4,16 +4,21 @@ import io.tidemark.protocol.wire.RequestBatchDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Replicated state that applies each request of a {@code RequestBatch} once, however often the client sends it.
  *
- * <p>The table is bounded: when it is full, the least recently active half is evicted. A later batch of an evicted
- * client does not start at its {@code clientId} and is dropped, so its outcome stays unknown to that client.
+ * <p>A {@code clientId} belongs to the member that used it first. The table is bounded: when it is full, the member with
+ * the most clients loses its least recently active half, so no member can evict one that has fewer. A later batch of an
+ * evicted client does not start at its {@code clientId} and is dropped, so its outcome stays unknown to that client.
  */
 public final class RequestDeduplicator {
     public static final int MAX_CLIENT_COUNT = 16_384;
@@ -26,29 +31,30 @@ public final class RequestDeduplicator {
 
     private static final class Client {
         final long clientId;
+        final int member;
         long nextRequestId;
-        long lastBatchNumber;
+        long lastUseNumber;
 
-        Client(long clientId, long nextRequestId, long lastBatchNumber) {
+        Client(long clientId, int member, long nextRequestId, long lastUseNumber) {
             this.clientId = clientId;
+            this.member = member;
             this.nextRequestId = nextRequestId;
-            this.lastBatchNumber = lastBatchNumber;
+            this.lastUseNumber = lastUseNumber;
         }
     }
 
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final Long2ObjectHashMap<Client> clients = new Long2ObjectHashMap<>();
-    private long batchCount;
+    private long useCount;
 
-    /** Applies a well-formed batch. One that leaves a gap after the client's last applied request is dropped. */
+    /** Applies a well-formed batch, unless it leaves a gap in the request ids or has another member's client id. */
     public void applyBatch(DirectBuffer buffer, int offset, int length, RequestHandler handler) {
         long clientId = Messages.wrapDecoder(batch, buffer, offset).clientId();
         long requestId = batch.firstRequestId();
-        if (requestId > getNextRequestId(clientId)) {
+        if (requestId > getNextRequestId(clientId) || !claimClientId(clientId, batch.member())) {
             return;
         }
-        Client client = getOrAddClient(clientId);
-        client.lastBatchNumber = ++batchCount;
+        Client client = clients.get(clientId);
         int position = offset + Messages.getFixedLength(buffer, offset);
         for (; position < offset + length; position += Messages.getFixedLength(buffer, position), requestId++) {
             if (requestId == client.nextRequestId) {
@@ -64,39 +70,63 @@ public final class RequestDeduplicator {
         return client == null ? clientId : client.nextRequestId;
     }
 
+    /** Returns whether {@code clientId} is unused or belongs to {@code member}. */
+    public boolean canUseClientId(long clientId, int member) {
+        Client client = clients.get(clientId);
+        return client == null || client.member == member;
+    }
+
+    /** Records a use of {@code clientId} by {@code member}, or returns false if it belongs to another member. */
+    public boolean claimClientId(long clientId, int member) {
+        Client client = getOrAddClient(clientId, member);
+        if (client.member != member) {
+            return false;
+        }
+        client.lastUseNumber = ++useCount;
+        return true;
+    }
+
     public void writeSnapshot(DataOutput output) throws IOException {
-        output.writeLong(batchCount);
+        output.writeLong(useCount);
         output.writeInt(clients.size());
         for (Client client : listClientsByActivity()) {
             output.writeLong(client.clientId);
+            output.writeInt(client.member);
             output.writeLong(client.nextRequestId);
-            output.writeLong(client.lastBatchNumber);
+            output.writeLong(client.lastUseNumber);
         }
     }
 
     public void readSnapshot(DataInput input) throws IOException {
-        batchCount = input.readLong();
+        useCount = input.readLong();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            Client client = new Client(input.readLong(), input.readLong(), input.readLong());
+            Client client = new Client(input.readLong(), input.readInt(), input.readLong(), input.readLong());
             clients.put(client.clientId, client);
         }
     }
 
-    private Client getOrAddClient(long clientId) {
+    private Client getOrAddClient(long clientId, int member) {
         Client client = clients.get(clientId);
         if (client == null) {
             if (clients.size() == MAX_CLIENT_COUNT) {
-                listClientsByActivity().subList(0, MAX_CLIENT_COUNT / 2).forEach(idle -> clients.remove(idle.clientId));
+                evictClientsOfLargestMember();
             }
-            client = new Client(clientId, clientId, 0);
+            client = new Client(clientId, member, clientId, 0);
             clients.put(clientId, client);
         }
         return client;
     }
 
+    private void evictClientsOfLargestMember() {
+        Map<Integer, List<Client>> clientsByMember = listClientsByActivity().stream()
+                .collect(Collectors.groupingBy(client -> client.member, LinkedHashMap::new, Collectors.toList()));
+        List<Client> largest = Collections.max(clientsByMember.values(), Comparator.comparingInt(List::size));
+        largest.subList(0, (largest.size() + 1) / 2).forEach(idle -> clients.remove(idle.clientId));
+    }
+
     private List<Client> listClientsByActivity() {
         return clients.values().stream()
-                .sorted(Comparator.comparingLong(client -> client.lastBatchNumber))
+                .sorted(Comparator.comparingLong(client -> client.lastUseNumber))
                 .toList();
     }
 }

@@ -10,6 +10,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class RequestDeduplicatorTest {
+    private static final int MEMBER = 0;
+    private static final int OTHER_MEMBER = 1;
+
     private final RequestDeduplicator deduplicator = new RequestDeduplicator();
     private final List<Long> appliedIds = new ArrayList<>();
 
@@ -34,11 +37,36 @@ class RequestDeduplicatorTest {
         assertThat(appliedIds).containsExactly(21L);
     }
 
+    @Test
+    void memberThatFillsTheTableEvictsOnlyItsOwnClients() {
+        applyBatch(OTHER_MEMBER, 10, 10, 1);
+        for (int client = 0; client < 2 * RequestDeduplicator.MAX_CLIENT_COUNT; client++) {
+            applyBatch(1_000_000 + client, 1_000_000 + client, 1);
+        }
+
+        assertThat(deduplicator.getNextRequestId(10)).isEqualTo(11);
+        assertThat(deduplicator.getNextRequestId(1_000_000)).isEqualTo(1_000_000);
+    }
+
+    @Test
+    void batchWithAnotherMembersClientIdIsDropped() {
+        applyBatch(MEMBER, 10, 10, 1);
+        applyBatch(OTHER_MEMBER, 10, 11, 5);
+        applyBatch(MEMBER, 10, 11, 1);
+
+        assertThat(appliedIds).containsExactly(10L, 11L);
+    }
+
     private void applyBatch(int clientId, int firstRequestId, int requestCount) {
+        applyBatch(MEMBER, clientId, firstRequestId, requestCount);
+    }
+
+    private void applyBatch(int member, int clientId, int firstRequestId, int requestCount) {
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[256]);
         int length = Messages.wrapEncoder(new RequestBatchEncoder(), buffer, 0)
                 .clientId(clientId)
                 .firstRequestId(firstRequestId)
+                .member(member)
                 .limit();
         for (int index = 0; index < requestCount; index++) {
             length = Messages.wrapEncoder(new CancelOrderEncoder(), buffer, length)

@@ -53,7 +53,10 @@ public final class Authenticator {
             }
             principals.add(principal);
         }
-        return new Identity(List.copyOf(principals), hashes, members);
+        int primaryMember = members.isEmpty()
+                ? ReferenceData.NOT_FOUND
+                : service.getReferenceData().requireMember(principals.get(0).name());
+        return new Identity(List.copyOf(principals), hashes, members, primaryMember);
     }
 
     /** Returns false once one of the identity's tokens has been replaced or removed. */

@@ -36,12 +36,14 @@ final class BatchIntake {
 
     private final RoleService service;
     private final long clientId;
+    private final int member;
     private final LongSupplier nextRequestIdSource;
     private final RequestChecker checker;
     private final ClientOutput output;
     private final AdmissionControl.Window window;
     private final RateLimiter rateLimiter;
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
+    private final RequestBatchEncoder loggedBatch = new RequestBatchEncoder();
     private final RequestResultEncoder result = new RequestResultEncoder();
 
     // Both hold pairs of a request id and a reason.
@@ -57,6 +59,7 @@ final class BatchIntake {
         this.nextRequestIdSource = nextRequestIdSource;
         this.checker = checker;
         clientId = client.options().clientId();
+        member = client.identity().primaryMember();
         output = client.output();
         window = service.getAdmissionControl().getWindow(client.identity().getPrimaryPrincipal());
         rateLimiter = new RateLimiter(service.getTuning().getLong(Setting.MAX_REQUESTS_PER_SECOND));
@@ -154,6 +157,7 @@ final class BatchIntake {
         if (FrameChecks.wrapMessage(batch, buffer, offset, length).clientId() != clientId) {
             throw createUnexpected("the clientId of a RequestBatch differs from that of its session");
         }
+        service.checkClientId(clientId, member);
         if (nextRequestIdSource.getAsLong() < firstUnappliedId) {
             throw createUnexpected("the group has evicted this idle clientId; use a new one");
         }
@@ -163,12 +167,14 @@ final class BatchIntake {
     /** Submits the requests from {@code firstNewOffset} on, so that retransmissions take no space in the log. */
     private boolean submitRequests(UnsafeBuffer buffer, int offset, int firstNewOffset, int frameEnd) {
         if (firstNewOffset == offset + HEADER_LENGTH) {
+            Messages.wrapEncoder(loggedBatch, buffer, offset).member(member);
             return service.getReplica().submit(buffer, offset, frameEnd - offset);
         }
         var trimmed = new UnsafeBuffer(new byte[HEADER_LENGTH + frameEnd - firstNewOffset]);
-        Messages.wrapEncoder(new RequestBatchEncoder(), trimmed, 0)
+        Messages.wrapEncoder(loggedBatch, trimmed, 0)
                 .clientId(clientId)
-                .firstRequestId(firstUnsubmittedId);
+                .firstRequestId(firstUnsubmittedId)
+                .member(member);
         trimmed.putBytes(HEADER_LENGTH, buffer, firstNewOffset, frameEnd - firstNewOffset);
         return service.getReplica().submit(trimmed, 0, trimmed.capacity());
     }

@@ -109,10 +109,11 @@ public final class ClientRegistry implements Poller {
 
     /** Ends any other session of {@code clientId}: usually that of a connection whose loss is not detected yet. */
     void replaceSession(long clientId, Identity identity) throws ProtocolViolationException {
+        service.checkClientId(clientId, identity.primaryMember());
         for (AuthenticatedConnection other : connections) {
             if (other.hasSession(clientId)) {
                 if (!other.getIdentity().getPrimaryPrincipal().equals(identity.getPrimaryPrincipal())) {
-                    throw new ProtocolViolationException(ErrorCode.NOT_AUTHORIZED, "clientId belongs to another user");
+                    throw ProtocolViolationException.createForeignClientId();
                 }
                 other.onSessionReplaced();
                 return;

@@ -117,15 +117,28 @@ public final class GatewayService extends RoleService {
         return new GatewaySession(this, client);
     }
 
-    void reportConnected(long clientId) {
+    @Override
+    void checkClientId(long clientId, int member) throws ProtocolViolationException {
+        if (!getGateway().canUseClientId(clientId, member)) {
+            throw ProtocolViolationException.createForeignClientId();
+        }
+    }
+
+    void reportConnected(long clientId, int member) {
         deferredCommands.put(
-                clientId, Messages.encode(new ClientConnectedEncoder(), command -> command.clientId(clientId)));
+                clientId,
+                Messages.encode(
+                        new ClientConnectedEncoder(),
+                        command -> command.clientId(clientId).member(member)));
         submitDeferredCommands();
     }
 
-    void reportDisconnected(long clientId) {
+    void reportDisconnected(long clientId, int member) {
         deferredCommands.put(
-                clientId, Messages.encode(new ClientDisconnectedEncoder(), command -> command.clientId(clientId)));
+                clientId,
+                Messages.encode(
+                        new ClientDisconnectedEncoder(),
+                        command -> command.clientId(clientId).member(member)));
         submitDeferredCommands();
     }
 

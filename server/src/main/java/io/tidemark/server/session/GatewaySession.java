@@ -30,7 +30,7 @@ final class GatewaySession implements Session {
                 .subscribe(position, client.identity()::canRead, client.output(), latencyRecorder);
         client.output().sendSessionOpened(intake.getFirstUnsubmittedId(), position);
         if (cancelsOnDisconnect()) {
-            service.reportConnected(clientId);
+            service.reportConnected(clientId, client.identity().primaryMember());
         }
     }
 
@@ -67,7 +67,8 @@ final class GatewaySession implements Session {
         intake.close();
         events.close();
         if (isDisconnect && cancelsOnDisconnect()) {
-            service.reportDisconnected(client.options().clientId());
+            service.reportDisconnected(
+                    client.options().clientId(), client.identity().primaryMember());
         }
     }
 

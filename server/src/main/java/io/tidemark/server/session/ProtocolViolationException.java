@@ -21,6 +21,10 @@ final class ProtocolViolationException extends Exception {
         return new ProtocolViolationException(ErrorCode.UNEXPECTED_MESSAGE, message);
     }
 
+    static ProtocolViolationException createForeignClientId() {
+        return new ProtocolViolationException(ErrorCode.NOT_AUTHORIZED, "clientId belongs to another user");
+    }
+
     ErrorCode getErrorCode() {
         return errorCode;
     }

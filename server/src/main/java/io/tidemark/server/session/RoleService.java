@@ -96,6 +96,9 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return false;
     }
 
+    /** Refuses a {@code clientId} that the group knows as another member's. Only a gateway takes members' requests. */
+    void checkClientId(long clientId, int member) throws ProtocolViolationException {}
+
     /** Starts a session on the leader, and sends {@code SessionOpened}. */
     abstract Session openSession(Client client);
 }

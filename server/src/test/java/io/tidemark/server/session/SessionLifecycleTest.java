@@ -25,6 +25,7 @@ import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.NodeStatusDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestResultDecoder;
+import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.server.session.TestClient.Event;
 import java.io.IOException;
@@ -132,6 +133,25 @@ class SessionLifecycleTest {
         second.connection.onDisconnected();
         assertThat(dropCopy.awaitEvents(2).get(1))
                 .isEqualTo(new Event(ALPHA_ACCOUNT, 2, 1, EventType.CANCELLED, Reason.DISCONNECTED));
+    }
+
+    @Test
+    void clientIdStaysWithItsMemberAfterADisconnectAndAFailover() {
+        TestClient owner = servers.openSession(GATEWAY, "BETA");
+        owner.sendOrders(BETA_ACCOUNT, 1);
+        owner.awaitEvents(1);
+        owner.connection.onDisconnected();
+        servers.getCluster().getNetwork().isolateNode(leader);
+        servers.runFor(Duration.ofSeconds(1));
+
+        TestClient other = servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA");
+        other.send(encodeOpenSession(owner.clientId, session -> session.cancelOnDisconnect(Flag.TRUE)));
+        other.assertClosedWith(ErrorCode.NOT_AUTHORIZED, "clientId belongs to another user");
+
+        TestClient resumed = servers.logOn(servers.awaitLeader(GATEWAY), "BETA");
+        resumed.send(encodeOpenSession(owner.clientId, session -> {}));
+        assertThat(resumed.awaitFrame(new SessionOpenedDecoder()).nextRequestId())
+                .isEqualTo(owner.clientId + 1);
     }
 
     @Test
