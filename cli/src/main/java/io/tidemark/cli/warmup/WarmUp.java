@@ -3,12 +3,14 @@ package io.tidemark.cli.warmup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.DataDirectoryLock;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.config.Tuning;
 import io.tidemark.workload.generate.Preset;
 import io.tidemark.workload.generate.Scenario;
 import io.tidemark.workload.generate.Workload;
@@ -36,12 +38,13 @@ public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
     /** How long the warm-ups of all nodes of a host may occupy its cores. */
-    private static final Duration HOST_BUDGET = Duration.ofSeconds(25);
+    private static final Duration HOST_BUDGET = Duration.ofSeconds(20);
 
-    private static final Duration TIMEOUT = HOST_BUDGET.plusSeconds(15);
+    private static final Duration TIMEOUT = HOST_BUDGET.plusSeconds(5);
     private static final long CPU_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
     private static final int CONNECT_TIMEOUT_MS = 200;
+    private static final int ACCOUNTS_PER_CPU_SECOND = 200;
     private static final int ORDERS_PER_CPU_SECOND = 10_000;
 
     private final long startNs = System.nanoTime();
@@ -56,9 +59,11 @@ public final class WarmUp {
      * Warms up this process for {@code node}, unless the node rejoins a running group: that group needs its third
      * replica more. A failure costs only speed, so it is logged and the node starts anyway.
      */
-    public static void warmUpNode(Topology topology, NodeConfig node) {
-        Duration cpuBudget =
-                computeCpuBudget(topology, node, Runtime.getRuntime().availableProcessors());
+    public static void warmUpNode(Topology topology, NodeConfig node) throws IOException {
+        int accountCount =
+                Exchange.readBinaryFile(topology.exchangeFile()).referenceData().getAccountCount();
+        Duration cpuBudget = computeCpuBudget(
+                topology, node, accountCount, Runtime.getRuntime().availableProcessors());
         if (cpuBudget.toSeconds() == 0 || isGroupRunning(topology, node)) {
             return;
         }
@@ -76,27 +81,34 @@ public final class WarmUp {
         }
     }
 
-    /** A whole cluster on a few cores serves development or tests, where a quick start matters more. */
-    static Duration computeCpuBudget(Topology topology, NodeConfig node, int coreCount) {
+    /** A tiny exchange, or a whole cluster on a few cores, serves development or tests, where a quick start matters more. */
+    static Duration computeCpuBudget(Topology topology, NodeConfig node, int accountCount, int coreCount) {
         int hostNodeCount = topology.countNodesOnHost(node);
         if (hostNodeCount == topology.nodes().size() && coreCount <= MAX_DEVELOPMENT_CORE_COUNT) {
             return Duration.ZERO;
         }
-        return Duration.ofMillis(Math.min(
-                TimeUnit.SECONDS.toMillis(topology.tuning().getLong(Setting.WARM_UP_CPU_SECONDS)),
-                HOST_BUDGET.toMillis() * coreCount / hostNodeCount));
+        long maxSeconds = topology.tuning()
+                .overrides()
+                .getOrDefault(
+                        Setting.WARM_UP_CPU_SECONDS,
+                        Math.min(
+                                Tuning.DEFAULTS.getLong(Setting.WARM_UP_CPU_SECONDS),
+                                accountCount / ACCOUNTS_PER_CPU_SECOND));
+        return Duration.ofMillis(
+                Math.min(TimeUnit.SECONDS.toMillis(maxSeconds), HOST_BUDGET.toMillis() * coreCount / hostNodeCount));
     }
 
     /** Replaces {@code directory}, and deletes it afterwards. */
     static void tradeOnScratchCluster(Path directory, Duration cpuBudget, boolean usesTls) throws IOException {
-        
+
         Workload workload = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.TRANSFERS)
                 .gatewayCount(1)
                 .engineCount(1)
                 .ordersPerSecond(ORDERS_PER_CPU_SECOND)
                 // Tight credit, so that orders also wait for the ledger.
-.utilizationPercent(90).limitRoomOrders(0)
-.quoteLifetime(Duration.ofMillis(100))
+                .utilizationPercent(90)
+                .limitRoomOrders(0)
+                .quoteLifetime(Duration.ofMillis(100))
                 .duration(cpuBudget)
                 .build());
         IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
