@@ -42,6 +42,9 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
     private static final long OTHER_INTERVAL_US_PER_NODE = 70;
     private static final int MAX_UNPACED_NODE_COUNT = 18;
 
+    private static final int MAX_PREALLOCATING_NODE_COUNT = 8;
+    private static final long MAX_PREALLOCATED_BYTES = 256 << 20;
+
     public ServiceContext createServiceContext(Exchange exchange, NodeEnvironment environment) {
         GroupLayout layout = topology.layout();
         ReferenceData referenceData = exchange.referenceData();
@@ -78,10 +81,19 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
         return isOpen ? Access.PUBLIC : Access.READ_ONLY;
     }
 
+    /**
+     * Until a log recycles its segments, commits queue behind the zeros of new ones (journal/scale-out.md). A host with many
+     * nodes lacks the time and the space to write them in advance.
+     */
+    private long getPreallocatedBytes() {
+        return topology.countNodesOnHost(node) <= MAX_PREALLOCATING_NODE_COUNT ? MAX_PREALLOCATED_BYTES : 0;
+    }
+
     private ReplicaConfig createReplicaConfig() {
         Tuning tuning = topology.tuning();
         LogConfig logConfig = LogConfig.builder()
                 .setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
+                .setPreallocatedBytes(getPreallocatedBytes())
                 .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
                 .setPipelineDepth(tuning.getInt(Setting.LOG_PIPELINE_DEPTH))
                 .setStandbyLazy(tuning.getText(Setting.LOG_STANDBY).equals("lazy"))

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param retentionBytes the disk budget for segments and snapshots. The latest snapshot and the entries after it are kept
  *     even if they exceed it
+ * @param preallocatedBytes how much of that budget a new log fills with zeros before it opens
  * @param bufferBytes the memory for recent entries, a power of two. It bounds how far a disk may lag
  * @param electionTimeoutNs how long a leader may be silent before it is replaced
  * @param pipelineDepth the largest number of uncommitted entries
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
  */
 public record LogConfig(
         long retentionBytes,
+        long preallocatedBytes,
         int bufferBytes,
         long electionTimeoutNs,
         int pipelineDepth,
@@ -69,6 +71,7 @@ public record LogConfig(
     /** Sets the components of a {@link LogConfig} by name. */
     public static final class Builder {
         private long retentionBytes = 256 << 20;
+        private long preallocatedBytes;
         private int bufferBytes = 4 << 20;
         private long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(350);
         private int pipelineDepth = 8;
@@ -81,6 +84,11 @@ public record LogConfig(
 
         public Builder setRetentionBytes(long retentionBytes) {
             this.retentionBytes = retentionBytes;
+            return this;
+        }
+
+        public Builder setPreallocatedBytes(long preallocatedBytes) {
+            this.preallocatedBytes = preallocatedBytes;
             return this;
         }
 
@@ -122,6 +130,7 @@ public record LogConfig(
         public LogConfig build() {
             return new LogConfig(
                     retentionBytes,
+                    preallocatedBytes,
                     bufferBytes,
                     electionTimeoutNs,
                     pipelineDepth,

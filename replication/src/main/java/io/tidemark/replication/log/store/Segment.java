@@ -76,6 +76,13 @@ final class Segment {
         return preparedFile;
     }
 
+    /** Creates the file and fills all of it. Blocks. */
+    void preallocateFile(Disk disk) throws IOException {
+        setPreparedFile(prepareFile(disk, null), preparedSize);
+        appendZeros(getFile(), preparedSize);
+        getFile().sync();
+    }
+
     /** Adopts the result of {@link #prepareFile}. */
     void setPreparedFile(DiskFile preparedFile, long fileSize) {
         file = preparedFile;

@@ -2,8 +2,11 @@ package io.tidemark.replication.log.store;
 
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.log.LogConfig;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The list of segments within the retention budget. One spare segment is always prepared in the background, from the
  * oldest segment once the budget is used up. Segments start small and double, so that start-up and idle replicas write
- * little.
+ * little, unless the log is preallocated.
  */
 final class SegmentFiles {
     private static final long INITIAL_SEGMENT_SIZE = 256 << 10;
@@ -27,14 +30,14 @@ final class SegmentFiles {
     private final List<Segment> segments;
     private long nextSequence;
     private long nextSegmentSize;
-    private Segment spareSegment;
+    private final Deque<Segment> spareSegments = new ArrayDeque<>();
 
     /** Adopts {@code existingSegments} and deletes the other segment files, which hold no records. */
-    SegmentFiles(Disk disk, SnapshotStore snapshots, long retentionBytes, List<Segment> existingSegments)
+    SegmentFiles(Disk disk, SnapshotStore snapshots, LogConfig config, List<Segment> existingSegments)
             throws IOException {
         this.disk = disk;
         this.snapshots = snapshots;
-        this.retentionBytes = retentionBytes;
+        retentionBytes = config.retentionBytes();
         fullSegmentSize = Math.max(MIN_SEGMENT_SIZE, Math.min(MAX_SEGMENT_SIZE, retentionBytes / SEGMENTS_PER_BUDGET));
         nextSegmentSize = Math.min(INITIAL_SEGMENT_SIZE, fullSegmentSize);
         segments = new ArrayList<>(existingSegments);
@@ -46,7 +49,12 @@ final class SegmentFiles {
                 disk.deleteFile(name);
             }
         }
-        spareSegment = prepareSegment(null);
+        if (segments.isEmpty()) {
+            preallocateSegments(Math.min(config.preallocatedBytes(), retentionBytes));
+        }
+        if (spareSegments.isEmpty()) {
+            spareSegments.add(prepareSegment(null));
+        }
     }
 
     /** Returns the segment that holds the entry {@code index}. */
@@ -60,12 +68,12 @@ final class SegmentFiles {
     }
 
     boolean isSparePrepared() {
-        return spareSegment.isWritable();
+        return spareSegments.element().isWritable();
     }
 
     /** Fills the spare slightly faster than {@code activeSegment} is used up, so that the zeros cause no burst of writes. */
     void fillSpare(Segment activeSegment) {
-        spareSegment.fillStep(disk, FILL_SPEED_RATIO * activeSegment.getUsedFraction());
+        spareSegments.element().fillStep(disk, FILL_SPEED_RATIO * activeSegment.getUsedFraction());
     }
 
     /**
@@ -75,11 +83,14 @@ final class SegmentFiles {
      * @param unsyncedSegmentCount how many segments at the end of the list are still being written
      */
     Segment startSegment(RecordBatch firstRecord, int unsyncedSegmentCount) {
+        deleteExcessSpares();
         Segment recycledSegment = trimSegments(segments.size() - unsyncedSegmentCount);
-        Segment segment = spareSegment;
+        Segment segment = spareSegments.remove();
         segment.setFirstRecord(firstRecord);
         segments.add(segment);
-        spareSegment = prepareSegment(recycledSegment);
+        if (spareSegments.isEmpty()) {
+            spareSegments.add(prepareSegment(recycledSegment));
+        }
         return segment;
     }
 
@@ -88,13 +99,34 @@ final class SegmentFiles {
         return SegmentScanner.findEndIndex(segments, -1);
     }
 
+    private void preallocateSegments(long byteCount) throws IOException {
+        for (long index = 0; index < byteCount / fullSegmentSize; index++) {
+            Segment segment = new Segment(nextSequence++, fullSegmentSize);
+            segment.preallocateFile(disk);
+            spareSegments.add(segment);
+            nextSegmentSize = fullSegmentSize;
+        }
+    }
+
+    /** Snapshots displace preallocated segments before they displace entries. */
+    private void deleteExcessSpares() {
+        while (spareSegments.size() > 1 && isBudgetExceeded()) {
+            List<Segment> excess = List.of(spareSegments.removeLast());
+            disk.submitTask(Disk.Queue.MAINTENANCE, () -> deleteSegments(excess));
+        }
+    }
+
+    private boolean isBudgetExceeded() {
+        return computeUsedBytes() + nextSegmentSize > retentionBytes;
+    }
+
     /** Removes the oldest segments while the budget is exceeded, deletes all but one of them, and returns that one. */
     private @Nullable Segment trimSegments(int syncedSegmentCount) {
         long firstRequiredIndex = snapshots.getLatest().index() + 1;
         int obsoleteCount =
                 SegmentScanner.findSegmentIndex(segments.subList(0, syncedSegmentCount), firstRequiredIndex);
         List<Segment> removedSegments = new ArrayList<>();
-        while (removedSegments.size() < obsoleteCount && computeUsedBytes() + nextSegmentSize > retentionBytes) {
+        while (removedSegments.size() < obsoleteCount && isBudgetExceeded()) {
             removedSegments.add(segments.remove(0));
             snapshots.deleteSnapshotsBefore(findFirstIndex() - 1);
         }
@@ -116,7 +148,10 @@ final class SegmentFiles {
     }
 
     private long computeUsedBytes() {
-        long usedBytes = snapshots.computeUsedBytes() + spareSegment.getFileSize();
+        long usedBytes = snapshots.computeUsedBytes();
+        for (Segment segment : spareSegments) {
+            usedBytes += segment.getFileSize();
+        }
         for (Segment segment : segments) {
             usedBytes += segment.getFileSize();
         }

@@ -31,7 +31,7 @@ public final class SegmentStore {
         try {
             SegmentScanner scanner = new SegmentScanner(disk);
             recoveredLog = RecoveredLog.recover(disk, scanner, snapshots.getLatest());
-            files = new SegmentFiles(disk, snapshots, config.retentionBytes(), scanner.getSegments());
+            files = new SegmentFiles(disk, snapshots, config, scanner.getSegments());
         } catch (IOException e) {
             throw new StorageException(disk, e);
         }

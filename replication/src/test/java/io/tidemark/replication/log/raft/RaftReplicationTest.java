@@ -83,8 +83,11 @@ class RaftReplicationTest {
                 .hasSizeLessThan(5);
     }
 
-    @Test
-    void snapshotsKeepEveryDiskWithinBudgetAndReadable() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, RETENTION_BYTES})
+    void snapshotsKeepEveryDiskWithinBudgetAndReadable(int preallocatedBytes) throws IOException {
+        RaftGroup group = RaftGroup.startGroup(
+                LogConfig.builder().setRetentionBytes(RETENTION_BYTES).setPreallocatedBytes(preallocatedBytes));
         for (int round = 0; round < 20; round++) {
             int entryCount = group.getCommittedEntryCount();
             group.runLoad(250, 2000);

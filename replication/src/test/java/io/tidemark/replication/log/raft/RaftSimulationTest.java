@@ -48,6 +48,7 @@ class RaftSimulationTest {
                     .setElectionTimeoutNs(MILLISECONDS.toNanos(random.nextBoolean() ? 350 : 70))
                     .setPipelineDepth(1 << random.nextInt(5))
                     .setStandbyLazy(random.nextInt(4) > 0)
+                    .setPreallocatedBytes(seed % 2 * (64 << 10))
                     .setPreferredLeader(random.nextInt(NodeIds.REPLICA_COUNT));
             group = new RaftGroup(seed, config, random.nextInt(8) == 0 ? random.nextInt(150_000) : 0);
             group.cluster.getNetwork().setLatency(random.nextLong(2_000_000), 1L << random.nextInt(10, 24));
