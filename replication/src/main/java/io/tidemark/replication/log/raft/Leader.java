@@ -80,6 +80,9 @@ final class Leader {
         pipeline.advanceCommitIndex(nowNs);
         if (nowNs >= nextHeartbeatNs) {
             runHeartbeat(nowNs);
+        } else if (snapshotFollower != LogConfig.NO_REPLICA) {
+            // Ends the assignment as soon as the snapshot has arrived, or the follower would save another.
+            assignSnapshot(nowNs);
         }
         long sendNs = pipeline.replicateEntries(snapshotFollower, nowNs);
         return Math.min(sendNs, Math.min(nextHeartbeatNs, quorumDetector.poll(nowNs)));
