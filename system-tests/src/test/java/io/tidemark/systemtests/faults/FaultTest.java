@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +141,7 @@ class FaultTest {
     }
 
     @Test
+    @EnabledIf("canAffordManyRestarts")
     void survivorsRestartWithoutALostNodeOnlyOnceItIsDeclared() throws Exception {
         List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(run.cluster.layout.getShardGroup(0));
         NodeConfig lostNode = replicas.get(0);
@@ -183,6 +185,7 @@ class FaultTest {
 
     /** Restarts the replicas {@code a}, {@code b} and {@code c} of all groups in turn, as if they were three hosts. */
     @Test
+    @EnabledIf("canAffordManyRestarts")
     void rollingRestartKeepsTrading() throws Exception {
         for (String suffix : List.of("-a", "-b", "-c")) {
             run.tradeThroughFault(
@@ -198,6 +201,7 @@ class FaultTest {
     }
 
     @Test
+    @EnabledIf("canAffordManyRestarts")
     void backupRestoresEveryOrderAndBalance() throws Exception {
         List<NodeConfig> nodes = run.cluster.listNodes();
         String figures = run.awaitIdleFigures();
@@ -251,6 +255,11 @@ class FaultTest {
                         .boxed()
                         .toList());
         run.tradeThroughFault(Fault.PAUSE, replicas.subList(0, 1));
+    }
+
+    /** The operators' procedures start 35 JVMs, which takes 100 s on two cores. There only {@code check-promises} runs them. */
+    static boolean canAffordManyRestarts() {
+        return Runtime.getRuntime().availableProcessors() > 2 || Long.getLong("faultSeconds") != null;
     }
 
     private static void sendFlood(MemberClient flooder, long firstOrderId) {
