@@ -189,7 +189,9 @@
   </sbe:message>
 
   <!-- To any node. Answered by Directory. -->
-  <sbe:message name="DirectoryRequest" id="19"/>
+  <sbe:message name="DirectoryRequest" id="19">
+    <field name="omitAccounts" id="1" type="Flag" description="For a client that handles no orders or events"/>
+  </sbe:message>
 
   <!-- A member's connection is told its own members and accounts only. -->
   <sbe:message name="Directory" id="20">

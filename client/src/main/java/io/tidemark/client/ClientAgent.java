@@ -109,6 +109,10 @@ final class ClientAgent implements CoreListener, AdminCaller {
         return termination.copy();
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     void close() {
         isClosed = true;
         core.wakeUp();

@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** Resolves names, and reloads the directory on a miss, since members and accounts can be added. Thread-safe. */
 final class DirectoryCache {
     private final ClientConfig config;
+    private final boolean omitsAccounts;
     private volatile Directory directory;
 
-    DirectoryCache(ClientConfig config) throws IOException {
+    DirectoryCache(ClientConfig config, boolean omitsAccounts) throws IOException {
         this.config = config;
-        directory = NodeProbe.fetchDirectory(config);
+        this.omitsAccounts = omitsAccounts;
+        directory = NodeProbe.fetchDirectory(config, config.seeds(), status -> true, omitsAccounts);
     }
 
     Directory getDirectory() {
@@ -58,8 +60,8 @@ final class DirectoryCache {
             return entry;
         }
         try {
-            Directory reloaded =
-                    NodeProbe.fetchDirectory(config, directory.getReplicas(sourceGroup), NodeStatus::isLeader);
+            Directory reloaded = NodeProbe.fetchDirectory(
+                    config, directory.getReplicas(sourceGroup), NodeStatus::isLeader, omitsAccounts);
             directory = reloaded;
             return lookup.apply(reloaded);
         } catch (IOException error) {

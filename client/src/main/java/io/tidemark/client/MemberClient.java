@@ -31,7 +31,7 @@ public final class MemberClient implements AutoCloseable {
     private final boolean isDropCopy;
 
     private MemberClient(ClientConfig config, SessionOptions options, EventListener listener) throws IOException {
-        directory = new DirectoryCache(config);
+        directory = new DirectoryCache(config, /* omitsAccounts= */ false);
         agent = new ClientAgent(config, options, directory, listener);
         isDropCopy = options.mode() == SessionOptions.Mode.DROP_COPY;
     }

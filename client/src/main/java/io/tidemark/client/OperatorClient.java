@@ -25,7 +25,7 @@ public final class OperatorClient implements AdminCaller, AutoCloseable {
     private final ClientAgent agent;
 
     private OperatorClient(ClientConfig config) throws IOException {
-        directory = new DirectoryCache(config);
+        directory = new DirectoryCache(config, /* omitsAccounts= */ true);
         agent = new ClientAgent(config, SessionOptions.TRADING, directory, event -> {});
     }
 
@@ -71,9 +71,14 @@ public final class OperatorClient implements AdminCaller, AutoCloseable {
         return agent.getLayout();
     }
 
-    /** Returns the addresses and names, as last loaded. */
+    /** Returns the addresses, contracts and members, as last loaded. It lists no accounts. */
     public Directory getDirectory() {
         return directory.getDirectory();
+    }
+
+    /** Returns whether {@link #close} or an error has ended the client. */
+    public boolean isClosed() {
+        return agent.isClosed();
     }
 
     @Override

@@ -116,6 +116,10 @@ final class CommandPlanner {
     }
 
     private ChangePlan planSettlement(Command.Settle command) {
+        if (command.tradingDay() != null && command.tradingDay() != settlement.getTradingDay()) {
+            throw new InvalidInputException("trading_day is " + command.tradingDay() + ", but the current day is "
+                    + settlement.getTradingDay());
+        }
         List<ReferenceUpdate.DailyPrices> prices = completePrices(command.prices());
         shard.getReferenceData().apply(new ReferenceUpdate.SetDailyPrices(prices));
         List<byte[]> messages = new ArrayList<>();

@@ -319,8 +319,14 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
-    public List<LedgerLimit> listLimits(LedgerRequest.ListLimits query) {
-        return limits.listLimits(query);
+    public Page<LedgerLimit> listLimits(LedgerRequest.ListLimits query) {
+        return new LimitReport(shard, limits, query).readPage();
+    }
+
+    @Override
+    public Page<Statement> listStatements(LedgerRequest.ListStatements query) {
+        return settlement.listStatements(
+                query.tradingDay(), Math.max(0, query.start().index()));
     }
 
     @Override

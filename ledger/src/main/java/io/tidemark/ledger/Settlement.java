@@ -5,6 +5,7 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
@@ -13,6 +14,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +27,8 @@ import java.util.stream.IntStream;
  */
 final class Settlement {
     static final int RETAINED_DAY_COUNT = 5;
+
+    private static final int STATEMENTS_PER_PAGE = 10;
 
     private final Shard shard;
     private final Marks marks;
@@ -91,11 +96,29 @@ final class Settlement {
     Statement getStatement(String member, int day) {
         Statement statement = statements.getOrDefault(day, Map.of()).get(member);
         if (statement == null) {
-            throw new InvalidInputException("member " + Decimals.quote(member) + " has no statement for trading_day "
-                    + day + "; the current day is " + tradingDay + ", and the last " + RETAINED_DAY_COUNT
-                    + " settled days are kept");
+            throw createMissingDayError("member " + Decimals.quote(member) + " has no statement", day);
         }
         return statement;
+    }
+
+    Page<Statement> listStatements(int day, int startIndex) {
+        if (day >= tradingDay || day < Math.max(1, tradingDay - RETAINED_DAY_COUNT)) {
+            throw createMissingDayError("there are no statements", day);
+        }
+        Collection<Statement> dayStatements =
+                statements.getOrDefault(day, Map.of()).values();
+        List<Statement> rows = dayStatements.stream()
+                .sorted(Comparator.comparing(Statement::member))
+                .skip(startIndex)
+                .limit(STATEMENTS_PER_PAGE)
+                .toList();
+        int endIndex = startIndex + rows.size();
+        return new Page<>(rows, endIndex < dayStatements.size() ? new Page.Cursor(endIndex, 0) : null);
+    }
+
+    private InvalidInputException createMissingDayError(String problem, int day) {
+        return new InvalidInputException(problem + " for trading_day " + day + "; the current day is " + tradingDay
+                + ", and the last " + RETAINED_DAY_COUNT + " settled days are kept");
     }
 
     void writeSnapshot(DataOutput output) throws IOException {

@@ -64,7 +64,9 @@ class OperatorCommandTest {
         Change change = executeToCompletion(new Command.SetPositionLimit(Scope.GROUP, "G", "X", 2));
 
         assertThat(change.detail()).contains("exceed the new limit on 2 sides");
-        assertThat(cluster.getLedger(0).listLimits(new LedgerRequest.ListLimits(null, null, 3)))
+        assertThat(cluster.getLedger(0)
+                        .listLimits(new LedgerRequest.ListLimits(null, null, 3, Page.Cursor.START))
+                        .rows())
                 .extracting(LedgerLimit::id, LedgerLimit::held, LedgerLimit::limit)
                 .containsExactly(tuple("G", 3L, 2L), tuple("G", 3L, 2L), tuple("SMALL", 3L, 1_000L));
         assertThat(placeOrder("L", 1)).isEqualTo("rejected group_position_limit");

@@ -37,14 +37,15 @@ public final class NodeProbe implements Closeable {
 
     /** Returns the directory of the first seed that answers. */
     public static Directory fetchDirectory(ClientConfig config) throws IOException {
-        return fetchDirectory(config, config.seeds(), status -> true);
+        return fetchDirectory(config, config.seeds(), status -> true, /* omitsAccounts= */ false);
     }
 
     /** Returns the directory of the first of {@code endpoints} whose status satisfies {@code isEligible}. */
     public static Directory fetchDirectory(
-            ClientConfig config, List<Endpoint> endpoints, Predicate<NodeStatus> isEligible) throws IOException {
+            ClientConfig config, List<Endpoint> endpoints, Predicate<NodeStatus> isEligible, boolean omitsAccounts)
+            throws IOException {
         try (NodeProbe probe = new NodeProbe(config, endpoints)) {
-            return probe.requestDirectory(isEligible);
+            return probe.requestDirectory(isEligible, omitsAccounts);
         }
     }
 
@@ -102,7 +103,7 @@ public final class NodeProbe implements Closeable {
     }
 
     /** A directory can take megabytes, so one node is asked at a time, and a further one after each second. */
-    private Directory requestDirectory(Predicate<NodeStatus> isEligible) throws IOException {
+    private Directory requestDirectory(Predicate<NodeStatus> isEligible, boolean omitsAccounts) throws IOException {
         long deadlineNs = System.nanoTime() + config.requestTimeout().toNanos();
         nodes.forEach(ProbedNode::requestStatus);
         List<ProbedNode> unaskedNodes = new ArrayList<>(nodes);
@@ -117,7 +118,9 @@ public final class NodeProbe implements Closeable {
                 pollOnce();
             } else {
                 unaskedNodes.remove(source);
-                source.connection.sendNow(Messages.encode(new DirectoryRequestEncoder(), request -> {}));
+                source.connection.sendNow(Messages.encode(
+                        new DirectoryRequestEncoder(),
+                        request -> request.omitAccounts(Messages.toFlag(omitsAccounts))));
                 pollUntil(Duration.ofSeconds(1), () -> directory != null || !source.connection.isOpen());
             }
         }

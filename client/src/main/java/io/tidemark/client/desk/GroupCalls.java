@@ -91,6 +91,25 @@ final class GroupCalls {
                 .toList());
     }
 
+    /** Reads from {@code cursor} on, through the ascending {@code groups}, until it has a full page. */
+    <T> ClusterPage<T> readPage(
+            IntStream groups, ClusterPage.Cursor cursor, Function<Page.Cursor, AdminRequest<Page<T>>> queryAt)
+            throws IOException {
+        List<T> rows = new ArrayList<>();
+        for (int group : groups.filter(candidate -> candidate >= cursor.group()).toArray()) {
+            Page.Cursor start = group == cursor.group() ? cursor.start() : Page.Cursor.START;
+            while (start != null) {
+                if (rows.size() >= Page.MAX_ROW_COUNT) {
+                    return new ClusterPage<>(rows, new ClusterPage.Cursor(group, start).formatText());
+                }
+                Page<T> page = callGroup(group, queryAt.apply(start));
+                rows.addAll(page.rows());
+                start = page.next();
+            }
+        }
+        return new ClusterPage<>(rows, null);
+    }
+
     /** Polls with a growing interval. Returns the first value that satisfies {@code isDone}, or the last at the timeout. */
     static <T> T pollUntil(T firstValue, Poll<T> poll, Predicate<T> isDone, Duration timeout) throws IOException {
         long startNs = System.nanoTime();

@@ -56,6 +56,29 @@ public sealed class MemberQueries permits RiskDesk {
                 .toList();
     }
 
+    /** Reads one page of {@link #listAccounts}. */
+    public ClusterPage<ExchangeInfo.AccountInfo> readAccountPage(@Nullable String member, ClusterPage.Cursor cursor)
+            throws IOException {
+        return calls.readPage(
+                IntStream.of(calls.getAuthorityGroup()),
+                cursor,
+                start -> new LedgerRequest.ListAccounts(member, start));
+    }
+
+    /** Reads one page of {@link #listOrders}. */
+    public ClusterPage<GatewayQuery.OpenOrder> readOrderPage(
+            String member, @Nullable String account, ClusterPage.Cursor cursor) throws IOException {
+        return calls.readPage(
+                listGateways(member, account), cursor, start -> new GatewayQuery.ListOrders(member, account, start));
+    }
+
+    /** Reads one page of {@link #listPositions}. */
+    public ClusterPage<GatewayQuery.AccountPosition> readPositionPage(
+            String member, @Nullable String account, ClusterPage.Cursor cursor) throws IOException {
+        return calls.readPage(
+                listGateways(member, account), cursor, start -> new GatewayQuery.ListPositions(member, account, start));
+    }
+
     /** Returns the statement of a settled day. The current day is {@link ExchangeInfo#tradingDay}. */
     public Statement getStatement(String member, int tradingDay) throws IOException {
         int shard = calls.callAuthority(new LedgerRequest.LocateMember(member, null))

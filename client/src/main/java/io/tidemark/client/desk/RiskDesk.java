@@ -9,10 +9,12 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.FeedPosition;
+import io.tidemark.protocol.admin.GatewayActivity;
 import io.tidemark.protocol.admin.LedgerLimit;
 import io.tidemark.protocol.admin.LedgerProgress;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -125,10 +128,12 @@ public final class RiskDesk extends MemberQueries {
     /**
      * Lists position limits by the fraction of the limit that is held, largest first.
      *
-     * @param id a member or a group of {@code scope}. If it is null, every shard scans all of its limits
+     * @param id a member or a group of {@code scope}. If it is null, every shard scans its limits, page by page
      */
     public List<LimitUsage> listLimits(@Nullable Scope scope, @Nullable String id, int maxCount) throws IOException {
-        List<LedgerLimit> limits = calls.callShards(new LedgerRequest.ListLimits(scope, id, maxCount))
+        List<LedgerLimit> limits = calls.readPages(
+                        calls.getLayout().listGroups(Role.LEDGER),
+                        start -> new LedgerRequest.ListLimits(scope, id, maxCount, start))
                 .sorted(Comparator.comparingDouble(
                         limit -> -LedgerLimit.computeHeldFraction(limit.held(), limit.limit())))
                 .limit(maxCount)
@@ -158,6 +163,15 @@ public final class RiskDesk extends MemberQueries {
                 .toList();
     }
 
+    /** Lists the statements of a settled day by member name. A member that was added later has none. */
+    public List<Statement> listStatements(int tradingDay) throws IOException {
+        return calls.readPages(
+                        calls.getLayout().listGroups(Role.LEDGER),
+                        start -> new LedgerRequest.ListStatements(tradingDay, start))
+                .sorted(Comparator.comparing(Statement::member))
+                .toList();
+    }
+
     public List<ExchangeInfo.KillSwitchInfo> listKillSwitches() throws IOException {
         return calls.callAuthority(new LedgerRequest.ListKillSwitches());
     }
@@ -167,6 +181,11 @@ public final class RiskDesk extends MemberQueries {
         return Counters.combine(calls.callReachable(
                         IntStream.range(0, calls.getLayout().getGroupCount()), new AdminRequest.GetCounters())
                 .values());
+    }
+
+    /** Returns the activity of each reachable gateway, by gateway number. */
+    public SortedMap<Integer, GatewayActivity> getActivity() throws IOException {
+        return calls.callReachable(calls.getLayout().listGroups(Role.GATEWAY), new AdminRequest.GetActivity());
     }
 
     private Predicate<LedgerProgress> createFeedTest(int shard, Map<Integer, List<FeedPosition>> targetsByEngineGroup) {

@@ -41,7 +41,7 @@ public final class CsvWriter implements Closeable {
     public CsvWriter addText(String text) {
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            if (character < '-' || character == '=' || character == '@') {
+            if ((character < '-' && character != '\'') || character == '=' || character == '@') {
                 throw new IllegalArgumentException(Decimals.quote(text) + " is not an identifier or a code");
             }
         }

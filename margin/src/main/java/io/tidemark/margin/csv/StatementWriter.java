@@ -4,6 +4,7 @@ import io.tidemark.protocol.admin.Statement;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Writes statements as CSV: for each, one {@code funds} row and then one {@code position} row per contract. */
@@ -15,6 +16,10 @@ public final class StatementWriter {
                     List.of("trading_day", "member", "type"), FUNDS_COLUMNS, POSITION_COLUMNS)
             .flatMap(List::stream)
             .toList();
+
+    /** Identifiers that a spreadsheet would read as a formula, a number, a date or a boolean. */
+    private static final Pattern CONVERTED_NAME = Pattern.compile(
+            "[-.0-9].*|true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[-.0-9]+", Pattern.CASE_INSENSITIVE);
 
     private StatementWriter() {}
 
@@ -42,7 +47,7 @@ public final class StatementWriter {
         for (Statement.Line line : statement.positions()) {
             startRow(writer, statement, "position")
                     .addEmpty(FUNDS_COLUMNS.size())
-                    .addText(line.contract())
+                    .addText(escapeName(line.contract()))
                     .addLong(line.longLots())
                     .addLong(line.shortLots())
                     .addPrice(line.settlementPrice())
@@ -50,9 +55,13 @@ public final class StatementWriter {
         }
     }
 
+    private static String escapeName(String name) {
+        return CONVERTED_NAME.matcher(name).matches() ? "'" + name : name;
+    }
+
     private static CsvWriter startRow(CsvWriter writer, Statement statement, String type) {
         return writer.addLong(statement.tradingDay())
-                .addText(statement.member())
+                .addText(escapeName(statement.member()))
                 .addText(type);
     }
 }

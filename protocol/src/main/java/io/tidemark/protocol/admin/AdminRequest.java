@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface AdminRequest<R>
         permits AdminRequest.GetCounters,
+                AdminRequest.GetActivity,
                 AdminRequest.GetHeldFunds,
                 AdminRequest.ListCreditChecks,
                 AdminRequest.GetIdleLots,
@@ -46,6 +47,19 @@ public sealed interface AdminRequest<R>
         @Override
         public Counters readResult(GroupView view) {
             return view.getCounters();
+        }
+    }
+
+    /** Reads a gateway's activity. The state machine has no latencies, so the node adds them to the result. */
+    record GetActivity() implements AdminRequest<GatewayActivity> {
+        @Override
+        public boolean isServedBy(Role role) {
+            return role == Role.GATEWAY;
+        }
+
+        @Override
+        public GatewayActivity readResult(GroupView view) {
+            return new GatewayActivity(view.getCounters(), List.of());
         }
     }
 

@@ -38,8 +38,15 @@ public sealed interface Command {
     /**
      * Ends the trading day and starts the next. A contract that {@code prices} omits settles at its mark, and its daily
      * limits move by as much as its settlement price.
+     *
+     * @param tradingDay unless null, the command is rejected on any other day, so that two operators settle it once
      */
-    record Settle(List<ContractPrices> prices) implements Command {}
+    record Settle(@Nullable Integer tradingDay, List<ContractPrices> prices) implements Command {
+        /** Settles whichever day is current. */
+        public Settle(List<ContractPrices> prices) {
+            this(null, prices);
+        }
+    }
 
     /** {@code group} is null or empty for none. A new group name creates the group. */
     record NewAccount(

@@ -49,7 +49,9 @@ public interface GroupView {
 
         Page<ExchangeInfo.AccountInfo> listAccounts(LedgerRequest.ListAccounts query);
 
-        List<LedgerLimit> listLimits(LedgerRequest.ListLimits query);
+        Page<LedgerLimit> listLimits(LedgerRequest.ListLimits query);
+
+        Page<Statement> listStatements(LedgerRequest.ListStatements query);
 
         Statement getStatement(LedgerRequest.GetStatement query);
 

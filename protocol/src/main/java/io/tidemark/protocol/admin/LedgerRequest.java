@@ -94,15 +94,18 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
-    /** Lists the position limits whose held lots are the largest fraction of the limit. Null selects any. */
-    record ListLimits(@Nullable Scope scope, @Nullable String id, int maxCount)
-            implements LedgerRequest<List<LedgerLimit>> {
+    /**
+     * Lists the position limits whose held lots are the largest fraction of the limit. Null selects any. Without an
+     * {@code id}, each page has the first {@code maxCount} of one range of members or groups, and the caller merges them.
+     */
+    record ListLimits(@Nullable Scope scope, @Nullable String id, int maxCount, Page.Cursor start)
+            implements LedgerRequest<Page<LedgerLimit>> {
         public ListLimits {
             Page.checkRowCount("max_count", maxCount);
         }
 
         @Override
-        public List<LedgerLimit> readFrom(LedgerView ledger) {
+        public Page<LedgerLimit> readFrom(LedgerView ledger) {
             return ledger.listLimits(this);
         }
     }
@@ -111,6 +114,13 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         @Override
         public Statement readFrom(LedgerView ledger) {
             return ledger.getStatement(this);
+        }
+    }
+
+    record ListStatements(int tradingDay, Page.Cursor start) implements LedgerRequest<Page<Statement>> {
+        @Override
+        public Page<Statement> readFrom(LedgerView ledger) {
+            return ledger.listStatements(this);
         }
     }
 

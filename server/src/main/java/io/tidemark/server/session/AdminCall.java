@@ -71,7 +71,7 @@ record AdminCall(
         }
         long startNs = clock.nanoTime();
         try {
-            Object result = request.readResult(service.getView());
+            Object result = service.readResult(request);
             worker.submit(() -> AdminCodec.encodeResult(correlationId, result), this::sendReply);
         } catch (RuntimeException e) {
             sendFailure(e);

@@ -7,6 +7,7 @@ import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.AdminCallDecoder;
 import io.tidemark.protocol.wire.DirectoryRequestDecoder;
 import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.HandoverRequestDecoder;
 import io.tidemark.protocol.wire.HeartbeatDecoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
@@ -162,9 +163,9 @@ final class AuthenticatedConnection implements Poller {
             case SubscribeDecoder.TEMPLATE_ID ->
                 followerFeed.onSubscribe(wrapFrame(new SubscribeDecoder(), buffer, offset, length));
             case DirectoryRequestDecoder.TEMPLATE_ID -> {
-                wrapFrame(new DirectoryRequestDecoder(), buffer, offset, length);
+                var request = wrapFrame(new DirectoryRequestDecoder(), buffer, offset, length);
                 pendingCallCount++;
-                registry.encodeDirectory(identity, this::finishCall);
+                registry.encodeDirectory(identity, request.omitAccountsRaw() == Flag.TRUE.value(), this::finishCall);
             }
             case AdminCallDecoder.TEMPLATE_ID -> onAdminCall(buffer, offset, length);
             case HandoverRequestDecoder.TEMPLATE_ID -> {

@@ -121,8 +121,10 @@ public final class ClientRegistry implements Poller {
         }
     }
 
-    void encodeDirectory(Identity identity, Consumer<byte[]> replySink) {
-        worker.submit(new DirectoryWriter(topology, service.getReferenceData(), identity)::encodeDirectory, replySink);
+    void encodeDirectory(Identity identity, boolean omitsAccounts, Consumer<byte[]> replySink) {
+        worker.submit(
+                new DirectoryWriter(topology, service.getReferenceData(), identity, omitsAccounts)::encodeDirectory,
+                replySink);
     }
 
     void startAdminCall(Identity identity, long correlationId, byte[] json, Consumer<byte[]> replySink) {

@@ -9,7 +9,7 @@ import io.tidemark.server.config.Topology;
 import java.util.stream.IntStream;
 
 /** Encodes the {@code Directory} that one identity may see. Its inputs are immutable, so any thread may call. */
-record DirectoryWriter(Topology topology, ReferenceData referenceData, Identity identity) {
+record DirectoryWriter(Topology topology, ReferenceData referenceData, Identity identity, boolean omitsAccounts) {
     byte[] encodeDirectory() {
         return Messages.encode(new DirectoryEncoder(), directory -> {
             directory
@@ -48,7 +48,7 @@ record DirectoryWriter(Topology topology, ReferenceData referenceData, Identity 
     }
 
     private void writeAccounts(DirectoryEncoder directory) {
-        int[] accounts = IntStream.range(0, referenceData.getAccountCount())
+        int[] accounts = IntStream.range(0, omitsAccounts ? 0 : referenceData.getAccountCount())
                 .filter(account -> identity.canRead(referenceData.getAccountMember(account)))
                 .toArray();
         var rows = directory.accountsCount(accounts.length);

@@ -5,6 +5,8 @@ import io.tidemark.gateway.GatewayListener;
 import io.tidemark.gateway.fix.ConnectionListener;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.GatewayActivity;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
@@ -96,6 +98,14 @@ public final class GatewayService extends RoleService {
         deferredCommands.put(
                 -connectionId,
                 Messages.encode(new FixDisconnectEncoder(), command -> command.connectionId(connectionId)));
+    }
+
+    @Override
+    Object readResult(AdminRequest<?> request) {
+        Object result = super.readResult(request);
+        return result instanceof GatewayActivity activity
+                ? new GatewayActivity(activity.counters(), acceptLatency.listBuckets())
+                : result;
     }
 
     Gateway getGateway() {

@@ -1,7 +1,10 @@
 package io.tidemark.server.session;
 
+import io.tidemark.protocol.admin.GatewayActivity;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /** Counts latencies in fixed buckets from 100 µs to 7 s, the form that Prometheus can aggregate over nodes. */
@@ -28,6 +31,18 @@ public final class LatencyHistogram {
         }
         counts[lastBucket]++;
         sumNs += (double) latencyNs;
+    }
+
+    /** Lists the buckets that are not empty. Latencies above the last bound are reported at twice that bound. */
+    List<GatewayActivity.Bucket> listBuckets() {
+        List<GatewayActivity.Bucket> buckets = new ArrayList<>();
+        for (int index = 0; index < counts.length; index++) {
+            if (counts[index] > 0) {
+                long boundNs = index < UPPER_BOUNDS_NS.length ? UPPER_BOUNDS_NS[index] : 2 * UPPER_BOUNDS_NS[index - 1];
+                buckets.add(new GatewayActivity.Bucket(TimeUnit.NANOSECONDS.toMicros(boundNs), counts[index]));
+            }
+        }
+        return buckets;
     }
 
     public Snapshot takeSnapshot() {

@@ -2,6 +2,7 @@ package io.tidemark.server.session;
 
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.Replica;
@@ -84,6 +85,11 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         for (int i = 0; i < intakes.size(); i++) {
             intakes.get(i).offerResult(requestId, reason);
         }
+    }
+
+    /** Answers {@code request} from the current state. */
+    Object readResult(AdminRequest<?> request) {
+        return request.readResult(getView());
     }
 
     /** Returns the position of the next account event, which is 0 except at a gateway. */

@@ -1,0 +1,112 @@
+package io.tidemark.ledger;
+
+import io.tidemark.escrow.Pool;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.margin.LimitScope;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.admin.LedgerLimit;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one page of a shard's most used position limits. It changes no state. */
+final class LimitReport {
+    /** Bounds the time for which a page occupies the event loop. */
+    static final int SCANNED_LIMITS_PER_PAGE = 4_096;
+
+    private record Usage(long resource, double heldFraction) {}
+
+    private static final Comparator<Usage> LEAST_USED_FIRST =
+            Comparator.comparingDouble(Usage::heldFraction).thenComparingLong(usage -> -usage.resource());
+
+    private final Shard shard;
+    private final PositionLimits limits;
+    private final LedgerRequest.ListLimits query;
+    private final PriorityQueue<Usage> mostUsed = new PriorityQueue<>(LEAST_USED_FIRST);
+
+    LimitReport(Shard shard, PositionLimits limits, LedgerRequest.ListLimits query) {
+        this.shard = shard;
+        this.limits = limits;
+        this.query = query;
+    }
+
+    /** Ranks all limits of the query's owner, or without an owner, the limits under which lots are held. */
+    Page<LedgerLimit> readPage() {
+        LimitScope scope = query.scope() == null ? null : PositionLimits.toLimitScope(query.scope());
+        if (query.id() == null) {
+            return scanOwners(scope == null ? List.of(LimitScope.values()) : List.of(scope));
+        }
+        if (scope == null) {
+            throw new InvalidInputException("scope is required with id");
+        }
+        rankLimits(scope, limits.requireOwner(scope, query.id()));
+        return createPage(null);
+    }
+
+    private Page<LedgerLimit> scanOwners(List<LimitScope> scopes) {
+        int limitsPerIndex = 2 * scopes.size() * shard.getReferenceData().getProductCount();
+        long indexCount = (long) Math.max(1, SCANNED_LIMITS_PER_PAGE / limitsPerIndex) * shard.layout.shardCount();
+        int start = Math.max(0, query.start().index());
+        long end = start + indexCount;
+        boolean hasNextPage = false;
+        for (LimitScope scope : scopes) {
+            int ownerCount = scope == LimitScope.MEMBER
+                    ? shard.getReferenceData().getMemberCount()
+                    : shard.getReferenceData().getGroupCount();
+            for (int owner = start; owner < Math.min(end, ownerCount); owner++) {
+                rankLimits(scope, owner);
+            }
+            hasNextPage |= end < ownerCount;
+        }
+        return createPage(hasNextPage ? new Page.Cursor((int) end, 0) : null);
+    }
+
+    private void rankLimits(LimitScope scope, int owner) {
+        if (shard.isOwnerOf(owner)) {
+            for (int product = 0; product < shard.getReferenceData().getProductCount(); product++) {
+                rankLimit(PositionLimits.getResource(scope, owner, product, /* isLong= */ true));
+                rankLimit(PositionLimits.getResource(scope, owner, product, /* isLong= */ false));
+            }
+        }
+    }
+
+    private void rankLimit(long resource) {
+        Pool pool = shard.lender.findPool(resource);
+        long heldLots = pool == null ? shard.opening.getSettled(resource) : pool.getSettled();
+        if (heldLots > 0 || query.id() != null) {
+            mostUsed.add(new Usage(resource, LedgerLimit.computeHeldFraction(heldLots, limits.getLimit(resource))));
+            if (mostUsed.size() > query.maxCount()) {
+                mostUsed.remove();
+            }
+        }
+    }
+
+    private Page<LedgerLimit> createPage(Page.@Nullable Cursor next) {
+        return new Page<>(
+                mostUsed.stream()
+                        .sorted(LEAST_USED_FIRST.reversed())
+                        .map(usage -> describeLimit(usage.resource()))
+                        .toList(),
+                next);
+    }
+
+    private LedgerLimit describeLimit(long resource) {
+        ReferenceData referenceData = shard.getReferenceData();
+        LimitScope scope = ResourceIds.isGroupLimit(resource) ? LimitScope.GROUP : LimitScope.MEMBER;
+        Pool pool = shard.lender.peekPool(resource);
+        return new LedgerLimit(
+                Scope.valueOf(scope.name()),
+                referenceData.getOwnerName(scope, ResourceIds.getOwner(resource)),
+                referenceData.getProduct(ResourceIds.getProduct(resource)).name(),
+                ResourceIds.isLong(resource),
+                resource,
+                limits.getLimit(resource),
+                pool.getSettled(),
+                pool.getOutstanding());
+    }
+}
