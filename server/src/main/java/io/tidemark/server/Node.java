@@ -7,6 +7,9 @@ import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.server.api.ApiRouter;
+import io.tidemark.server.api.StaticFiles;
+import io.tidemark.server.api.UserSessions;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.Topology;
@@ -155,6 +158,8 @@ public final class Node implements AutoCloseable {
         Router router = new Router(
                 token -> caller.readOnLoop(() -> Optional.ofNullable(authenticator.authenticateToken(token))));
         new MonitoringRoutes(loop, service, network, clients).addRoutes(router, settings.getMetricsAccess());
+        ApiRouter.addRoutes(router, addResource(new UserSessions(topology, config, tlsContext)));
+        StaticFiles.addRoutes(router);
         return router;
     }
 

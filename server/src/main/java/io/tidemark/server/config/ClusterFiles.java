@@ -64,7 +64,7 @@ public final class ClusterFiles {
     }
 
     /** Writes a file that has mode 0600 from its creation on. */
-    static void writeSecretFile(Path file, byte[] content) throws IOException {
+    public static void writeSecretFile(Path file, byte[] content) throws IOException {
         replaceFile(file, content, "rw-------");
     }
 

@@ -16,7 +16,7 @@ import java.util.concurrent.Semaphore;
  */
 final class ExchangeThreads implements Executor {
     static final int MAX_UNAUTHENTICATED_COUNT = 64;
-    private static final int MAX_RUNNING_HANDLER_COUNT = 16;
+    private static final int MAX_RUNNING_HANDLER_COUNT = 64;
 
     private final Set<Thread> unauthenticatedThreads = new LinkedHashSet<>();
     private final Semaphore handlerPermits = new Semaphore(MAX_RUNNING_HANDLER_COUNT, /* fair= */ true);

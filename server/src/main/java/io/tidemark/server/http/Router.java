@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class Router implements HttpHandler {
     private static final Map<String, String> DEFAULT_HEADERS = Map.of(
             "Cache-Control", "no-store",
-            "Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'",
+            "Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'",
             "X-Content-Type-Options", "nosniff");
 
     /** Runs on an HTTP thread and may block. An {@link InvalidInputException} becomes status 400. */
@@ -35,7 +35,7 @@ public final class Router implements HttpHandler {
         Response handleRequest(Request request) throws IOException;
     }
 
-    private record Route(String method, Pattern path, Access access, Handler handler) {}
+    private record Route(String method, String template, Pattern path, Access access, Handler handler) {}
 
     private final List<Route> routes = new ArrayList<>();
     private final ExchangeThreads threads = new ExchangeThreads();
@@ -49,7 +49,14 @@ public final class Router implements HttpHandler {
     /** Adds a route such as {@code /api/v1/members/{member}}. Must be called before the listener starts. */
     public void addRoute(String method, String pathTemplate, Access access, Handler handler) {
         String expression = Pattern.quote(pathTemplate).replaceAll("\\{(\\p{Alpha}+)}", "\\\\E(?<$1>[^/]+)\\\\Q");
-        routes.add(new Route(method, Pattern.compile(expression), access, handler));
+        routes.add(new Route(method, pathTemplate, Pattern.compile(expression), access, handler));
+    }
+
+    /** Lists the routes in the form {@code GET /api/v1/members/{member}}. */
+    public List<String> listRoutes() {
+        return routes.stream()
+                .map(route -> route.method() + " " + route.template())
+                .toList();
     }
 
     /** Returns the executor on which {@link #handle} must run. */

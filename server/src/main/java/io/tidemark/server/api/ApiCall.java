@@ -1,0 +1,106 @@
+package io.tidemark.server.api;
+
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+
+import io.tidemark.client.desk.ClusterPage;
+import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.margin.Bounds;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.admin.AdminJson;
+import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.server.http.HttpException;
+import io.tidemark.server.http.Request;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An authenticated request with its user's session. Every parsing error names its parameter. */
+record ApiCall(Request request, UserSession session) {
+    private static final int DEFAULT_ROW_LIMIT = 100;
+
+    RiskDesk getDesk() throws IOException {
+        return session.getDesk();
+    }
+
+    String getPathParameter(String name) {
+        return request.getPathParameter(name);
+    }
+
+    <T> T parsePathParameter(String name, Function<String, T> parser) {
+        return parseValue(name, getPathParameter(name), parser);
+    }
+
+    /** Returns the member of the path, or ends the request with status 403 if it is not the calling member. */
+    String getMember() {
+        String member = getPathParameter("member");
+        if (!request.getPrincipal().canRead(member)) {
+            throw new HttpException(HTTP_FORBIDDEN, request.getPrincipal() + " may read only its own data");
+        }
+        return member;
+    }
+
+    /** Refuses other query parameters than {@code names}, so that a misspelled filter is not ignored. */
+    void checkParameters(String... names) {
+        for (String name : request.getQueryParameters().keySet()) {
+            if (!List.of(names).contains(name)) {
+                throw new InvalidInputException("unknown query parameter " + Decimals.quote(name) + "; expected one of "
+                        + String.join(", ", names));
+            }
+        }
+    }
+
+    @Nullable
+    String findParameter(String name) {
+        return request.getQueryParameters().get(name);
+    }
+
+    <T> Optional<T> parseParameter(String name, Function<String, T> parser) {
+        return Optional.ofNullable(findParameter(name)).map(text -> parseValue(name, text, parser));
+    }
+
+    ClusterPage.Cursor getCursor() {
+        return parseParameter("cursor", ClusterPage.Cursor::parse).orElse(ClusterPage.Cursor.START);
+    }
+
+    int getRowLimit() {
+        long limit = parseParameter("limit", ApiCall::parseInteger).orElse((long) DEFAULT_ROW_LIMIT);
+        Bounds.checkRange("limit", limit, 1, Page.MAX_ROW_COUNT);
+        return (int) limit;
+    }
+
+    int getTradingDay() {
+        long day = parsePathParameter("day", ApiCall::parseInteger);
+        Bounds.checkRange("day", day, 1, Integer.MAX_VALUE);
+        return (int) day;
+    }
+
+    <T> T readBody(Class<T> type) throws IOException {
+        return AdminJson.read(request.readBody(), type);
+    }
+
+    static long parseInteger(String text) {
+        return Decimals.parse(text, 0);
+    }
+
+    static Scope parseScope(String text) {
+        return Stream.of(Scope.values())
+                .filter(scope -> Codes.getCode(scope).equals(text))
+                .findFirst()
+                .orElseThrow(
+                        () -> new InvalidInputException(Decimals.quote(text) + " must be member, group or account"));
+    }
+
+    private static <T> T parseValue(String name, String text, Function<String, T> parser) {
+        try {
+            return parser.apply(text);
+        } catch (InvalidInputException error) {
+            throw new InvalidInputException(name + ": " + error.getMessage(), error);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.server.api;
+
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.http.Access;
+import io.tidemark.server.http.Request;
+import io.tidemark.server.http.Response;
+import io.tidemark.server.http.Router;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Adds the routes under {@link #PREFIX}. Each class of request has its own share of the HTTP threads, and the shares leave
+ * some over, so that no number of slow queries or withdrawals can delay a kill switch.
+ */
+public final class ApiRouter {
+    public static final String PREFIX = "/api/v1";
+
+    private static final int HTTP_TOO_MANY_REQUESTS = 429;
+
+    @FunctionalInterface
+    interface Operation {
+        Response handleCall(ApiCall call) throws IOException;
+    }
+
+    private record ConcurrencyLimit(String subject, int maxCount, Semaphore permits) {
+        ConcurrencyLimit(String subject, int maxCount) {
+            this(subject, maxCount, new Semaphore(maxCount));
+        }
+    }
+
+    private final ConcurrencyLimit memberQueries = new ConcurrencyLimit("queries of members", 8);
+    private final ConcurrencyLimit deskQueries = new ConcurrencyLimit("queries", 24);
+    private final ConcurrencyLimit changes = new ConcurrencyLimit("changes", 24);
+    private final Router router;
+    private final UserSessions sessions;
+
+    private ApiRouter(Router router, UserSessions sessions) {
+        this.router = router;
+        this.sessions = sessions;
+    }
+
+    public static void addRoutes(Router router, UserSessions sessions) {
+        var api = new ApiRouter(router, sessions);
+        QueryRoutes.addRoutes(api);
+        ChangeRoutes.addRoutes(api);
+        new OverviewRoutes(sessions.getTopology()).addRoutes(api);
+    }
+
+    void addQuery(String path, Access access, Operation operation) {
+        router.addRoute("GET", PREFIX + path, access, request -> {
+            boolean isMember = request.getPrincipal().role() == UserRole.MEMBER;
+            return runWithinLimit(isMember ? memberQueries : deskQueries, request, operation);
+        });
+    }
+
+    void addChange(String method, String path, Operation operation) {
+        router.addRoute(method, PREFIX + path, Access.OPERATOR, request -> runWithinLimit(changes, request, operation));
+    }
+
+    void addUrgentChange(String method, String path, Operation operation) {
+        router.addRoute(method, PREFIX + path, Access.OPERATOR, request -> runOperation(request, operation));
+    }
+
+    private Response runWithinLimit(ConcurrencyLimit limit, Request request, Operation operation) {
+        if (!limit.permits().tryAcquire()) {
+            String message =
+                    "this node is serving " + limit.maxCount() + " " + limit.subject() + ", which is the maximum";
+            return Response.createError(HTTP_TOO_MANY_REQUESTS, message).withHeader("Retry-After", "1");
+        }
+        try {
+            return runOperation(request, operation);
+        } finally {
+            limit.permits().release();
+        }
+    }
+
+    private Response runOperation(Request request, Operation operation) {
+        try {
+            return sessions.runAction(
+                    request.getToken(), session -> operation.handleCall(new ApiCall(request, session)));
+        } catch (IOException | UncheckedIOException error) {
+            return Response.createError(HTTP_UNAVAILABLE, String.valueOf(error.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.tidemark.server.api;
+
+import static java.net.HttpURLConnection.HTTP_ACCEPTED;
+import static java.net.HttpURLConnection.HTTP_OK;
+
+import io.tidemark.margin.Bounds;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.FixedPoint.Cents;
+import io.tidemark.protocol.admin.FixedPoint.Price;
+import io.tidemark.protocol.admin.FixedPoint.Rate;
+import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.server.http.Response;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that change the exchange. The records are their bodies, which JSON parsing needs to be public. */
+public final class ChangeRoutes {
+    public static final String KEY_HEADER = "Idempotency-Key";
+
+    private static final int HTTP_UNPROCESSABLE = 422;
+
+    /** {@code transferId} is the idempotency key, in the same space as the ids of the binary protocol. */
+    public record TransferBody(long transferId, @Cents long amount) {}
+
+    public record MarkBody(@Price long price) {}
+
+    public record MarginRateBody(@Rate long marginRate) {}
+
+    public record PositionLimitBody(Scope scope, @Nullable String id, long limit) {}
+
+    public record QuantityBody(long quantity) {}
+
+    public record MemberBody(String member, String tokenHash) {}
+
+    public record AccountsBody(List<Command.NewAccount> accounts) {}
+
+    public record TokenBody(String tokenHash) {}
+
+    public record KillSwitchBody(boolean engaged) {}
+
+    public record SettlementBody(int tradingDay, @Nullable List<Command.ContractPrices> prices) {}
+
+    private ChangeRoutes() {}
+
+    static void addRoutes(ApiRouter api) {
+        api.addUrgentChange("PUT", "/kill-switches/{scope}/{id}", ChangeRoutes::setKillSwitch);
+        api.addChange("POST", "/members/{member}/deposits", call -> transferFunds(call, TransferType.DEPOSIT));
+        api.addChange("POST", "/members/{member}/withdrawals", call -> transferFunds(call, TransferType.WITHDRAW));
+        api.addChange("PUT", "/contracts/{contract}/mark", ChangeRoutes::setMark);
+        api.addChange("PUT", "/products/{product}/margin-rate", ChangeRoutes::setMarginRate);
+        api.addChange("PUT", "/products/{product}/position-limit", ChangeRoutes::setPositionLimit);
+        api.addChange("PUT", "/products/{product}/max-order-quantity", ChangeRoutes::setMaxOrderQuantity);
+        api.addChange("POST", "/members", ChangeRoutes::addMember);
+        api.addChange("PUT", "/members/{member}/token", ChangeRoutes::setMemberToken);
+        api.addChange("POST", "/accounts", ChangeRoutes::addAccounts);
+        api.addChange("POST", "/settlements", ChangeRoutes::settleDay);
+    }
+
+    private static Response setKillSwitch(ApiCall call) throws IOException {
+        Scope scope = call.parsePathParameter("scope", ApiCall::parseScope);
+        boolean isEngaged = call.readBody(KillSwitchBody.class).engaged();
+        return executeCommand(call, new Command.SetKillSwitch(scope, call.getPathParameter("id"), isEngaged));
+    }
+
+    private static Response setMark(ApiCall call) throws IOException {
+        MarkBody body = call.readBody(MarkBody.class);
+        return executeCommand(call, new Command.SetMark(call.getPathParameter("contract"), body.price()));
+    }
+
+    private static Response setMarginRate(ApiCall call) throws IOException {
+        MarginRateBody body = call.readBody(MarginRateBody.class);
+        return executeCommand(call, new Command.SetMarginRate(call.getPathParameter("product"), body.marginRate()));
+    }
+
+    private static Response setPositionLimit(ApiCall call) throws IOException {
+        PositionLimitBody body = call.readBody(PositionLimitBody.class);
+        String product = call.getPathParameter("product");
+        return executeCommand(call, new Command.SetPositionLimit(body.scope(), body.id(), product, body.limit()));
+    }
+
+    private static Response setMaxOrderQuantity(ApiCall call) throws IOException {
+        QuantityBody body = call.readBody(QuantityBody.class);
+        return executeCommand(call, new Command.SetMaxOrderQuantity(call.getPathParameter("product"), body.quantity()));
+    }
+
+    private static Response addMember(ApiCall call) throws IOException {
+        MemberBody body = call.readBody(MemberBody.class);
+        return executeCommand(call, new Command.AddMember(body.member(), body.tokenHash()));
+    }
+
+    private static Response setMemberToken(ApiCall call) throws IOException {
+        TokenBody body = call.readBody(TokenBody.class);
+        return executeCommand(call, new Command.SetMemberToken(call.getMember(), body.tokenHash()));
+    }
+
+    private static Response addAccounts(ApiCall call) throws IOException {
+        AccountsBody body = call.readBody(AccountsBody.class);
+        return executeCommand(call, new Command.AddAccounts(body.accounts()));
+    }
+
+    private static Response settleDay(ApiCall call) throws IOException {
+        SettlementBody body = call.readBody(SettlementBody.class);
+        return executeCommand(
+                call, new Command.Settle(body.tradingDay(), Objects.requireNonNullElse(body.prices(), List.of())));
+    }
+
+    private static Response transferFunds(ApiCall call, TransferType type) throws IOException {
+        TransferBody body = call.readBody(TransferBody.class);
+        Bounds.checkRange("transfer_id", body.transferId(), 1, Long.MAX_VALUE);
+        if (body.amount() <= 0) {
+            throw new InvalidInputException("amount " + Money.format(body.amount()) + " must be positive");
+        }
+        Reason reason = call.getDesk().transferFunds(type, call.getMember(), body.transferId(), body.amount());
+        if (reason == Reason.NONE) {
+            return Response.createJson(HTTP_OK, body);
+        }
+        String code = Codes.getCode(reason);
+        String message = "transfer_id " + body.transferId() + " with amount " + Money.format(body.amount())
+                + " is rejected: " + code;
+        return Response.createJson(HTTP_UNPROCESSABLE, Map.of("error", message, "reason", code));
+    }
+
+    private static Response executeCommand(ApiCall call, Command command) throws IOException {
+        Change change = call.getDesk().executeCommand(getKey(call), command);
+        return switch (change.status()) {
+            case COMPLETED -> Response.createJson(HTTP_OK, change);
+            case IN_PROGRESS ->
+                Response.createJson(HTTP_ACCEPTED, change)
+                        .withHeader("Location", ApiRouter.PREFIX + "/changes/" + change.key());
+            case REJECTED -> Response.createError(HTTP_UNPROCESSABLE, change.detail());
+        };
+    }
+
+    private static String getKey(ApiCall call) {
+        String key = call.request().findHeader(KEY_HEADER);
+        return key == null ? UUID.randomUUID().toString() : checkKey(KEY_HEADER, key);
+    }
+
+    /** Returns {@code key}, or throws an {@link InvalidInputException} that names {@code field} if it is malformed. */
+    public static String checkKey(String field, String key) {
+        if (!key.matches("[A-Za-z0-9_.:-]{1,128}")) {
+            throw new InvalidInputException(
+                    field + " " + Decimals.quote(key) + " must have 1 to 128 characters of A-Z a-z 0-9 _ . : -");
+        }
+        return key;
+    }
+}

@@ -1,0 +1,150 @@
+package io.tidemark.server.api;
+
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+
+import io.tidemark.client.desk.ClusterPage;
+import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.margin.csv.StatementWriter;
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.admin.Statement;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.server.http.Access;
+import io.tidemark.server.http.HttpException;
+import io.tidemark.server.http.Response;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+
+/** The queries that read the current state for each request. */
+final class QueryRoutes {
+    @FunctionalInterface
+    private interface Lookup<T> {
+        T readFrom(RiskDesk desk) throws IOException;
+    }
+
+    private QueryRoutes() {}
+
+    static void addRoutes(ApiRouter api) {
+        api.addQuery(
+                "/user", Access.AUTHENTICATED, call -> createJson(call.request().getPrincipal()));
+        api.addQuery(
+                "/exchange",
+                Access.AUTHENTICATED,
+                call -> createJson(call.getDesk().getExchange()));
+        api.addQuery("/members", Access.READ_ONLY, QueryRoutes::listMembers);
+        api.addQuery("/members/{member}", Access.AUTHENTICATED, QueryRoutes::getCredit);
+        api.addQuery("/members/{member}/accounts", Access.AUTHENTICATED, QueryRoutes::listAccounts);
+        api.addQuery("/members/{member}/orders", Access.AUTHENTICATED, QueryRoutes::listOrders);
+        api.addQuery("/members/{member}/positions", Access.AUTHENTICATED, QueryRoutes::listPositions);
+        api.addQuery("/members/{member}/statements/{day}", Access.AUTHENTICATED, QueryRoutes::getStatement);
+        api.addQuery("/statements/{day}", Access.READ_ONLY, QueryRoutes::listStatements);
+        api.addQuery("/limits", Access.READ_ONLY, QueryRoutes::listLimits);
+        api.addQuery(
+                "/kill-switches",
+                Access.READ_ONLY,
+                call -> createList(call.getDesk().listKillSwitches()));
+        api.addQuery("/changes", Access.READ_ONLY, QueryRoutes::listChanges);
+        api.addQuery("/changes/{key}", Access.READ_ONLY, QueryRoutes::getChange);
+    }
+
+    private static Response listMembers(ApiCall call) throws IOException {
+        boolean isCurrent = call.getDesk().awaitCurrentFigures();
+        return createList(call.getDesk().listMembers())
+                .withHeader("Tidemark-Figures-Current", Boolean.toString(isCurrent));
+    }
+
+    private static Response getCredit(ApiCall call) throws IOException {
+        return createJson(requireFound(call, desk -> desk.getCredit(call.getMember())));
+    }
+
+    private static Response listAccounts(ApiCall call) throws IOException {
+        call.checkParameters("cursor");
+        ClusterPage.Cursor cursor = call.getCursor();
+        return createJson(requireFound(call, desk -> desk.readAccountPage(call.getMember(), cursor)));
+    }
+
+    private static Response listOrders(ApiCall call) throws IOException {
+        call.checkParameters("account", "cursor");
+        ClusterPage.Cursor cursor = call.getCursor();
+        return createJson(requireFound(
+                call, desk -> desk.readOrderPage(call.getMember(), call.findParameter("account"), cursor)));
+    }
+
+    private static Response listPositions(ApiCall call) throws IOException {
+        call.checkParameters("account", "cursor");
+        ClusterPage.Cursor cursor = call.getCursor();
+        return createJson(requireFound(
+                call, desk -> desk.readPositionPage(call.getMember(), call.findParameter("account"), cursor)));
+    }
+
+    private static Response getStatement(ApiCall call) throws IOException {
+        int day = call.getTradingDay();
+        return formatStatements(call, desk -> List.of(desk.getStatement(call.getMember(), day)));
+    }
+
+    private static Response listStatements(ApiCall call) throws IOException {
+        int day = call.getTradingDay();
+        return formatStatements(call, desk -> desk.listStatements(day));
+    }
+
+    private static Response formatStatements(ApiCall call, Lookup<List<Statement>> lookup) throws IOException {
+        call.checkParameters("format");
+        String format = Objects.requireNonNullElse(call.findParameter("format"), "json");
+        return switch (format) {
+            case "json" -> createList(requireFound(call, lookup));
+            case "csv" -> {
+                var csv = new ByteArrayOutputStream();
+                StatementWriter.writeStatements(requireFound(call, lookup), csv);
+                yield Response.create(HTTP_OK, "text/csv; charset=utf-8", csv.toByteArray());
+            }
+            default -> throw new InvalidInputException("format: " + Decimals.quote(format) + " must be json or csv");
+        };
+    }
+
+    private static Response listLimits(ApiCall call) throws IOException {
+        call.checkParameters("scope", "id", "limit");
+        Scope scope = call.parseParameter("scope", ApiCall::parseScope).orElse(null);
+        String id = call.findParameter("id");
+        if (scope == Scope.ACCOUNT || (scope == null && id != null)) {
+            throw new InvalidInputException("scope must be member or group");
+        }
+        int limit = call.getRowLimit();
+        return createList(requireFound(call, desk -> desk.listLimits(scope, id, limit)));
+    }
+
+    private static Response listChanges(ApiCall call) throws IOException {
+        call.checkParameters("cursor", "limit");
+        int limit = call.getRowLimit();
+        long beforeTimeUs = call.parseParameter("cursor", ApiCall::parseInteger).orElse(Long.MAX_VALUE);
+        List<Change> changes = call.getDesk().listChanges(beforeTimeUs, limit);
+        String nextCursor = changes.size() < limit
+                ? null
+                : Long.toString(changes.get(limit - 1).timeUs());
+        return createJson(new ClusterPage<>(changes, nextCursor));
+    }
+
+    private static Response getChange(ApiCall call) throws IOException {
+        return createJson(requireFound(call, desk -> desk.getChange(call.getPathParameter("key"))));
+    }
+
+    /** The parameters of {@code lookup} are well-formed, so the cluster refuses it only for a name that does not exist. */
+    private static <T> T requireFound(ApiCall call, Lookup<T> lookup) throws IOException {
+        try {
+            return lookup.readFrom(call.getDesk());
+        } catch (InvalidInputException error) {
+            throw new HttpException(HTTP_NOT_FOUND, String.valueOf(error.getMessage()));
+        }
+    }
+
+    private static Response createList(List<?> rows) {
+        return createJson(new ClusterPage<>(rows, null));
+    }
+
+    private static Response createJson(Object value) {
+        return Response.createJson(HTTP_OK, value);
+    }
+}

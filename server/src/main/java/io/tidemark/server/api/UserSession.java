@@ -1,0 +1,55 @@
+package io.tidemark.server.api;
+
+import io.tidemark.client.OperatorClient;
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.NodeProbe;
+import io.tidemark.client.core.NodeStatus;
+import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.protocol.net.Endpoint;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/** One user's connections to the cluster, each opened at its first use. Thread-safe. */
+final class UserSession implements AutoCloseable {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+    private final ClientConfig config;
+    private final List<Endpoint> nodeAddresses;
+    /** Separate, so that a probe of a paused node does not delay a command. */
+    private final Object probeLock = new Object();
+
+    private @Nullable OperatorClient client;
+    private @Nullable NodeProbe probe;
+
+    UserSession(ClientConfig config, List<Endpoint> nodeAddresses) {
+        this.config = config;
+        this.nodeAddresses = nodeAddresses;
+    }
+
+    synchronized RiskDesk getDesk() throws IOException {
+        if (client == null || client.isClosed()) {
+            client = OperatorClient.connect(config);
+        }
+        return new RiskDesk(client);
+    }
+
+    /** Returns the status of each node by id, which is empty if the node does not answer. */
+    List<Optional<NodeStatus>> queryStatuses() throws IOException {
+        synchronized (probeLock) {
+            if (probe == null) {
+                probe = new NodeProbe(config, nodeAddresses);
+            }
+            return probe.queryStatuses(STATUS_TIMEOUT);
+        }
+    }
+
+    /** No request may be using the session. */
+    @Override
+    public synchronized void close() {
+        CloseHelper.quietCloseAll(client, probe);
+    }
+}

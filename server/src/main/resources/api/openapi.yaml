@@ -1,0 +1,808 @@
+openapi: 3.1.0
+info:
+  title: Tidemark risk desk
+  version: '1'
+  description: >-
+    Every node serves the whole API. Money, prices and rates are exact decimal strings. An operation's tag is the least
+    role that may call it. A list continues while its `next_cursor` is not null.
+servers:
+  - url: /api/v1
+security:
+  - token: []
+tags:
+  - { name: member, description: Any token. A member reads only its own data. }
+  - { name: read_only, description: A read-only user or an operator. }
+  - { name: operator, description: An operator. The change is recorded with its name. }
+paths:
+  /openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: This document
+      tags: [member]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/yaml: {}
+        default: { $ref: '#/components/responses/Error' }
+  /user:
+    get:
+      operationId: getUser
+      summary: The token's holder
+      tags: [member]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/User' } }
+        default: { $ref: '#/components/responses/Error' }
+  /exchange:
+    get:
+      operationId: getExchange
+      summary: The trading day, products and contracts
+      tags: [member]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/Exchange' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members:
+    get:
+      operationId: listMembers
+      summary: All members' figures, with every trade and mark so far unless the header Tidemark-Figures-Current is false
+      tags: [read_only]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/MemberPage' } }
+        default: { $ref: '#/components/responses/Error' }
+    post:
+      operationId: addMember
+      summary: Add a member without funds
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewMember' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}:
+    get:
+      operationId: getCredit
+      summary: A member's figures as of its latest correction, and where its credit is
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/Credit' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/accounts:
+    get:
+      operationId: listAccounts
+      summary: A member's accounts
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/AccountPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/orders:
+    get:
+      operationId: listOrders
+      summary: A member's live orders
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/OrderPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/positions:
+    get:
+      operationId: listPositions
+      summary: A member's positions
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/PositionPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/statements/{day}:
+    get:
+      operationId: getStatement
+      summary: A member's statement of a settled day
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/day'
+        - $ref: '#/components/parameters/format'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/StatementPage' } }
+            text/csv: { schema: { type: string } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/deposits:
+    post:
+      operationId: depositFunds
+      summary: Deposit
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/member'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/Transfer' } } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/Transfer' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/withdrawals:
+    post:
+      operationId: withdrawFunds
+      summary: Withdraw, once every slice of the member is recalled
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/member'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/Transfer' } } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/Transfer' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/token:
+    put:
+      operationId: setMemberToken
+      summary: Replace a member's token
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewToken' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /accounts:
+    post:
+      operationId: addAccounts
+      summary: Add all of the accounts, or none
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewAccounts' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /contracts/{contract}/mark:
+    put:
+      operationId: setMark
+      summary: Set a mark
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/contract'
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/Mark' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /products/{product}/margin-rate:
+    put:
+      operationId: setMarginRate
+      summary: Set a margin rate
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/MarginRate' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /products/{product}/position-limit:
+    put:
+      operationId: setPositionLimit
+      summary: Set a position limit
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/PositionLimit' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /products/{product}/max-order-quantity:
+    put:
+      operationId: setMaxOrderQuantity
+      summary: Set the maximum order size
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/MaxOrderQuantity' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /limits:
+    get:
+      operationId: listLimits
+      summary: The position limits with the largest fraction held
+      tags: [read_only]
+      parameters:
+        - $ref: '#/components/parameters/limitScope'
+        - $ref: '#/components/parameters/limitOwner'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/LimitPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /kill-switches:
+    get:
+      operationId: listKillSwitches
+      summary: The engaged kill switches
+      tags: [read_only]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/KillSwitchPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /kill-switches/{scope}/{id}:
+    put:
+      operationId: setKillSwitch
+      summary: Block new orders and cancel the live ones, or release the block
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/scope'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/KillSwitchState' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /settlements:
+    post:
+      operationId: settleDay
+      summary: Settle the trading day and start the next
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/Settlement' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /statements/{day}:
+    get:
+      operationId: listStatements
+      summary: All members' statements of a settled day
+      tags: [read_only]
+      parameters:
+        - $ref: '#/components/parameters/day'
+        - $ref: '#/components/parameters/format'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/StatementPage' } }
+            text/csv: { schema: { type: string } }
+        default: { $ref: '#/components/responses/Error' }
+  /changes:
+    get:
+      operationId: listChanges
+      summary: Commands and transfers, newest first
+      tags: [read_only]
+      parameters:
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/ChangePage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /changes/{key}:
+    get:
+      operationId: getChange
+      summary: The command with an idempotency key
+      tags: [read_only]
+      parameters:
+        - $ref: '#/components/parameters/key'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/Change' } }
+        default: { $ref: '#/components/responses/Error' }
+  /overview/members:
+    get:
+      operationId: getMemberOverview
+      summary: All members' figures as of their latest correction, cached for 1 s
+      tags: [read_only]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/MemberOverview' } }
+        default: { $ref: '#/components/responses/Error' }
+  /overview/gateways:
+    get:
+      operationId: getGatewayOverview
+      summary: The reachable gateways' counters, rejects and latency, cached for 1 s
+      tags: [read_only]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/GatewayOverview' } }
+        default: { $ref: '#/components/responses/Error' }
+  /overview/nodes:
+    get:
+      operationId: getNodeOverview
+      summary: Every replica's health, cached for 1 s
+      tags: [read_only]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/NodeOverview' } }
+        default: { $ref: '#/components/responses/Error' }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    member: { name: member, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
+    contract: { name: contract, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
+    product: { name: product, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
+    scope: { name: scope, in: path, required: true, schema: { type: string, enum: [member, group, account] } }
+    id: { name: id, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
+    day: { name: day, in: path, required: true, schema: { type: integer, format: int64 } }
+    key: { name: key, in: path, required: true, schema: { type: string } }
+    account: { name: account, in: query, schema: { type: string } }
+    cursor: { name: cursor, in: query, description: The previous page's next_cursor, schema: { type: string } }
+    format: { name: format, in: query, schema: { type: string, enum: [json, csv], default: json } }
+    limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+    limitScope: { name: scope, in: query, schema: { type: string, enum: [member, group] } }
+    limitOwner: { name: id, in: query, description: Requires scope, schema: { type: string } }
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A repetition with the same key gets the first result and changes nothing. Random if omitted.
+      schema: { type: string, pattern: '^[A-Za-z0-9_.:-]{1,128}$' }
+  responses:
+    Completed:
+      description: The change is in force everywhere
+      content: { application/json: { schema: { $ref: '#/components/schemas/Change' } } }
+    InProgress:
+      description: The change is committed, but a group has not applied it after 30 s. Poll the Location
+      headers: { Location: { schema: { type: string } } }
+      content: { application/json: { schema: { $ref: '#/components/schemas/Change' } } }
+    Error:
+      description: >-
+        400 malformed, 401 no valid token, 403 wrong role, 404 unknown name in a query, 413 body too long, 422 rejected and
+        429 too many requests at once change nothing. After 503 the outcome is unknown; repeat with the same key.
+      content: { application/json: { schema: { $ref: '#/components/schemas/Error' } } }
+  schemas:
+    Name: { type: string, pattern: '^[A-Za-z0-9_.-]{1,32}$' }
+    Money: { type: string, pattern: '^-?[0-9]+(\.[0-9]{1,2})?$' }
+    Decimal: { type: string, pattern: '^-?[0-9]+(\.[0-9]+)?$' }
+    TokenHash: { type: string, pattern: '^[0-9a-f]{64}$', description: The SHA-256 of a random token }
+    Error:
+      description: "`error` names the cause and the field. A rejected transfer also has a stable `reason` code."
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: { type: string }
+        reason: { type: string }
+    User:
+      type: object
+      additionalProperties: false
+      required: [name, role]
+      properties:
+        name: { type: string }
+        role: { type: string, enum: [member, read_only, operator] }
+    Product:
+      type: object
+      additionalProperties: false
+      required: [product, margin_rate, calendar_charge, member_limit, group_limit, max_order_quantity]
+      properties:
+        product: { $ref: '#/components/schemas/Name' }
+        margin_rate: { $ref: '#/components/schemas/Decimal' }
+        calendar_charge: { $ref: '#/components/schemas/Money' }
+        member_limit: { type: integer, format: int64 }
+        group_limit: { type: integer, format: int64 }
+        max_order_quantity: { type: integer, format: int64 }
+    Contract:
+      type: object
+      additionalProperties: false
+      required: [contract, product, engine, multiplier, tick_size, settlement_price, lower_limit, upper_limit, mark, min_margin, weight]
+      properties:
+        contract: { $ref: '#/components/schemas/Name' }
+        product: { $ref: '#/components/schemas/Name' }
+        engine: { type: integer, format: int64 }
+        multiplier: { $ref: '#/components/schemas/Decimal' }
+        tick_size: { $ref: '#/components/schemas/Decimal' }
+        settlement_price: { $ref: '#/components/schemas/Decimal' }
+        lower_limit: { $ref: '#/components/schemas/Decimal' }
+        upper_limit: { $ref: '#/components/schemas/Decimal' }
+        mark: { $ref: '#/components/schemas/Decimal' }
+        min_margin: { $ref: '#/components/schemas/Money' }
+        weight: { type: integer, format: int64 }
+    Exchange:
+      type: object
+      additionalProperties: false
+      required: [trading_day, products, contracts]
+      properties:
+        trading_day: { type: integer, format: int64 }
+        products: { type: array, items: { $ref: '#/components/schemas/Product' } }
+        contracts: { type: array, items: { $ref: '#/components/schemas/Contract' } }
+    Member:
+      type: object
+      additionalProperties: false
+      required: [member, recorded_equity, marked_equity, frozen, collected, requirement, margin_call, available, pending_loss, pending_margin, cash, in_doubt]
+      properties:
+        member: { $ref: '#/components/schemas/Name' }
+        recorded_equity: { $ref: '#/components/schemas/Money' }
+        marked_equity: { $ref: '#/components/schemas/Money' }
+        frozen: { $ref: '#/components/schemas/Money' }
+        collected: { $ref: '#/components/schemas/Money' }
+        requirement: { $ref: '#/components/schemas/Money' }
+        margin_call: { $ref: '#/components/schemas/Money' }
+        available: { $ref: '#/components/schemas/Money' }
+        pending_loss: { $ref: '#/components/schemas/Money' }
+        pending_margin: { $ref: '#/components/schemas/Money' }
+        cash: { $ref: '#/components/schemas/Money' }
+        in_doubt: { $ref: '#/components/schemas/Money' }
+    Holding:
+      description: What one gateway or engine has been lent, in four parts.
+      type: object
+      additionalProperties: false
+      required: [holder, idle, frozen, in_transit, in_doubt]
+      properties:
+        holder: { type: string }
+        idle: { $ref: '#/components/schemas/Money' }
+        frozen: { $ref: '#/components/schemas/Money' }
+        in_transit: { $ref: '#/components/schemas/Money' }
+        in_doubt: { $ref: '#/components/schemas/Money' }
+    Credit:
+      description: "`recorded_equity` is the sum of `pool`, `collected` and all holdings."
+      type: object
+      additionalProperties: false
+      required: [figures, pool, holdings]
+      properties:
+        figures: { $ref: '#/components/schemas/Member' }
+        pool: { $ref: '#/components/schemas/Money' }
+        holdings: { type: array, items: { $ref: '#/components/schemas/Holding' } }
+    Account:
+      type: object
+      additionalProperties: false
+      required: [account, member, account_index, member_index, gateway, group]
+      properties:
+        account: { $ref: '#/components/schemas/Name' }
+        member: { $ref: '#/components/schemas/Name' }
+        account_index: { type: integer, format: int64 }
+        member_index: { type: integer, format: int64 }
+        gateway: { type: integer, format: int64 }
+        group: { type: string }
+    Order:
+      description: An order that came over FIX has a negative `order_id`.
+      type: object
+      additionalProperties: false
+      required: [account, order_id, contract, side, effect, time_in_force, price, quantity, filled_quantity, frozen]
+      properties:
+        account: { $ref: '#/components/schemas/Name' }
+        order_id: { type: integer, format: int64 }
+        contract: { $ref: '#/components/schemas/Name' }
+        side: { type: string, enum: [buy, sell] }
+        effect: { type: string, enum: [open, close] }
+        time_in_force: { type: string, enum: [day, ioc] }
+        price: { $ref: '#/components/schemas/Decimal' }
+        quantity: { type: integer, format: int64 }
+        filled_quantity: { type: integer, format: int64 }
+        frozen: { $ref: '#/components/schemas/Money' }
+    Position:
+      type: object
+      additionalProperties: false
+      required: [account, contract, long_lots, short_lots]
+      properties:
+        account: { $ref: '#/components/schemas/Name' }
+        contract: { $ref: '#/components/schemas/Name' }
+        long_lots: { type: integer, format: int64 }
+        short_lots: { type: integer, format: int64 }
+    StatementLine:
+      type: object
+      additionalProperties: false
+      required: [contract, long_lots, short_lots, settlement_price]
+      properties:
+        contract: { $ref: '#/components/schemas/Name' }
+        long_lots: { type: integer, format: int64 }
+        short_lots: { type: integer, format: int64 }
+        settlement_price: { $ref: '#/components/schemas/Decimal' }
+    Statement:
+      type: object
+      additionalProperties: false
+      required: [trading_day, member, opening_cash, deposits, withdrawals, profit, closing_cash, requirement, margin_call, fill_count, positions]
+      properties:
+        trading_day: { type: integer, format: int64 }
+        member: { $ref: '#/components/schemas/Name' }
+        opening_cash: { $ref: '#/components/schemas/Money' }
+        deposits: { $ref: '#/components/schemas/Money' }
+        withdrawals: { $ref: '#/components/schemas/Money' }
+        profit: { $ref: '#/components/schemas/Money' }
+        closing_cash: { $ref: '#/components/schemas/Money' }
+        requirement: { $ref: '#/components/schemas/Money' }
+        margin_call: { $ref: '#/components/schemas/Money' }
+        fill_count: { type: integer, format: int64 }
+        positions: { type: array, items: { $ref: '#/components/schemas/StatementLine' } }
+    Limit:
+      description: In weighted lots. `working` is the lots of live opening orders.
+      type: object
+      additionalProperties: false
+      required: [scope, id, product, long_side, limit, held, working]
+      properties:
+        scope: { type: string, enum: [member, group] }
+        id: { $ref: '#/components/schemas/Name' }
+        product: { $ref: '#/components/schemas/Name' }
+        long_side: { type: boolean }
+        limit: { type: integer, format: int64 }
+        held: { type: integer, format: int64 }
+        working: { type: integer, format: int64 }
+    KillSwitch:
+      type: object
+      additionalProperties: false
+      required: [scope, id]
+      properties:
+        scope: { type: string, enum: [member, group, account] }
+        id: { $ref: '#/components/schemas/Name' }
+    Change:
+      type: object
+      additionalProperties: false
+      required: [time_us, actor, key, description, status, detail]
+      properties:
+        time_us: { type: integer, format: int64 }
+        actor: { type: string }
+        key: { type: string }
+        description: { type: string }
+        status: { type: string, enum: [in_progress, completed, rejected] }
+        detail: { type: string }
+    LatencyBucket:
+      description: Accepted orders between the previous bound and this one, since the leader's process started.
+      type: object
+      additionalProperties: false
+      required: [upper_bound_us, count]
+      properties:
+        upper_bound_us: { type: integer, format: int64 }
+        count: { type: integer, format: int64 }
+    Gateway:
+      type: object
+      additionalProperties: false
+      required: [gateway, counters, rejects_by_reason, accept_latency]
+      properties:
+        gateway: { type: string }
+        counters: { type: object, additionalProperties: { type: integer } }
+        rejects_by_reason: { type: object, additionalProperties: { type: integer } }
+        accept_latency: { type: array, items: { $ref: '#/components/schemas/LatencyBucket' } }
+    Node:
+      type: object
+      additionalProperties: false
+      required: [node, group, state, leader, term, applied_index]
+      properties:
+        node: { type: string }
+        group: { type: string }
+        state: { type: string, enum: [ready, not_ready, unreachable] }
+        leader: { type: boolean }
+        term: { type: integer, format: int64 }
+        applied_index: { type: integer, format: int64 }
+    Transfer:
+      description: "`transfer_id` is positive and unique per member. A repetition gets the first result and moves no money."
+      type: object
+      additionalProperties: false
+      required: [transfer_id, amount]
+      properties:
+        transfer_id: { type: integer, format: int64 }
+        amount: { $ref: '#/components/schemas/Money' }
+    NewAccount:
+      type: object
+      additionalProperties: false
+      required: [account, member, gateway]
+      properties:
+        account: { $ref: '#/components/schemas/Name' }
+        member: { $ref: '#/components/schemas/Name' }
+        gateway: { type: integer, format: int64 }
+        group: { type: [string, 'null'] }
+    ContractPrices:
+      type: object
+      additionalProperties: false
+      required: [contract, settlement_price, lower_limit, upper_limit]
+      properties:
+        contract: { $ref: '#/components/schemas/Name' }
+        settlement_price: { $ref: '#/components/schemas/Decimal' }
+        lower_limit: { $ref: '#/components/schemas/Decimal' }
+        upper_limit: { $ref: '#/components/schemas/Decimal' }
+    MemberPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/Member' } }
+        next_cursor: { type: [string, 'null'] }
+    NewMember:
+      type: object
+      additionalProperties: false
+      required: [member, token_hash]
+      properties:
+        member: { $ref: '#/components/schemas/Name' }
+        token_hash: { $ref: '#/components/schemas/TokenHash' }
+    AccountPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/Account' } }
+        next_cursor: { type: [string, 'null'] }
+    OrderPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/Order' } }
+        next_cursor: { type: [string, 'null'] }
+    PositionPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/Position' } }
+        next_cursor: { type: [string, 'null'] }
+    StatementPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/Statement' } }
+        next_cursor: { type: [string, 'null'] }
+    NewToken:
+      type: object
+      additionalProperties: false
+      required: [token_hash]
+      properties:
+        token_hash: { $ref: '#/components/schemas/TokenHash' }
+    NewAccounts:
+      type: object
+      additionalProperties: false
+      required: [accounts]
+      properties:
+        accounts: { type: array, items: { $ref: '#/components/schemas/NewAccount' } }
+    Mark:
+      type: object
+      additionalProperties: false
+      required: [price]
+      properties:
+        price: { $ref: '#/components/schemas/Decimal' }
+    MarginRate:
+      type: object
+      additionalProperties: false
+      required: [margin_rate]
+      properties:
+        margin_rate: { $ref: '#/components/schemas/Decimal' }
+    PositionLimit:
+      description: Without `id`, it is the product's default for the scope.
+      type: object
+      additionalProperties: false
+      required: [scope, limit]
+      properties:
+        scope: { type: string, enum: [member, group] }
+        id: { type: [string, 'null'] }
+        limit: { type: integer, format: int64 }
+    MaxOrderQuantity:
+      type: object
+      additionalProperties: false
+      required: [quantity]
+      properties:
+        quantity: { type: integer, format: int64 }
+    LimitPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/Limit' } }
+        next_cursor: { type: [string, 'null'] }
+    KillSwitchPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/KillSwitch' } }
+        next_cursor: { type: [string, 'null'] }
+    KillSwitchState:
+      type: object
+      additionalProperties: false
+      required: [engaged]
+      properties:
+        engaged: { type: boolean }
+    Settlement:
+      description: "`trading_day` must be the current day. A contract without prices settles at its mark."
+      type: object
+      additionalProperties: false
+      required: [trading_day]
+      properties:
+        trading_day: { type: integer, format: int64 }
+        prices: { type: array, items: { $ref: '#/components/schemas/ContractPrices' } }
+    ChangePage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/Change' } }
+        next_cursor: { type: [string, 'null'] }
+    MemberOverview:
+      type: object
+      additionalProperties: false
+      required: [time_us, rows]
+      properties:
+        time_us: { type: integer, format: int64 }
+        rows: { type: array, items: { $ref: '#/components/schemas/Member' } }
+    GatewayOverview:
+      type: object
+      additionalProperties: false
+      required: [time_us, rows]
+      properties:
+        time_us: { type: integer, format: int64 }
+        rows: { type: array, items: { $ref: '#/components/schemas/Gateway' } }
+    NodeOverview:
+      type: object
+      additionalProperties: false
+      required: [time_us, rows]
+      properties:
+        time_us: { type: integer, format: int64 }
+        rows: { type: array, items: { $ref: '#/components/schemas/Node' } }

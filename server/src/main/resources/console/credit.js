@@ -1,0 +1,61 @@
+// Where the selected member's credit is.
+
+import { getJson } from './api.js';
+import { createBar, createElement, findElement, renderTable, setText } from './dom.js';
+import { abbreviateMoney, computeRatio, computeSum, formatMoney, sumMoney } from './numbers.js';
+import { startPolling } from './polling.js';
+import { selectedMember } from './state.js';
+
+const HOLDING_LABELS = { frozen: 'Frozen', idle: 'Idle', in_transit: 'In transit', in_doubt: 'In doubt' };
+const HOLDING_PARTS = Object.keys(HOLDING_LABELS);
+
+export function startCreditPanel() {
+  const loadCredit = () => selectedMember.value && getJson(`members/${encodeURIComponent(selectedMember.value)}`);
+  selectedMember.addListener(startPolling('credit', loadCredit, (credit) => {
+    if (!credit) return;
+    setText('#credit-member', credit.figures.member);
+    renderFigures(credit.figures);
+    renderParts(credit);
+    renderHoldings(credit.holdings);
+  }));
+}
+
+function createFigure(label, amount, { labelClass, isAlarm } = {}) {
+  const value = createElement('dd', isAlarm && Number(amount) > 0 ? 'critical' : '', formatMoney(amount));
+  return createElement('div', '', createElement('dt', labelClass, label), value);
+}
+
+function renderFigures(figures) {
+  findElement('#credit-figures').replaceChildren(
+    createFigure('Recorded equity', figures.recorded_equity),
+    createFigure('Marked equity', figures.marked_equity),
+    createFigure('Available', figures.available),
+    createFigure('Requirement', figures.requirement),
+    createFigure('Margin call', figures.margin_call, { isAlarm: true }),
+    createFigure('Pending loss and margin', sumMoney([figures.pending_loss, figures.pending_margin]), { isAlarm: true }),
+  );
+}
+
+function renderParts({ figures, pool, holdings }) {
+  const parts = [
+    ['collected', 'Collected', figures.collected],
+    ...HOLDING_PARTS.map((part) => [part, HOLDING_LABELS[part], sumMoney(holdings.map((holding) => holding[part]))]),
+    ['pool', 'Ledger pool', pool],
+  ];
+  findElement('#credit-bar').replaceChildren(
+    createBar(parts.map(([part, , amount]) => [part, computeRatio(amount, figures.recorded_equity)])));
+  findElement('#credit-parts').replaceChildren(
+    ...parts.map(([part, label, amount]) => createFigure(label, amount, { labelClass: `legend ${part}` })));
+}
+
+function renderHoldings(holdings) {
+  const largestLoan = Math.max(...holdings.map((holding) => computeSum(HOLDING_PARTS, (part) => holding[part])));
+  const columns = [
+    ['Holder', '', (holding) => holding.holder],
+    ['Slice', 'chart', (holding) =>
+      createBar(HOLDING_PARTS.map((part) => [part, computeRatio(holding[part], largestLoan)]))],
+    ...HOLDING_PARTS.map((part) => [HOLDING_LABELS[part], 'number', (holding) => abbreviateMoney(holding[part])]),
+  ];
+  const rows = holdings.toSorted((first, second) => second.in_doubt - first.in_doubt);
+  renderTable('#credit', columns, rows, { emptyText: 'No gateway or engine holds credit of this member' });
+}

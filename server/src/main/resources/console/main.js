@@ -1,0 +1,53 @@
+import { startActivityPanels } from './activity.js';
+import { clearToken, getJson, hasToken, storeToken } from './api.js';
+import { startControlPanels } from './controls.js';
+import { startCreditPanel } from './credit.js';
+import { findElement, setText } from './dom.js';
+import { startLimitPanel } from './limits.js';
+import { startMemberPanel } from './members.js';
+import { startNodePanel } from './nodes.js';
+import { startPolling } from './polling.js';
+
+const TRADING_DAY_INTERVAL_MS = 15_000;
+
+async function signIn() {
+  try {
+    const user = await getJson('user');
+    if (user.role === 'member') throw new Error('the console requires the role operator or read_only');
+    showConsole(user);
+  } catch (error) {
+    clearToken();
+    findElement('#sign-in').hidden = false;
+    setText('#sign-in-error', error.message, 'critical');
+  }
+}
+
+function showConsole(user) {
+  findElement('#sign-in').hidden = true;
+  findElement('main').hidden = false;
+  findElement('#sign-out').hidden = false;
+  document.body.classList.add(user.role);
+  setText('#user', `${user.name} (${user.role.replace('_', '-')})`);
+  startMemberPanel();
+  startCreditPanel();
+  startLimitPanel();
+  startActivityPanels();
+  startNodePanel();
+  startControlPanels();
+  const renderTradingDay = (exchange) => setText('#trading-day', `Trading day ${exchange.trading_day}`);
+  startPolling('exchange', () => getJson('exchange'), renderTradingDay, TRADING_DAY_INTERVAL_MS);
+}
+
+findElement('#sign-in').addEventListener('submit', (event) => {
+  event.preventDefault();
+  storeToken(findElement('#token').value.trim());
+  event.target.reset();
+  signIn();
+});
+findElement('#sign-out').addEventListener('click', () => {
+  clearToken();
+  location.reload();
+});
+
+if (hasToken()) signIn();
+else findElement('#sign-in').hidden = false;

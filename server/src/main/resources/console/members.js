@@ -1,0 +1,68 @@
+// Members by utilization, with those in a margin call first.
+
+import { getJson } from './api.js';
+import { createBar, createElement, findElement, renderTable, setText } from './dom.js';
+import { abbreviateMoney, computeRatio, computeSum, formatPercent, getSeverity } from './numbers.js';
+import { startPolling } from './polling.js';
+import { blockedMembers, selectedMember } from './state.js';
+
+const getCommitted = (member) => Number(member.frozen) + Number(member.collected);
+const hasMarginCall = (member) => Number(member.margin_call) > 0;
+const getUtilization = (member) =>
+  hasMarginCall(member) ? 1 : computeRatio(getCommitted(member), member.recorded_equity);
+
+const COLUMNS = [
+  ['Member', '', createName],
+  ['Utilization', 'chart', (member) =>
+    createBar(['collected', 'frozen'].map((part) => [part, computeRatio(member[part], member.recorded_equity)]))],
+  ['', 'number', (member) =>
+    createElement('span', getSeverity(getUtilization(member)), formatPercent(getUtilization(member)))],
+  ['Equity', 'number', (member) => abbreviateMoney(member.recorded_equity)],
+  ['Frozen', 'number', (member) => abbreviateMoney(member.frozen)],
+  ['Available', 'number', (member) => abbreviateMoney(member.available)],
+  ['Margin call', 'number', (member) =>
+    createElement('span', hasMarginCall(member) ? 'critical' : '', abbreviateMoney(member.margin_call))],
+];
+
+let members = [];
+
+export function startMemberPanel() {
+  findElement('#members .title').addEventListener('input', renderMembers);
+  findElement('#members table').addEventListener('click', (event) => {
+    const name = event.target.closest('tr')?.querySelector('button')?.textContent;
+    if (name) selectedMember.value = name;
+  });
+  selectedMember.addListener(renderMembers);
+  blockedMembers.addListener(renderMembers);
+  startPolling('members', () => getJson('overview/members'), ({ rows }) => {
+    members = rows.sort((first, second) =>
+      second.margin_call - first.margin_call || getUtilization(second) - getUtilization(first));
+    selectedMember.value ??= members[0]?.member;
+    renderMembers();
+    renderTotals();
+  });
+}
+
+function createName({ member }) {
+  const badge = blockedMembers.value.has(member) ? createElement('span', 'badge critical', 'BLOCKED') : '';
+  return createElement('span', '', createElement('button', '', member), badge);
+}
+
+function renderMembers() {
+  const searchText = findElement('#member-filter').value.trim().toLowerCase();
+  const showsAll = !findElement('#margin-call-filter').checked;
+  const rows = members.filter((row) => row.member.toLowerCase().includes(searchText) && (showsAll || hasMarginCall(row)));
+  renderTable('#members', COLUMNS, rows, {
+    emptyText: members.length === 0 ? 'Loading…' : 'No member matches',
+    getRowClass: (row) => (row.member === selectedMember.value ? 'selected' : ''),
+  });
+}
+
+function renderTotals() {
+  const callCount = members.filter(hasMarginCall).length;
+  const callAmount = abbreviateMoney(computeSum(members, (member) => member.margin_call));
+  const inDoubt = computeSum(members, (member) => member.in_doubt);
+  setText('#committed', abbreviateMoney(computeSum(members, getCommitted)));
+  setText('#margin-calls', callCount > 0 ? `${callCount} · ${callAmount}` : 'None', callCount > 0 ? 'critical' : '');
+  setText('#in-doubt', inDoubt > 0 ? abbreviateMoney(inDoubt) : 'None', inDoubt > 0 ? 'critical' : '');
+}
