@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
             FailoverCommand.class,
             CorrectionCommand.class,
             FixCommand.class,
+            KillSwitchCommand.class,
             FloorCommand.class,
             CheckCommand.class,
             PeerCommand.class,

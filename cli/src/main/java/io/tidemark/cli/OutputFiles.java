@@ -10,11 +10,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a command's output files before its work starts. */
-final class OutputFiles {
+public final class OutputFiles {
     private OutputFiles() {}
 
     /** Creates each output that is not null, with its directory, and refuses one that is an input or another output. */
-    static void prepareFiles(List<Path> inputs, @Nullable Path... outputs) throws IOException {
+    public static void prepareFiles(List<Path> inputs, @Nullable Path... outputs) throws IOException {
         List<Path> usedFiles = new ArrayList<>(inputs);
         for (Path output : outputs) {
             if (output == null) {

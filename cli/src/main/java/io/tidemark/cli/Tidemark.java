@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.desk.DeskCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             ReplayCommand.class,
             MembersCommand.class,
+            DeskCommand.class,
             MergeCommand.class,
             AuditCommand.class,
             HelpCommand.class,

@@ -1,0 +1,18 @@
+package io.tidemark.cli.desk;
+
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.base.InvalidInputException;
+
+/** Parses the values of the command line. */
+final class Arguments {
+    private Arguments() {}
+
+    /** Returns {@code text} in units of 10<sup>-scale</sup>, or throws an error that names {@code label}. */
+    static long parseDecimal(String label, String text, int scale) {
+        try {
+            return Decimals.parse(text, scale);
+        } catch (InvalidInputException error) {
+            throw new InvalidInputException(label + " " + error.getMessage(), error);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.tidemark.cli.desk;
+
+import io.tidemark.server.api.ChangeRoutes;
+import java.io.IOException;
+import java.util.UUID;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** A command that makes one recorded change. It fails unless the change is in force everywhere when it returns. */
+abstract class ChangeCommand extends ApiCommand {
+    @Option(
+            names = "--key",
+            paramLabel = "KEY",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "The idempotency key: a repetition with it changes nothing. Default: random")
+    String key = UUID.randomUUID().toString();
+
+    final void sendChange(ApiClient client, String method, String path, Object body) throws IOException {
+        JsonNode change;
+        try {
+            change = client.sendChange(method, path, ChangeRoutes.checkKey("--key", key), body);
+        } catch (IOException error) {
+            throw new IOException(error.getMessage() + "; repeat the command with --key " + key, error);
+        }
+        String status = change.get("status").asString();
+        String detail = change.get("detail").asString();
+        printResult(
+                change,
+                change.get("description").asString() + ": " + status + (detail.isEmpty() ? "" : " (" + detail + ")"));
+        if (!status.equals("completed")) {
+            throw new IOException(
+                    "the change is committed but not yet in force everywhere; to wait again, repeat the command with --key "
+                            + key);
+        }
+    }
+}

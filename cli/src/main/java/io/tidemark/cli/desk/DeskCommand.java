@@ -1,0 +1,34 @@
+package io.tidemark.cli.desk;
+
+import picocli.CommandLine.Command;
+
+/** The parent of the risk desk's commands. */
+@Command(
+        name = "desk",
+        description = "Run the trading day: funds, marks, limits, the kill switch and settlement.",
+        subcommands = {
+            TransferCommand.Deposit.class,
+            TransferCommand.Withdraw.class,
+            ControlCommands.SetMark.class,
+            ControlCommands.SetMarginRate.class,
+            ControlCommands.SetPositionLimit.class,
+            ControlCommands.SetMaxOrderSize.class,
+            ControlCommands.SetKillSwitch.class,
+            TokenCommand.AddMember.class,
+            TokenCommand.ReplaceToken.class,
+            AccountCommands.AddAccount.class,
+            AccountCommands.AddAccounts.class,
+            SettlementCommands.Settle.class,
+            SettlementCommands.PrintStatements.class,
+            ReportCommands.ShowCredit.class,
+            ReportCommands.ListAccounts.class,
+            ReportCommands.ListPositions.class,
+            ReportCommands.ListOrders.class,
+            ReportCommands.ListLimits.class,
+            ReportCommands.ListKillSwitches.class,
+            ReportCommands.ListProducts.class,
+            ReportCommands.ListContracts.class,
+            ReportCommands.ListChanges.class,
+            ReportCommands.PrintConsoleUrl.class
+        })
+public final class DeskCommand {}

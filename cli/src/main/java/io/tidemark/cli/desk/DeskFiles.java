@@ -1,0 +1,59 @@
+package io.tidemark.cli.desk;
+
+import io.tidemark.margin.Bounds;
+import io.tidemark.margin.csv.CsvReader;
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Reads the CSV files of the desk's commands. Their columns are those of the exchange directory. */
+final class DeskFiles {
+    private DeskFiles() {}
+
+    static List<Command.ContractPrices> readPrices(Path file) {
+        return readRows(
+                file,
+                List.of("contract", "settlement_price", "lower_limit", "upper_limit"),
+                csv -> new Command.ContractPrices(
+                        csv.getColumn("contract").getString(),
+                        csv.getColumn("settlement_price").getPrice(),
+                        csv.getColumn("lower_limit").getPrice(),
+                        csv.getColumn("upper_limit").getPrice()));
+    }
+
+    static List<Command.NewAccount> readAccounts(Path file) {
+        return readRows(
+                file,
+                List.of("account", "member", "gateway", "group"),
+                csv -> new Command.NewAccount(
+                        csv.getColumn("account").getString(),
+                        csv.getColumn("member").getString(),
+                        csv.getColumn("gateway").getInt(),
+                        csv.getColumn("group").getString()));
+    }
+
+    /** The first of {@code columns} identifies a row. */
+    private static <T> List<T> readRows(Path file, List<String> columns, Function<CsvReader, T> rowParser) {
+        String keyColumn = columns.get(0);
+        Map<String, T> rowsByName = new LinkedHashMap<>();
+        CsvReader.read(
+                file,
+                columns,
+                csv -> csv.forEachRow(() -> {
+                    String name = csv.getColumn(keyColumn).getString();
+                    Bounds.checkIdentifier(keyColumn, name);
+                    if (rowsByName.put(name, rowParser.apply(csv)) != null) {
+                        throw new InvalidInputException("duplicate " + keyColumn + " " + Decimals.quote(name));
+                    }
+                }));
+        if (rowsByName.isEmpty()) {
+            throw new InvalidInputException(file + ": the file has no data row");
+        }
+        return List.copyOf(rowsByName.values());
+    }
+}

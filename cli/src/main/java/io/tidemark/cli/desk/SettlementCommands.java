@@ -1,0 +1,76 @@
+package io.tidemark.cli.desk;
+
+import static io.tidemark.cli.desk.ApiClient.addParameter;
+import static io.tidemark.cli.desk.ApiClient.formatPath;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.cli.OutputFiles;
+import io.tidemark.protocol.admin.AdminJson;
+import io.tidemark.server.api.ChangeRoutes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands of the end of a trading day. */
+final class SettlementCommands {
+    private SettlementCommands() {}
+
+    @Command(name = "settle", description = "Expire orders, move profit into cash and start the next trading day.")
+    static final class Settle extends ChangeCommand {
+        @Parameters(
+                index = "0",
+                paramLabel = "DAY",
+                description = "The current trading day, as 'desk contracts' shows it. Any other is refused.")
+        int day;
+
+        @Option(
+                names = "--prices",
+                paramLabel = "FILE",
+                description =
+                        "CSV with contract, settlement_price, lower_limit and upper_limit. Other contracts settle at their marks.")
+        @Nullable
+        Path pricesFile;
+
+        @Option(names = "--statements", paramLabel = "FILE", description = "Write all members' statements as CSV.")
+        @Nullable
+        Path statementsFile;
+
+        @Override
+        void runCommand(ApiClient client) throws IOException {
+            var body =
+                    new ChangeRoutes.SettlementBody(day, pricesFile == null ? null : DeskFiles.readPrices(pricesFile));
+            OutputFiles.prepareFiles(pricesFile == null ? List.of() : List.of(pricesFile), statementsFile);
+            sendChange(client, "POST", "/settlements", body);
+            if (statementsFile != null) {
+                Files.write(
+                        statementsFile, client.readBytes(addParameter(formatPath("statements", day), "format", "csv")));
+            }
+        }
+    }
+
+    @Command(name = "statements", description = "Print the statements of a settled day as CSV.")
+    static final class PrintStatements extends ApiCommand {
+        @Parameters(index = "0", paramLabel = "DAY", description = "One of the last five settled days.")
+        int day;
+
+        @Option(names = "--member", paramLabel = "MEMBER", description = "Only this member's statement.")
+        @Nullable
+        String member;
+
+        @Override
+        void runCommand(ApiClient client) throws IOException {
+            String path = (member == null ? "" : formatPath("members", member)) + formatPath("statements", day);
+            if (printsJson) {
+                getOutput().println(AdminJson.writeIndented(client.readRows(path, Integer.MAX_VALUE)));
+            } else {
+                getOutput().print(new String(client.readBytes(addParameter(path, "format", "csv")), UTF_8));
+                getOutput().flush();
+            }
+        }
+    }
+}

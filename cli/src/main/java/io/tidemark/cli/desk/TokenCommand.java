@@ -1,0 +1,75 @@
+package io.tidemark.cli.desk;
+
+import static io.tidemark.cli.desk.ApiClient.formatPath;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.cli.CommandFailedException;
+import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.api.ChangeRoutes;
+import io.tidemark.server.config.ClusterFiles;
+import io.tidemark.server.config.Tokens;
+import io.tidemark.server.config.UserCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Gives a member a new token. It is generated here, and only its hash is sent. */
+abstract class TokenCommand extends ChangeCommand {
+    @Parameters(index = "0", paramLabel = "MEMBER", description = "The member's name.")
+    String member;
+
+    @Option(
+            names = "--token-output",
+            required = true,
+            paramLabel = "FILE",
+            description = "A new file for the member's token, created with mode 0600.")
+    Path tokenFile;
+
+    @Command(name = "add-member", description = "Add a member without funds or accounts.")
+    static final class AddMember extends TokenCommand {
+        @Override
+        void runCommand(ApiClient client) throws IOException {
+            sendToken(client, "POST", "/members", hash -> new ChangeRoutes.MemberBody(member, hash));
+        }
+    }
+
+    @Command(name = "replace-token", description = "Replace a member's token.")
+    static final class ReplaceToken extends TokenCommand {
+        @Override
+        void runCommand(ApiClient client) throws IOException {
+            sendToken(client, "PUT", formatPath("members", member, "token"), ChangeRoutes.TokenBody::new);
+        }
+    }
+
+    /** The file is written first and is kept if the outcome is unknown, so that a token in force is never lost. */
+    final void sendToken(ApiClient client, String method, String path, Function<String, Object> bodyOfHash)
+            throws IOException {
+        boolean isRepetition = Files.exists(tokenFile);
+        if (!isRepetition) {
+            ClusterFiles.writeSecretFile(tokenFile, (Tokens.generateToken() + "\n").getBytes(UTF_8));
+        } else if (!spec.commandLine().getParseResult().hasMatchedOption("--key")) {
+            throw new InvalidInputException("--token-output " + tokenFile + " already exists");
+        }
+        String token = ApiAccess.readToken(tokenFile.toString());
+        try {
+            sendChange(client, method, path, bodyOfHash.apply(Tokens.hashToken(token)));
+        } catch (InvalidInputException | CommandFailedException rejection) {
+            if (!isRepetition) {
+                Files.delete(tokenFile);
+            }
+            throw rejection;
+        }
+        if (access.dataDirectory != null) {
+            Path credentialsFile = access.dataDirectory.resolve(ClusterFiles.USER_CREDENTIALS_FILE);
+            UserCredentials.read(credentialsFile)
+                    .withToken(new Principal(member, UserRole.MEMBER), token)
+                    .write(credentialsFile);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The risk desk's commands. They use only the HTTP API. */
+package io.tidemark.cli.desk;
