@@ -1,0 +1,73 @@
+# Example Prometheus alert rules. monitoring.md has the scrape configuration that they assume.
+groups:
+  - name: tidemark-availability
+    rules:
+      - alert: TidemarkGroupHasNoLeader
+        expr: count by (group) (up{job="tidemark"}) unless count by (group) (tidemark_leader == 1)
+        for: 15s
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.group }} has no leader. Start its stopped replicas." }
+      - alert: TidemarkReplicaNotReady
+        expr: up{job="tidemark"} == 0 or tidemark_ready == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} of {{ $labels.group }} is down or has not caught up." }
+      - alert: TidemarkFrequentElections
+        expr: max by (group) (increase(tidemark_leader_changes_total[10m])) > 3
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.group }} keeps changing its leader. Check its disks, CPU and network." }
+      - alert: TidemarkGatewayFenced
+        expr: max(tidemark_lost_gateways and tidemark_leader == 1) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} gateways are fenced, and their orders have been cancelled." }
+      - alert: TidemarkChannelBacklog
+        expr: max by (group) (tidemark_channel_backlog_bytes) > 8e6
+        for: 30s
+        labels: { severity: warning }
+        annotations: { summary: "Another group is not acknowledging the messages of {{ $labels.group }}." }
+      - alert: TidemarkHeapNearlyFull
+        expr: tidemark_heap_used_bytes / tidemark_heap_max_bytes > 0.9
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} uses over 90% of its heap limit." }
+
+  - name: tidemark-orders
+    rules:
+      - alert: TidemarkAcceptLatencyHigh
+        expr: histogram_quantile(0.99, sum by (group, le) (rate(tidemark_accept_latency_seconds_bucket[1m]))) > 0.05
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Accept p99 at {{ $labels.group }} is {{ $value | humanizeDuration }}." }
+      - alert: TidemarkFalseRejects
+        expr: |
+          sum(rate(tidemark_rejects_total{reason=~"credit_unavailable|gateway_fenced|engine_unavailable|overloaded"}[5m]))
+            / sum(rate(tidemark_orders_total[5m])) > 1e-5
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Over 1 in 100,000 orders is rejected for a cause inside the cluster." }
+      - alert: TidemarkSliceMisses
+        expr: sum(rate(tidemark_slice_misses_total[5m])) / sum(rate(tidemark_orders_total[5m])) > 0.001
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Over 0.1% of orders wait for the ledger. A member may be near its funds or a limit." }
+
+  - name: tidemark-risk
+    rules:
+      - alert: TidemarkMarginCall
+        expr: sum(tidemark_members_in_margin_call and tidemark_leader == 1) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} members are in a margin call." }
+      - alert: TidemarkCreditInDoubt
+        expr: sum(tidemark_in_doubt_cents and tidemark_leader == 1) / 100 > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value | humanize }} of members' funds is held by unreachable groups." }
+      - alert: TidemarkCorrectionSlow
+        expr: max by (group) (tidemark_correction_pass_microseconds and tidemark_leader == 1) > 2e6
+        labels: { severity: critical }
+        annotations: { summary: "The latest revaluation at {{ $labels.group }} exceeded the 2 s correction cycle." }
+      - alert: TidemarkChangeIncomplete
+        expr: max(tidemark_changes_in_progress and tidemark_leader == 1) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "A change is not in force everywhere. 'tidemark desk history' names the groups." }
