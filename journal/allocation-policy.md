@@ -123,7 +123,7 @@ These runs used the state machines alone, with a fixed 5 ms for each hop and com
 1. **Wrong guess: funds are the hard resource.** The first version had 0.34% misses in the drain and yet a p99 of 147 ms.
    Nine in ten of the market maker's misses were on position limits. An account's orders are decided in order, so it found
    each empty slice only after the previous one was refilled: 240 round trips in a row for each switch. Queued orders now
-   announce their demand (`Holder.anticipate`). That alone took p99 from 111 to 11 ms; asking early from the forecast had
+   announce their demand (`Holder.announceClaim`). That alone took p99 from 111 to 11 ms; asking early from the forecast had
    taken it from 147 to 111 ms.
 2. **Cutting every allowance hurt the one holder that needed credit.** Cutting only the largest allowances made it worse
    (delayed orders 6.6% to 11.8%), since the busy holder has the largest. Sparing holders with a grant in the last 50 ms, and

@@ -127,7 +127,7 @@ public final class ClusterAudit {
             return Optional.empty();
         }
         boolean explainsLogs = history.getActivity().includes(logs.getActivity()) && !logs.isReferenceDataChanged();
-        Optional<FalseRejectReport> report = explainsLogs ? falseRejects.finish() : Optional.empty();
+        Optional<FalseRejectReport> report = explainsLogs ? falseRejects.createReport() : Optional.empty();
         if (report.isEmpty()) {
             notes.add(
                     "the logs contain requests or operator changes that the history lacks, so false rejects and deposit latency were not judged");

@@ -27,18 +27,18 @@ final class BookSide {
         return levelCount == 0 ? null : levels[levelCount - 1].first;
     }
 
-    void add(Order order) {
+    void addOrder(Order order) {
         int index = Arrays.binarySearch(ranks, 0, levelCount, getRank(order));
         if (index < 0) {
             index = -index - 1;
             insertLevel(index, getRank(order));
         }
-        levels[index].append(order);
+        levels[index].appendOrder(order);
     }
 
-    void remove(Order order) {
+    void removeOrder(Order order) {
         PriceLevel level = Objects.requireNonNull(order.level);
-        level.remove(order);
+        level.removeOrder(order);
         if (level.first == null) {
             int index = Arrays.binarySearch(ranks, 0, levelCount, getRank(order));
             levelCount--;

@@ -16,12 +16,12 @@ final class Books {
         Arrays.setAll(sides, index -> new BookSide());
     }
 
-    void add(Order order) {
-        getSide(order.contract, order.isBuy).add(order);
+    void addOrder(Order order) {
+        getSide(order.contract, order.isBuy).addOrder(order);
     }
 
-    void remove(Order order) {
-        getSide(order.contract, order.isBuy).remove(order);
+    void removeOrder(Order order) {
+        getSide(order.contract, order.isBuy).removeOrder(order);
     }
 
     /** Returns the resting order with which {@code taker} trades next, or null if it does not cross the book. */
@@ -43,7 +43,7 @@ final class Books {
 
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            add(Order.readSnapshot(input, orders));
+            addOrder(Order.readSnapshot(input, orders));
         }
     }
 

@@ -33,7 +33,7 @@ final class DayCloser {
     /** Expires all orders and marks the contracts at their settlement prices, which are already in the reference data. */
     void closeDay(int tradingDay) {
         closedDay = tradingDay;
-        matcher.cancelAll(orders.selectOrders(order -> true), Reason.EXPIRED);
+        matcher.cancelOrders(orders.selectOrders(order -> true), Reason.EXPIRED);
         List<Contract> contracts = matcher.getReferenceData().getContracts();
         for (int contract = 0; contract < contracts.size(); contract++) {
             if (contracts.get(contract).engine() == engine) {

@@ -234,7 +234,8 @@ public final class Engine implements StateMachine, GroupView.EngineView {
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {
                 settings.applyKillSwitch(buffer, offset);
-                matcher.cancelAll(orders.selectOrders(order -> settings.isBlocked(order.account)), Reason.KILL_SWITCH);
+                matcher.cancelOrders(
+                        orders.selectOrders(order -> settings.isBlocked(order.account)), Reason.KILL_SWITCH);
             }
             case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
             case SetMarkDecoder.TEMPLATE_ID -> {
@@ -256,7 +257,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     }
 
     private void onPlace(int gateway, PlaceOrderDecoder message) {
-        Order order = orders.add(gateway, message.orderKey());
+        Order order = orders.addOrder(gateway, message.orderKey());
         order.price = message.price();
         order.lotMargin = message.lotMargin();
         order.deadlineNs = nowNs + parkTimeoutNs;
@@ -270,27 +271,27 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         order.isOpening = message.effect() == Effect.OPEN;
         order.isImmediateOrCancel = message.timeInForce() == TimeInForce.IOC;
         if (order.epoch < firstUnfencedEpoch[gateway]) {
-            matcher.end(order, Reason.GATEWAY_FENCED);
+            matcher.endOrder(order, Reason.GATEWAY_FENCED);
         } else if (dayCloser.isBehind(gateway)) {
-            matcher.end(order, Reason.EXPIRED);
+            matcher.endOrder(order, Reason.EXPIRED);
         } else if (settings.isBlocked(order.account)) {
-            matcher.end(order, Reason.KILL_SWITCH);
+            matcher.endOrder(order, Reason.KILL_SWITCH);
         } else {
-            matcher.place(order);
+            matcher.placeOrder(order);
         }
     }
 
     private void onRemove(int gateway, RemoveOrderDecoder message) {
-        Order order = orders.find(gateway, message.orderKey());
+        Order order = orders.findOrder(gateway, message.orderKey());
         if (order != null) {
-            matcher.cancel(order, Reason.NONE);
+            matcher.cancelOrder(order, Reason.NONE);
         }
     }
 
     private void onAmend(int gateway, AmendOrderDecoder message) {
-        Order order = orders.find(gateway, message.orderKey());
+        Order order = orders.findOrder(gateway, message.orderKey());
         if (order != null) {
-            matcher.amend(order, message.quantity(), message.price(), message.lotMargin(), nowNs + parkTimeoutNs);
+            matcher.amendOrder(order, message.quantity(), message.price(), message.lotMargin(), nowNs + parkTimeoutNs);
         }
     }
 
@@ -304,7 +305,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         firstUnfencedEpoch[gateway] = epoch + 1;
         reporter.reportFence(gateway, epoch);
         List<Order> fencedOrders = orders.selectOrders(order -> order.gateway == gateway && order.epoch <= epoch);
-        matcher.cancelAll(fencedOrders, Reason.GATEWAY_FENCED);
+        matcher.cancelOrders(fencedOrders, Reason.GATEWAY_FENCED);
         reporter.sendBarriers(gateway, epoch);
     }
 

@@ -61,13 +61,13 @@ final class Matcher {
         return tradeCount;
     }
 
-    void place(Order order) {
-        if (waitingOrders.hasQueue(order.account) || !tryComplete(order)) {
-            waitingOrders.append(order);
+    void placeOrder(Order order) {
+        if (waitingOrders.hasQueue(order.account) || !tryCompleteOrder(order)) {
+            waitingOrders.appendOrder(order);
         }
     }
 
-    void amend(Order order, int quantity, long price, long lotMargin, long deadlineNs) {
+    void amendOrder(Order order, int quantity, long price, long lotMargin, long deadlineNs) {
         if (quantity <= order.filledQuantity) {
             reporter.reportAmendment(order, Reason.INVALID_QUANTITY);
             return;
@@ -75,35 +75,35 @@ final class Matcher {
         reporter.reportAmendment(order, Reason.NONE);
         boolean losesPriority = order.level != null && (price != order.price || quantity > order.quantity);
         if (losesPriority) {
-            books.remove(order);
+            books.removeOrder(order);
         }
         order.quantity = quantity;
         order.price = price;
         order.lotMargin = lotMargin;
         if (losesPriority) {
             order.deadlineNs = deadlineNs;
-            place(order);
+            placeOrder(order);
         } else if (holdsClaim(order)) {
             restartQueue(order.account);
         }
     }
 
-    void cancel(Order order, Reason reason) {
+    void cancelOrder(Order order, Reason reason) {
         int account = order.account;
         boolean heldClaim = holdsClaim(order);
-        withdraw(order, reason);
+        removeOrder(order, reason);
         if (heldClaim) {
             restartQueue(account);
         }
     }
 
     /** Cancels all of {@code cancelledOrders} before any order that waited behind one of them may trade. */
-    void cancelAll(List<Order> cancelledOrders, Reason reason) {
+    void cancelOrders(List<Order> cancelledOrders, Reason reason) {
         int[] unblockedAccounts = cancelledOrders.stream()
                 .filter(this::holdsClaim)
                 .mapToInt(order -> order.account)
                 .toArray();
-        cancelledOrders.forEach(order -> withdraw(order, reason));
+        cancelledOrders.forEach(order -> removeOrder(order, reason));
         for (int account : unblockedAccounts) {
             restartQueue(account);
         }
@@ -117,12 +117,12 @@ final class Matcher {
     }
 
     void onClaimResolved(int account, ClaimResult result) {
-        Order order = waitingOrders.getFirst(account);
+        Order order = waitingOrders.getFirstOrder(account);
         if (result == ClaimResult.GRANTED) {
             pinnedCredit = order.claimedTopUp;
             resumeQueue(account);
         } else {
-            cancel(order, getReason(result));
+            cancelOrder(order, getReason(result));
         }
     }
 
@@ -139,26 +139,26 @@ final class Matcher {
     }
 
     /** Trades, then rests or ends the order. Returns false if it must wait for a top-up instead. */
-    private boolean tryComplete(Order taker) {
-        ClaimResult topUp = trade(taker);
+    private boolean tryCompleteOrder(Order taker) {
+        ClaimResult topUp = matchOrder(taker);
         if (topUp == ClaimResult.PENDING) {
             return false;
         }
         releasePinnedCredit(taker);
         if (taker.getOpenQuantity() == 0) {
-            orders.remove(taker);
+            orders.removeOrder(taker);
         } else if (topUp != ClaimResult.GRANTED) {
-            end(taker, getReason(topUp));
+            endOrder(taker, getReason(topUp));
         } else if (taker.isImmediateOrCancel) {
-            end(taker, Reason.IOC_UNFILLED);
+            endOrder(taker, Reason.IOC_UNFILLED);
         } else {
-            books.add(taker);
+            books.addOrder(taker);
         }
         return true;
     }
 
     /** Trades while {@code taker} crosses the book, and returns the outcome of the top-up that stopped it, if any. */
-    private ClaimResult trade(Order taker) {
+    private ClaimResult matchOrder(Order taker) {
         for (Order maker = books.findMaker(taker);
                 maker != null && taker.getOpenQuantity() > 0;
                 maker = books.findMaker(taker)) {
@@ -176,10 +176,10 @@ final class Matcher {
             long makerTopUp = computeTopUp(maker, quantity, lotMargin);
             if (makerTopUp > 0 && !holder.tryTake(getFundsSlice(maker), makerTopUp)) {
                 holder.addExpectedDemand(getFundsSlice(maker), makerTopUp);
-                cancel(maker, Reason.CREDIT_UNAVAILABLE);
+                cancelOrder(maker, Reason.CREDIT_UNAVAILABLE);
             } else {
                 pinnedCredit -= takerTopUp;
-                execute(taker, maker, quantity, lotMargin);
+                executeTrade(taker, maker, quantity, lotMargin);
             }
         }
         return ClaimResult.GRANTED;
@@ -194,17 +194,17 @@ final class Matcher {
         // The slice and the pinned credit together are too little, so this claim is never granted at once.
         releasePinnedCredit(order);
         order.claimedTopUp = amount;
-        return holder.claim(slice, amount, order.account, order.deadlineNs);
+        return holder.claimCredit(slice, amount, order.account, order.deadlineNs);
     }
 
     private void releasePinnedCredit(Order order) {
         if (pinnedCredit > 0) {
-            holder.release(getFundsSlice(order), pinnedCredit, holder.getEpoch());
+            holder.releaseCredit(getFundsSlice(order), pinnedCredit, holder.getEpoch());
             pinnedCredit = 0;
         }
     }
 
-    private void execute(Order taker, Order maker, int quantity, long lotMargin) {
+    private void executeTrade(Order taker, Order maker, int quantity, long lotMargin) {
         long tradeId = tradeCount++ * engineCount + engine + 1;
         maker.filledQuantity += quantity;
         taker.filledQuantity += quantity;
@@ -212,43 +212,43 @@ final class Matcher {
         reporter.reportFill(referenceData, taker, tradeId, maker.price, quantity, lotMargin);
         marks.recordTrade(maker.contract, maker.price);
         if (maker.getOpenQuantity() == 0) {
-            books.remove(maker);
-            orders.remove(maker);
+            books.removeOrder(maker);
+            orders.removeOrder(maker);
         }
     }
 
     private void resumeQueue(int account) {
         while (waitingOrders.hasQueue(account)) {
-            Order order = waitingOrders.getFirst(account);
-            if (!tryComplete(order)) {
+            Order order = waitingOrders.getFirstOrder(account);
+            if (!tryCompleteOrder(order)) {
                 return;
             }
-            waitingOrders.remove(order);
+            waitingOrders.removeOrder(order);
         }
     }
 
     private void restartQueue(int account) {
-        holder.abandon(account);
+        holder.abandonClaim(account);
         resumeQueue(account);
     }
 
     private boolean holdsClaim(Order order) {
-        return order.level == null && waitingOrders.getFirst(order.account) == order;
+        return order.level == null && waitingOrders.getFirstOrder(order.account) == order;
     }
 
-    private void withdraw(Order order, Reason reason) {
+    private void removeOrder(Order order, Reason reason) {
         if (order.level != null) {
-            books.remove(order);
+            books.removeOrder(order);
         } else {
-            waitingOrders.remove(order);
+            waitingOrders.removeOrder(order);
         }
-        end(order, reason);
+        endOrder(order, reason);
     }
 
     /** Ends an order that neither rests nor waits. */
-    void end(Order order, Reason reason) {
+    void endOrder(Order order, Reason reason) {
         reporter.reportRemoval(order, reason);
-        orders.remove(order);
+        orders.removeOrder(order);
     }
 
     private Slice getFundsSlice(Order order) {

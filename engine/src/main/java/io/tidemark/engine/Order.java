@@ -61,7 +61,7 @@ final class Order {
     }
 
     static Order readSnapshot(DataInput input, OrderTable orders) throws IOException {
-        Order order = orders.add(input.readInt(), input.readLong());
+        Order order = orders.addOrder(input.readInt(), input.readLong());
         order.price = input.readLong();
         order.lotMargin = input.readLong();
         order.deadlineNs = input.readLong();

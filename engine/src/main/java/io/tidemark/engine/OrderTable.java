@@ -22,7 +22,7 @@ final class OrderTable {
     }
 
     /** Returns an order whose other fields the caller sets. */
-    Order add(int gateway, long key) {
+    Order addOrder(int gateway, long key) {
         Order order = unusedOrders.isEmpty() ? new Order() : unusedOrders.pop();
         order.gateway = gateway;
         order.key = key;
@@ -31,11 +31,11 @@ final class OrderTable {
     }
 
     @Nullable
-    Order find(int gateway, long key) {
+    Order findOrder(int gateway, long key) {
         return ordersByGateway.get(gateway).get(key);
     }
 
-    void remove(Order order) {
+    void removeOrder(Order order) {
         ordersByGateway.get(order.gateway).remove(order.key);
         unusedOrders.push(order);
     }

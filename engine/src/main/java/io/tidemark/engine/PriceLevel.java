@@ -9,7 +9,7 @@ final class PriceLevel {
 
     private @Nullable Order last;
 
-    void append(Order order) {
+    void appendOrder(Order order) {
         order.level = this;
         order.previous = last;
         order.next = null;
@@ -21,7 +21,7 @@ final class PriceLevel {
         last = order;
     }
 
-    void remove(Order order) {
+    void removeOrder(Order order) {
         if (order.previous == null) {
             first = order.next;
         } else {

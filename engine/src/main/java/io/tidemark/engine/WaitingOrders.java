@@ -18,18 +18,18 @@ final class WaitingOrders {
         return !queuesByAccount.isEmpty() && queuesByAccount.containsKey(account);
     }
 
-    void append(Order order) {
+    void appendOrder(Order order) {
         queuesByAccount
                 .computeIfAbsent(order.account, account -> new LinkedHashSet<>())
                 .add(order);
     }
 
     /** Returns the order that holds the account's claim. The account must have a queue. */
-    Order getFirst(int account) {
+    Order getFirstOrder(int account) {
         return queuesByAccount.getOrDefault(account, Set.of()).iterator().next();
     }
 
-    void remove(Order order) {
+    void removeOrder(Order order) {
         queuesByAccount.computeIfPresent(
                 order.account, (account, queue) -> queue.remove(order) && queue.isEmpty() ? null : queue);
     }
@@ -45,7 +45,7 @@ final class WaitingOrders {
 
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            append(Order.readSnapshot(input, orders));
+            appendOrder(Order.readSnapshot(input, orders));
         }
     }
 }

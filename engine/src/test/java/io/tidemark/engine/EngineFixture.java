@@ -61,10 +61,10 @@ final class EngineFixture implements Outbox {
     private final UnsafeBuffer input = new UnsafeBuffer(new byte[256]);
     private long nowNs;
 
-    void place(long key, int account, Side side, int quantity, long price, TimeInForce timeInForce) {
-        deliver(
+    void placeOrder(long key, int account, Side side, int quantity, long price, TimeInForce timeInForce) {
+        deliverMessage(
                 0,
-                begin(new PlaceOrderEncoder())
+                beginMessage(new PlaceOrderEncoder())
                         .orderKey(key)
                         .price(price * PRICE_UNIT)
                         .lotMargin(Math.abs(price) * 10)
@@ -77,25 +77,25 @@ final class EngineFixture implements Outbox {
                         .timeInForce(timeInForce));
     }
 
-    void amend(long key, int quantity, long price) {
-        deliver(
+    void amendOrder(long key, int quantity, long price) {
+        deliverMessage(
                 0,
-                begin(new AmendOrderEncoder())
+                beginMessage(new AmendOrderEncoder())
                         .orderKey(key)
                         .price(price * PRICE_UNIT)
                         .lotMargin(Math.abs(price) * 10)
                         .quantity(quantity));
     }
 
-    void remove(long key) {
-        deliver(0, begin(new RemoveOrderEncoder()).orderKey(key));
+    void removeOrder(long key) {
+        deliverMessage(0, beginMessage(new RemoveOrderEncoder()).orderKey(key));
     }
 
-    <E extends MessageEncoderFlyweight> E begin(E encoder) {
+    <E extends MessageEncoderFlyweight> E beginMessage(E encoder) {
         return Messages.wrapEncoder(encoder, input, 0);
     }
 
-    void deliver(int sourceGroup, MessageEncoderFlyweight encoder) {
+    void deliverMessage(int sourceGroup, MessageEncoderFlyweight encoder) {
         engine.beginEntry(nowNs, 0);
         engine.onMessage(sourceGroup, input, 0, Messages.HEADER_LENGTH + encoder.encodedLength());
         engine.endEntry();

@@ -25,15 +25,15 @@ class EngineTest {
     @Test
     void orderTradesOnlyAfterItsTopUpArrivesAndItsAccountWaitsBehindIt() throws IOException {
         parkSellOrder();
-        fixture.place(3, UNFUNDED_ACCOUNT, SELL, 1, 110, DAY);
-        fixture.place(4, FUNDED_ACCOUNT, SELL, 1, 110, DAY);
+        fixture.placeOrder(3, UNFUNDED_ACCOUNT, SELL, 1, 110, DAY);
+        fixture.placeOrder(4, FUNDED_ACCOUNT, SELL, 1, 110, DAY);
         assertThat(fixture.gatewayOutput).containsExactly("filled 1 1@110 1100+0", "filled 4 1@110 1100+0");
         fixture.gatewayOutput.clear();
 
         fixture.restartFromSnapshot();
-        fixture.deliver(
+        fixture.deliverMessage(
                 SHARD_GROUP,
-                fixture.begin(new AllocationEncoder())
+                fixture.beginMessage(new AllocationEncoder())
                         .resource(UNFUNDED_RESOURCE)
                         .amount(200)
                         .allowance(0)
@@ -51,9 +51,9 @@ class EngineTest {
     @Test
     void deniedTopUpCancelsTheOrder() {
         parkSellOrder();
-        fixture.deliver(
+        fixture.deliverMessage(
                 SHARD_GROUP,
-                fixture.begin(new DenialEncoder())
+                fixture.beginMessage(new DenialEncoder())
                         .resource(UNFUNDED_RESOURCE)
                         .threshold(1)
                         .returnedTotal(0)
@@ -71,8 +71,8 @@ class EngineTest {
     @Test
     void cancelOfAWaitingOrderUnblocksItsAccount() {
         parkSellOrder();
-        fixture.place(3, UNFUNDED_ACCOUNT, SELL, 1, 110, DAY);
-        fixture.remove(2);
+        fixture.placeOrder(3, UNFUNDED_ACCOUNT, SELL, 1, 110, DAY);
+        fixture.removeOrder(2);
         assertThat(fixture.gatewayOutput)
                 .containsExactly("removed 2", "filled 1 1@110 1100+0", "filled 3 1@110 1100+0");
     }
@@ -80,27 +80,28 @@ class EngineTest {
     @Test
     void replaceThatRaisesTheFreezeEndsTheWait() {
         parkSellOrder();
-        fixture.amend(2, 2, 110);
+        fixture.amendOrder(2, 2, 110);
         assertThat(fixture.gatewayOutput)
                 .containsExactly("amended 2", "filled 1 2@110 2200+0", "filled 2 2@110 2200+0");
     }
 
     @Test
     void fenceCancelsTheEpochsOrdersAndSendsBarriersBehindItsFills() {
-        fixture.place(8, FUNDED_ACCOUNT, BUY, 1, 100, DAY);
-        fixture.place(9, UNFUNDED_ACCOUNT, SELL, 1, 100, DAY);
+        fixture.placeOrder(8, FUNDED_ACCOUNT, BUY, 1, 100, DAY);
+        fixture.placeOrder(9, UNFUNDED_ACCOUNT, SELL, 1, 100, DAY);
         parkSellOrder();
-        fixture.place(3, UNFUNDED_ACCOUNT, SELL, 1, 110, DAY);
+        fixture.placeOrder(3, UNFUNDED_ACCOUNT, SELL, 1, 110, DAY);
         fixture.epoch = 1;
-        fixture.place(4, FUNDED_ACCOUNT, BUY, 1, 110, DAY);
+        fixture.placeOrder(4, FUNDED_ACCOUNT, BUY, 1, 110, DAY);
         fixture.gatewayOutput.clear();
 
         for (int repeat = 0; repeat < 2; repeat++) {
-            fixture.deliver(
-                    SHARD_GROUP, fixture.begin(new FenceEncoder()).gateway(0).epoch(0));
+            fixture.deliverMessage(
+                    SHARD_GROUP,
+                    fixture.beginMessage(new FenceEncoder()).gateway(0).epoch(0));
         }
         fixture.epoch = 0;
-        fixture.place(5, FUNDED_ACCOUNT, SELL, 1, 110, DAY);
+        fixture.placeOrder(5, FUNDED_ACCOUNT, SELL, 1, 110, DAY);
 
         assertThat(fixture.gatewayOutput)
                 .containsExactly(
@@ -123,19 +124,19 @@ class EngineTest {
     void unresponsiveGatewayReceivesOnlyTheLatestMarkWhenItReturns() {
         fixture.isGatewayResponsive = false;
         for (int price = 101; price <= 103; price++) {
-            fixture.place(2L * price, FUNDED_ACCOUNT, BUY, 1, price, DAY);
-            fixture.place(2L * price + 1, FUNDED_ACCOUNT, SELL, 1, price, DAY);
+            fixture.placeOrder(2L * price, FUNDED_ACCOUNT, BUY, 1, price, DAY);
+            fixture.placeOrder(2L * price + 1, FUNDED_ACCOUNT, SELL, 1, price, DAY);
         }
         fixture.advanceToNextDeadline();
         assertThat(fixture.gatewayMarks).isEmpty();
 
         fixture.isGatewayResponsive = true;
-        fixture.remove(1);
+        fixture.removeOrder(1);
         assertThat(fixture.gatewayMarks).containsExactly(103L);
     }
 
     private void parkSellOrder() {
-        fixture.place(1, FUNDED_ACCOUNT, BUY, 10, 110, DAY);
-        fixture.place(2, UNFUNDED_ACCOUNT, SELL, 2, 100, DAY);
+        fixture.placeOrder(1, FUNDED_ACCOUNT, BUY, 10, 110, DAY);
+        fixture.placeOrder(2, UNFUNDED_ACCOUNT, SELL, 2, 100, DAY);
     }
 }

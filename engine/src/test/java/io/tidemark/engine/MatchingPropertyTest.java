@@ -26,19 +26,19 @@ class MatchingPropertyTest {
             long earlierKey = Math.max(1, key - random.nextInt(80));
             switch (random.nextInt(5)) {
                 case 0 -> {
-                    fixture.remove(earlierKey);
+                    fixture.removeOrder(earlierKey);
                     model.remove(earlierKey);
                 }
                 case 1 -> {
                     long newPrice = isBuy
                             ? price
                             : model.find(earlierKey).map(order -> order.price).orElse(price);
-                    fixture.amend(earlierKey, quantity, newPrice);
+                    fixture.amendOrder(earlierKey, quantity, newPrice);
                     model.find(earlierKey).ifPresent(order -> model.amend(order, quantity, newPrice));
                 }
                 default -> {
                     TimeInForce timeInForce = random.nextInt(6) == 0 ? TimeInForce.IOC : TimeInForce.DAY;
-                    fixture.place(
+                    fixture.placeOrder(
                             key,
                             EngineFixture.FUNDED_ACCOUNT,
                             isBuy ? Side.BUY : Side.SELL,

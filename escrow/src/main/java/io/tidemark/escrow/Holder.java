@@ -102,7 +102,7 @@ public final class Holder {
         if (amount > slice.idle) {
             return false;
         }
-        slice.take(amount, demandWindow);
+        slice.takeCredit(amount, demandWindow);
         if (needsRefill(slice)) {
             markDirty(slice);
         }
@@ -119,28 +119,28 @@ public final class Holder {
     }
 
     /** Takes {@code amount}, or parks the claim until {@code deadlineNs} while the ledger looks for the credit. */
-    public ClaimResult claim(Slice slice, long amount, long claimId, long deadlineNs) {
-        return claim(slice, amount, claimId, nowNs, deadlineNs);
+    public ClaimResult claimCredit(Slice slice, long amount, long claimId, long deadlineNs) {
+        return claimCredit(slice, amount, claimId, nowNs, deadlineNs);
     }
 
-    /** Like {@link #claim(Slice, long, long, long)}, for a request that has been waiting since {@code arrivalNs}. */
-    public ClaimResult claim(Slice slice, long amount, long claimId, long arrivalNs, long deadlineNs) {
+    /** Like {@link #claimCredit(Slice, long, long, long)}, for a request that has been waiting since {@code arrivalNs}. */
+    public ClaimResult claimCredit(Slice slice, long amount, long claimId, long arrivalNs, long deadlineNs) {
         if (tryTake(slice, amount, arrivalNs)) {
             return ClaimResult.GRANTED;
         }
         if (isDenied(slice, amount, arrivalNs)) {
             return ClaimResult.DENIED;
         }
-        parkedClaims.add(new Claim(claimId, slice, amount, arrivalNs, deadlineNs));
+        parkedClaims.addClaim(new Claim(claimId, slice, amount, arrivalNs, deadlineNs));
         markDirty(slice);
         return ClaimResult.PENDING;
     }
 
     /**
      * Announces a claim that is queued behind a parked one. Without this, a busy account would discover its empty slices
-     * one round trip after another. {@link #endAnticipation} must follow when the claim leaves the queue.
+     * one round trip after another. {@link #endAnnouncement} must follow when the claim leaves the queue.
      */
-    public void anticipate(Slice slice, long amount) {
+    public void announceClaim(Slice slice, long amount) {
         slice.queuedAmount += Math.min(amount, MAX_QUEUED_CLAIM);
         addExpectedDemand(slice, amount);
     }
@@ -156,30 +156,30 @@ public final class Holder {
         }
     }
 
-    public void endAnticipation(Slice slice, long amount) {
+    public void endAnnouncement(Slice slice, long amount) {
         slice.queuedAmount -= Math.min(amount, MAX_QUEUED_CLAIM);
         Invariant.check(slice.queuedAmount >= 0, "only an announced claim leaves the queue", slice.resource);
     }
 
     /** Withdraws a pending claim. The listener is not called for it. */
-    public void abandon(long claimId) {
-        Claim claim = parkedClaims.remove(claimId);
+    public void abandonClaim(long claimId) {
+        Claim claim = parkedClaims.removeClaim(claimId);
         if (claim != null && claim.result == ClaimResult.GRANTED) {
-            unpin(claim.slice, claim.amount, epoch);
+            unpinCredit(claim.slice, claim.amount, epoch);
         }
     }
 
-    /** Like {@link #release}, for credit that an undecided request had taken. */
-    public void unpin(Slice slice, long amount, int creditEpoch) {
+    /** Like {@link #releaseCredit}, for credit that an undecided request had taken. */
+    public void unpinCredit(Slice slice, long amount, int creditEpoch) {
         slice.shortageBound = SaturatingMath.add(slice.shortageBound, amount);
-        release(slice, amount, creditEpoch);
+        releaseCredit(slice, amount, creditEpoch);
     }
 
     /**
      * Gives back credit that was taken in {@code creditEpoch}, or adds the lots of a closing fill. Credit of an older
      * epoch is dropped, because the ledger reclaims all of that epoch's unspent credit itself.
      */
-    public void release(Slice slice, long amount, int creditEpoch) {
+    public void releaseCredit(Slice slice, long amount, int creditEpoch) {
         Invariant.check(amount >= 0, "a release is not negative", amount);
         if (creditEpoch != epoch || amount == 0) {
             return;
@@ -349,7 +349,7 @@ public final class Holder {
         List<Claim> claims = parkedClaims.listClaims(slice);
         for (int index = 0; index < claims.size(); index++) {
             if (isDenied(slice, claims.get(index).amount, claims.get(index).arrivalNs)) {
-                parkedClaims.resolve(claims.get(index), ClaimResult.DENIED);
+                parkedClaims.resolveClaim(claims.get(index), ClaimResult.DENIED);
             }
         }
     }
@@ -363,7 +363,7 @@ public final class Holder {
         List<Claim> claims = parkedClaims.listClaims(slice);
         for (int index = 0; index < claims.size(); index++) {
             if (tryTake(slice, claims.get(index).amount)) {
-                parkedClaims.resolve(claims.get(index), ClaimResult.GRANTED);
+                parkedClaims.resolveClaim(claims.get(index), ClaimResult.GRANTED);
             }
         }
     }

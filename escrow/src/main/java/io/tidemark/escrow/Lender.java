@@ -80,7 +80,7 @@ public final class Lender {
     public void endEntry() {
         for (Pool pool = dirtyPools.poll(); pool != null; pool = dirtyPools.poll()) {
             pool.isDirty = false;
-            rebalancer.rebalance(pool);
+            rebalancer.rebalancePool(pool);
         }
     }
 
@@ -130,11 +130,11 @@ public final class Lender {
     }
 
     /** Moves the amount of an opening fill from a loan to settled. The lots of a closing fill are a negative amount. */
-    public void settle(Pool pool, int holder, int epoch, long amount) {
+    public void settleFill(Pool pool, int holder, int epoch, long amount) {
         Invariant.check(
                 epoch >= firstUnreclaimedEpoch[holder], "no fill follows the barriers of its epoch", holder, epoch);
         if (amount != 0) {
-            pool.settle(getOrAddLoan(pool, holder, epoch), amount);
+            pool.settleFill(getOrAddLoan(pool, holder, epoch), amount);
             if (pool.denialCount > 0 || !pool.requests.isEmpty()) {
                 markDirty(pool);
             }
@@ -143,7 +143,7 @@ public final class Lender {
 
     /** Recalls every slice. {@link Pool#isRecallComplete} tells when all holders have answered. */
     public void startRecall(Pool pool) {
-        rebalancer.recall(pool);
+        rebalancer.recallSlices(pool);
         markDirty(pool);
     }
 
@@ -160,7 +160,7 @@ public final class Lender {
     }
 
     /** Stops lending to {@code epoch} of {@code holder} and to its older epochs. */
-    public void fence(int holder, int epoch) {
+    public void fenceEpoch(int holder, int epoch) {
         if (epoch >= firstUnfencedEpoch[holder]) {
             firstUnfencedEpoch[holder] = epoch + 1;
             applyEpochsToAllPools();
@@ -171,7 +171,7 @@ public final class Lender {
      * Moves all credit of {@code epoch} and of older epochs to the pools. The caller must have every engine's barrier for
      * the epoch, because only then is no further fill possible.
      */
-    public void reclaim(int holder, int epoch) {
+    public void reclaimEpoch(int holder, int epoch) {
         if (epoch >= firstUnreclaimedEpoch[holder]) {
             firstUnfencedEpoch[holder] = Math.max(firstUnfencedEpoch[holder], epoch + 1);
             firstUnreclaimedEpoch[holder] = epoch + 1;
@@ -246,7 +246,7 @@ public final class Lender {
         }
         Pool pool = getPool(creditReturn.resource());
         Loan loan = getOrAddLoan(pool, holder, creditReturn.epoch());
-        pool.lend(loan, -creditReturn.amount());
+        pool.lendCredit(loan, -creditReturn.amount());
         loan.returnedTotal += creditReturn.amount();
         if (creditReturn.allocationNumber() >= loan.lastCutNumber) {
             loan.idleLimit = loan.allowance;
@@ -263,7 +263,7 @@ public final class Lender {
         for (int holder : holders) {
             Loan loan = new Loan(holder, 0);
             pool.loans.add(loan);
-            pool.lend(loan, opening.getSlice(resource, holder));
+            pool.lendCredit(loan, opening.getSlice(resource, holder));
             loan.allowance = policy.getAllowance(loan.outstanding, 0);
             loan.idleLimit = loan.allowance;
         }
@@ -287,10 +287,10 @@ public final class Lender {
             Loan loan = pool.loans.get(index);
             if (loan.epoch < firstUnfencedEpoch[loan.holder]) {
                 hasChanged = true;
-                pool.fence(loan);
+                pool.fenceEpoch(loan);
                 if (loan.epoch < firstUnreclaimedEpoch[loan.holder]) {
                     Invariant.check(loan.outstanding >= 0, "all closing fills precede the reclaim", pool.resource);
-                    pool.lend(loan, -loan.outstanding);
+                    pool.lendCredit(loan, -loan.outstanding);
                     pool.loans.remove(index);
                 }
             }

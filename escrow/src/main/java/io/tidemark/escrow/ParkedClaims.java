@@ -43,7 +43,7 @@ final class ParkedClaims {
             Comparator.<Claim>comparingLong(claim -> claim.deadlineNs).thenComparingLong(claim -> claim.id));
     private final Queue<Claim> resolvedClaims = new ArrayDeque<>();
 
-    void add(Claim claim) {
+    void addClaim(Claim claim) {
         Invariant.check(claimsById.put(claim.id, claim) == null, "claimId is not in use", claim.id);
         claimsBySlice
                 .computeIfAbsent(claim.slice, slice -> new LinkedHashSet<>())
@@ -59,10 +59,10 @@ final class ParkedClaims {
 
     /** Removes a claim whose outcome the listener has not received. */
     @Nullable
-    Claim remove(long claimId) {
+    Claim removeClaim(long claimId) {
         Claim claim = claimsById.remove(claimId);
         if (claim != null) {
-            unpark(claim);
+            unparkClaim(claim);
             resolvedClaims.remove(claim);
         }
         return claim;
@@ -72,8 +72,8 @@ final class ParkedClaims {
      * Records an outcome for {@link #notifyListener}. The two steps are separate so that a grant is pinned for all of its
      * claims before a listener can spend it on later orders.
      */
-    void resolve(Claim claim, ClaimResult result) {
-        unpark(claim);
+    void resolveClaim(Claim claim, ClaimResult result) {
+        unparkClaim(claim);
         claim.result = result;
         resolvedClaims.add(claim);
     }
@@ -82,7 +82,7 @@ final class ParkedClaims {
         while (!claimsByDeadline.isEmpty() && claimsByDeadline.first().deadlineNs <= nowNs) {
             Claim claim = claimsByDeadline.first();
             boolean isDenied = claim.slice.exceedsShortageBound(claim.amount, claim.arrivalNs);
-            resolve(claim, isDenied ? ClaimResult.DENIED : ClaimResult.UNAVAILABLE);
+            resolveClaim(claim, isDenied ? ClaimResult.DENIED : ClaimResult.UNAVAILABLE);
         }
     }
 
@@ -110,7 +110,7 @@ final class ParkedClaims {
 
     void readSnapshot(DataInput input, LongFunction<Slice> slices) throws IOException {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            add(new Claim(
+            addClaim(new Claim(
                     input.readLong(),
                     slices.apply(input.readLong()),
                     input.readLong(),
@@ -119,7 +119,7 @@ final class ParkedClaims {
         }
     }
 
-    private void unpark(Claim claim) {
+    private void unparkClaim(Claim claim) {
         claimsByDeadline.remove(claim);
         Set<Claim> claims = claimsBySlice.get(claim.slice);
         if (claims != null && claims.remove(claim) && claims.isEmpty()) {

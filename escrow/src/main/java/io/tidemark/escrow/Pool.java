@@ -186,14 +186,14 @@ public final class Pool {
     }
 
     /** Moves {@code amount} from the pool to {@code loan}, or back if it is negative. */
-    void lend(Loan loan, long amount) {
+    void lendCredit(Loan loan, long amount) {
         loan.outstanding = Math.addExact(loan.outstanding, amount);
         free = Math.subtractExact(free, amount);
         Invariant.check(free >= 0, "a pool lends only what is free", resource, free);
         followTargets();
     }
 
-    void settle(Loan loan, long amount) {
+    void settleFill(Loan loan, long amount) {
         loan.outstanding = Math.subtractExact(loan.outstanding, amount);
         settled = Math.addExact(settled, amount);
         settledTarget = Math.addExact(settledTarget, amount);
@@ -207,7 +207,7 @@ public final class Pool {
     }
 
     /** Ends all messages to the loan's epoch. Its credit counts as spent until it is reclaimed. */
-    void fence(Loan loan) {
+    void fenceEpoch(Loan loan) {
         loan.isFenced = true;
         loan.allowance = 0;
         setDenialThreshold(loan, Loan.NO_DENIAL);

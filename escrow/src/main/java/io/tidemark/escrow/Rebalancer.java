@@ -44,7 +44,7 @@ final class Rebalancer {
     }
 
     /** Reacts to any change of the pool. No timer is needed: a holder that is short of credit causes a change. */
-    void rebalance(Pool pool) {
+    void rebalancePool(Pool pool) {
         long freeBefore = pool.getFree();
         if (!pool.requests.isEmpty()) {
             pool.requests.removeIf(request -> tryGrant(pool, request));
@@ -52,7 +52,7 @@ final class Rebalancer {
         }
         boolean hasGranted = pool.getFree() < freeBefore;
         if (!pool.requests.isEmpty() || pool.getDeficit() > 0 || pool.getFree() < pool.hold) {
-            sweep(pool);
+            sweepPool(pool);
         } else if (isCutComplete(pool)) {
             if (pool.denialCount > 0 && nowNs >= pool.exhaustedUntilNs) {
                 // After a deposit, the holders that were refusing orders should not have to ask first.
@@ -74,7 +74,7 @@ final class Rebalancer {
      * Makes every holder that has credit empty its slice and answer. A new slice follows in the same channel when the pool
      * can spare one, so that orders do not miss in between.
      */
-    void recall(Pool pool) {
+    void recallSlices(Pool pool) {
         List<Loan> activeLoans = listResponsiveLoans(pool).stream()
                 .filter(loan -> loan.allowance > 0)
                 .toList();
@@ -144,7 +144,7 @@ final class Rebalancer {
         }
     }
 
-    private void sweep(Pool pool) {
+    private void sweepPool(Pool pool) {
         pool.isRestoreDue = true;
         for (Loan loan : pool.loans) {
             if (loan.allowance > 0) {
@@ -200,7 +200,7 @@ final class Rebalancer {
 
     private void sendAllocation(
             Pool pool, Loan loan, long amount, long allowance, boolean answersRequest, boolean requiresReturn) {
-        pool.lend(loan, amount);
+        pool.lendCredit(loan, amount);
         pool.setDenialThreshold(loan, Loan.NO_DENIAL);
         loan.allocationNumber++;
         if (requiresReturn) {

@@ -73,7 +73,7 @@ public final class Slice {
         return requestCount;
     }
 
-    void take(long amount, long currentWindow) {
+    void takeCredit(long amount, long currentWindow) {
         idle -= amount;
         peakClaim = Math.max(amount, peakClaim - (peakClaim >> 4));
         addDemand(amount, currentWindow);

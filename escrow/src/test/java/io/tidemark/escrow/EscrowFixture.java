@@ -66,7 +66,8 @@ final class EscrowFixture {
                 target -> recordResult(
                         holder,
                         claimId,
-                        target.claim(target.getSlice(resource), amount, claimId, nowNs + POLICY.parkTimeoutNs())));
+                        target.claimCredit(
+                                target.getSlice(resource), amount, claimId, nowNs + POLICY.parkTimeoutNs())));
         return claimId;
     }
 
@@ -82,7 +83,7 @@ final class EscrowFixture {
 
     void release(int holder, long amount) {
         frozen[holder] -= amount;
-        runHolderEntry(holder, target -> target.release(target.getSlice(resource), amount, target.getEpoch()));
+        runHolderEntry(holder, target -> target.releaseCredit(target.getSlice(resource), amount, target.getEpoch()));
     }
 
     void advanceTime(long durationNs) {

@@ -63,13 +63,13 @@ class EscrowPropertyTest {
         } else if (choice < 23) {
             long filled = random.nextLong(escrow.frozen[holder] / 2 + 1);
             escrow.frozen[holder] -= filled;
-            escrow.runLenderEntry(pool -> escrow.lender.settle(pool, holder, epoch, filled));
+            escrow.runLenderEntry(pool -> escrow.lender.settleFill(pool, holder, epoch, filled));
         } else if (choice < 24) {
             escrow.runLenderEntry(pool -> escrow.lender.setCapacityTarget(pool, random.nextLong(2 * CAPACITY)));
         } else if (choice < 25) {
             escrow.runLenderEntry(escrow.lender::startRecall);
         } else if (choice < 26 && holder < GATEWAY_COUNT) {
-            escrow.runLenderEntry(pool -> escrow.lender.reclaim(holder, epoch));
+            escrow.runLenderEntry(pool -> escrow.lender.reclaimEpoch(holder, epoch));
             escrow.runHolderEntry(holder, target -> target.advanceEpoch(epoch + 1));
             escrow.frozen[holder] = 0;
         } else if (choice < 30) {

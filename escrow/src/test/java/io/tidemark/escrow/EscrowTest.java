@@ -98,7 +98,7 @@ class EscrowTest {
         escrow.advanceTime(SECOND_NS);
         assertThat(escrow.getResult(secondClaimId)).isEqualTo(UNAVAILABLE);
 
-        escrow.runLenderEntry(pool -> escrow.lender.reclaim(3, 0));
+        escrow.runLenderEntry(pool -> escrow.lender.reclaimEpoch(3, 0));
         assertThat(escrow.completeClaim(0, CAPACITY - 10)).isEqualTo(GRANTED);
         escrow.unreachableHolders.clear();
         assertThat(escrow.completeClaim(1, 1)).as("after the late return").isEqualTo(DENIED);
@@ -106,7 +106,7 @@ class EscrowTest {
 
     @Test
     void reclaimIncludesSlicesOfUnusedResources() {
-        escrow.runLenderEntry(pool -> escrow.lender.reclaim(2, 0));
+        escrow.runLenderEntry(pool -> escrow.lender.reclaimEpoch(2, 0));
         Pool pool = escrow.lender.peekPool(LIMIT);
         assertThat(pool.getOutstanding(2)).isZero();
         assertThat(pool.getOutstanding(1)).isPositive();

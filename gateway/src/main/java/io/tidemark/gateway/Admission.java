@@ -49,21 +49,21 @@ final class Admission {
             return false;
         }
         if (outcome != Reason.NONE) {
-            reject(request, account, outcome);
+            rejectRequest(request, account, outcome);
         } else if (request.hasWaitedForLedger) {
             // It may have passed without the credit that it pinned, such as an auto order that became a close.
-            credit.abandon(request.pins, account);
+            credit.abandonClaim(request.pins, account);
         }
         return true;
     }
 
     /** Prepares the credit for a request that is queued behind another one. It decides nothing. */
-    void anticipate(Request request, AccountState account) {
+    void announceClaims(Request request, AccountState account) {
         if (!request.isReplace && request.isOpening && validateNewOrder(request, account) == Reason.NONE) {
             long freezePrice = contracts.selectFreezePrice(request.contract, request.price);
             request.anticipatedCents = MarginMath.multiplySaturated(
                     request.quantity, contracts.computeLotMargin(request.contract, freezePrice));
-            credit.anticipate(request, account, contracts.getContract(request.contract));
+            credit.announceClaims(request, account, contracts.getContract(request.contract));
         }
     }
 
@@ -75,8 +75,8 @@ final class Admission {
         }
     }
 
-    void reject(Request request, AccountState account, Reason reason) {
-        credit.abandon(request.pins, account);
+    void rejectRequest(Request request, AccountState account, Reason reason) {
+        credit.abandonClaim(request.pins, account);
         if (request.isReplace) {
             events.emitReplaceRejected(account, request, orders.find(account.index, request.orderId), reason);
         } else {
@@ -104,7 +104,7 @@ final class Admission {
             return evaluateOpeningOrder(request, account);
         }
         request.freezePrice = Messages.NO_PRICE;
-        lifecycle.accept(request, account, 0);
+        lifecycle.acceptOrder(request, account, 0);
         return Reason.NONE;
     }
 
@@ -137,9 +137,9 @@ final class Admission {
             return Reason.INVALID_QUANTITY;
         }
         Contract contract = contracts.getContract(request.contract);
-        Reason outcome = credit.acquire(request, account, contract, request.isBuy, (int) request.quantity, cents);
+        Reason outcome = credit.acquireCredit(request, account, contract, request.isBuy, (int) request.quantity, cents);
         if (outcome == Reason.NONE) {
-            lifecycle.accept(request, account, lotMargin);
+            lifecycle.acceptOrder(request, account, lotMargin);
         }
         return outcome;
     }
@@ -213,7 +213,7 @@ final class Admission {
             return Reason.ENGINE_UNAVAILABLE;
         }
         Contract contract = contracts.getContract(order.contract);
-        Reason outcome = credit.acquire(request, account, contract, order.isBuy, extraLots, extraCents);
+        Reason outcome = credit.acquireCredit(request, account, contract, order.isBuy, extraLots, extraCents);
         if (outcome == Reason.NONE) {
             lifecycle.amend(request, account, order, lotMargin, extraLots, extraCents);
         }

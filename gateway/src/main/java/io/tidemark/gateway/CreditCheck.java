@@ -62,7 +62,8 @@ final class CreditCheck {
      *
      * @return {@code NONE} if the caller now owns the credit, {@link Request#PARKED}, or the reason to reject
      */
-    Reason acquire(Request request, AccountState account, Contract contract, boolean isLong, int lots, long cents) {
+    Reason acquireCredit(
+            Request request, AccountState account, Contract contract, boolean isLong, int lots, long cents) {
         request.pins.product = contract.product();
         request.pins.isLong = isLong;
         request.pins.epoch = holder.getEpoch();
@@ -83,12 +84,12 @@ final class CreditCheck {
     }
 
     /** Announces the credit that a queued order will claim, so that its slices are refilled while it waits. */
-    void anticipate(Request request, AccountState account, Contract contract) {
-        visitAnticipatedClaims(request, account, contract, holder::anticipate);
+    void announceClaims(Request request, AccountState account, Contract contract) {
+        visitAnticipatedClaims(request, account, contract, holder::announceClaim);
     }
 
     void endAnticipation(Request request, AccountState account, Contract contract) {
-        visitAnticipatedClaims(request, account, contract, holder::endAnticipation);
+        visitAnticipatedClaims(request, account, contract, holder::endAnnouncement);
     }
 
     /** Takes {@code cents} if that is possible without waiting. */
@@ -115,9 +116,9 @@ final class CreditCheck {
     }
 
     /** Withdraws the pending claim and releases the pins, if there are any. */
-    void abandon(Pins pins, AccountState account) {
+    void abandonClaim(Pins pins, AccountState account) {
         if (pins.claimedAmount > 0) {
-            holder.abandon(account.index);
+            holder.abandonClaim(account.index);
             pins.claimedAmount = 0;
         }
         releasePins(pins, account, MEMBER_LIMIT);
@@ -144,30 +145,31 @@ final class CreditCheck {
     }
 
     private Reason pinAll(Request request, AccountState account, long weightedLots, long cents) {
-        Reason outcome = pin(request, account, MEMBER_LIMIT, weightedLots);
+        Reason outcome = pinCredit(request, account, MEMBER_LIMIT, weightedLots);
         if (outcome == Reason.NONE && account.groupLimits != null) {
-            outcome = pin(request, account, GROUP_LIMIT, weightedLots);
+            outcome = pinCredit(request, account, GROUP_LIMIT, weightedLots);
         }
         if (outcome != Reason.NONE) {
             return outcome;
         }
-        return isInMarginCall(account.member.index) ? Reason.MARGIN_CALL : pin(request, account, FUNDS, cents);
+        return isInMarginCall(account.member.index) ? Reason.MARGIN_CALL : pinCredit(request, account, FUNDS, cents);
     }
 
     /** Makes the pin of {@code stage} exactly {@code amount}, which a fill or a mark may have changed during a wait. */
-    private Reason pin(Request request, AccountState account, int stage, long amount) {
+    private Reason pinCredit(Request request, AccountState account, int stage, long amount) {
         Pins pins = request.pins;
         Slice slice = getSlice(pins, account, stage);
         long missingAmount = amount - pins.amounts[stage];
         if (missingAmount <= 0) {
-            holder.unpin(slice, -missingAmount, pins.epoch);
+            holder.unpinCredit(slice, -missingAmount, pins.epoch);
         } else if (!holder.tryTake(slice, missingAmount, request.arrivalNs)) {
             // Two requests that each kept a part of one resource could both be denied although one of them fits.
             releasePins(pins, account, stage);
             pins.claimedStage = stage;
             pins.claimedAmount = amount;
             return completeClaim(
-                    pins, holder.claim(slice, amount, account.index, request.arrivalNs, request.creditDeadlineNs));
+                    pins,
+                    holder.claimCredit(slice, amount, account.index, request.arrivalNs, request.creditDeadlineNs));
         }
         pins.amounts[stage] = amount;
         return Reason.NONE;
@@ -176,7 +178,7 @@ final class CreditCheck {
     private void releasePins(Pins pins, AccountState account, int firstStage) {
         for (int stage = firstStage; stage < STAGE_COUNT; stage++) {
             if (pins.amounts[stage] > 0) {
-                holder.unpin(getSlice(pins, account, stage), pins.amounts[stage], pins.epoch);
+                holder.unpinCredit(getSlice(pins, account, stage), pins.amounts[stage], pins.epoch);
                 pins.amounts[stage] = 0;
             }
         }

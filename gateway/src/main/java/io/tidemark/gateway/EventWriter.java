@@ -49,13 +49,13 @@ final class EventWriter {
                 Math.addExact(fill.frozenAmount(), fill.topUpAmount()),
                 Messages.NO_PRICE);
         event.tradeId(fill.tradeId());
-        emit(account, EventType.FILLED, 0, Reason.NONE);
+        emitEvent(account, EventType.FILLED, 0, Reason.NONE);
     }
 
     void emitCancelled(AccountState account, Order order, long requestId, Reason reason) {
         putOrder(order.orderId, order);
         putValues(order.getOpenQuantity(), order.getLimitPrice(), order.frozen, Messages.NO_PRICE);
-        emit(account, EventType.CANCELLED, requestId, reason);
+        emitEvent(account, EventType.CANCELLED, requestId, reason);
     }
 
     void emitRejected(AccountState account, Request request, Reason reason) {
@@ -66,32 +66,33 @@ final class EventWriter {
                 .effect(request.isOpening ? Effect.OPEN : Effect.CLOSE)
                 .timeInForce(request.isImmediateOrCancel ? TimeInForce.IOC : TimeInForce.DAY);
         putValues(request.quantity, request.price, 0, request.freezePrice);
-        emit(account, EventType.REJECTED, request.requestId, reason);
+        emitEvent(account, EventType.REJECTED, request.requestId, reason);
     }
 
     void emitReplaceRejected(AccountState account, Request request, @Nullable Order order, Reason reason) {
         putOrder(request.orderId, order);
         putValues(request.quantity, request.price, 0, request.freezePrice);
-        emit(account, EventType.REPLACE_REJECTED, request.requestId, reason);
+        emitEvent(account, EventType.REPLACE_REJECTED, request.requestId, reason);
     }
 
     void emitCancelRejected(AccountState account, long orderId, @Nullable Order order, long requestId, Reason reason) {
         putOrder(orderId, order);
         putValues(0, Messages.NO_PRICE, 0, Messages.NO_PRICE);
-        emit(account, EventType.CANCEL_REJECTED, requestId, reason);
+        emitEvent(account, EventType.CANCEL_REJECTED, requestId, reason);
     }
 
     void emitPendingRejected(AccountState account, Order order, PendingRequest pending, Reason reason) {
         boolean isCancel = pending.kind == PendingRequest.Kind.LATE_CANCEL;
         putOrder(order.orderId, order);
         putValues(pending.quantity, pending.price, 0, Messages.NO_PRICE);
-        emit(account, isCancel ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED, pending.requestId, reason);
+        emitEvent(
+                account, isCancel ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED, pending.requestId, reason);
     }
 
     private void emitVersion(AccountState account, Order order, EventType type, long requestId) {
         putOrder(order.orderId, order);
         putValues(order.quantity, order.getLimitPrice(), order.frozen, order.freezePrice);
-        emit(account, type, requestId, Reason.NONE);
+        emitEvent(account, type, requestId, Reason.NONE);
     }
 
     private void putOrder(long orderId, @Nullable Order order) {
@@ -113,7 +114,7 @@ final class EventWriter {
         event.tradeId(0).quantity(quantity).price(price).amount(amount).freezePrice(freezePrice);
     }
 
-    private void emit(AccountState account, EventType type, long requestId, Reason reason) {
+    private void emitEvent(AccountState account, EventType type, long requestId, Reason reason) {
         event.sequence(++account.lastSequence)
                 .requestId(requestId)
                 .account(account.index)

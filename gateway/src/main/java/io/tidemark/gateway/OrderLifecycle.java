@@ -41,7 +41,7 @@ final class OrderLifecycle {
     }
 
     /** Starts an order. For an opening order the caller has taken the credit. */
-    void accept(Request request, AccountState account, long lotMargin) {
+    void acceptOrder(Request request, AccountState account, long lotMargin) {
         Order order = orders.add(account, request.orderId);
         order.clientId = request.clientId;
         order.contract = request.contract;
@@ -57,7 +57,7 @@ final class OrderLifecycle {
         order.clearFills();
         order.cancelRequestId = 0;
         order.setCancelReason(Reason.NONE);
-        hold(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
+        holdExposure(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
         account.lastOrderId = Math.max(account.lastOrderId, request.orderId);
         engines.sendPlace(order);
         events.emitAccepted(account, order, request.requestId);
@@ -69,7 +69,7 @@ final class OrderLifecycle {
                 order, PendingRequest.Kind.AMENDMENT, request.requestId, (int) request.quantity, request.price);
         version.freezePrice = request.freezePrice;
         version.lotMargin = lotMargin;
-        hold(order, account, extraLots, extraCents);
+        holdExposure(order, account, extraLots, extraCents);
         engines.sendAmend(order, version);
     }
 
@@ -116,7 +116,7 @@ final class OrderLifecycle {
         }
         events.emitFilled(account, order, fill);
         if (order.getOpenQuantity() == 0) {
-            end(order, account);
+            endOrder(order, account);
         }
     }
 
@@ -129,11 +129,11 @@ final class OrderLifecycle {
         } else {
             events.emitCancelled(account, order, 0, report.reason());
         }
-        end(order, account);
+        endOrder(order, account);
     }
 
     /** Releases all that the order holds, and answers the requests that the engine will ignore. */
-    private void end(Order order, AccountState account) {
+    private void endOrder(Order order, AccountState account) {
         release(order, account, order.heldLots, order.frozen);
         // In order of arrival: the amendments precede the first cancel, and the late requests follow it.
         while (order.firstPending != null && order.firstPending.kind == PendingRequest.Kind.AMENDMENT) {
@@ -148,7 +148,7 @@ final class OrderLifecycle {
         orders.remove(order, account.member);
     }
 
-    private void hold(Order order, AccountState account, int lots, long cents) {
+    private void holdExposure(Order order, AccountState account, int lots, long cents) {
         order.heldLots += lots;
         if (order.isOpening) {
             addFrozen(order, account, cents);
@@ -167,7 +167,7 @@ final class OrderLifecycle {
         order.heldLots -= lots;
         if (order.isOpening) {
             addFrozen(order, account, -cents);
-            holder.release(account.member.getFundsSlice(), cents, order.epoch);
+            holder.releaseCredit(account.member.getFundsSlice(), cents, order.epoch);
             releaseLimits(order, account, lots);
         } else {
             positions.releaseLots(order, lots);
@@ -181,9 +181,9 @@ final class OrderLifecycle {
         Contract contract = contracts.getContract(order.contract);
         long weightedLots = (long) lots * contract.weight();
         boolean isLong = order.isLongSide();
-        holder.release(account.member.limits.getSlice(contract.product(), isLong), weightedLots, order.epoch);
+        holder.releaseCredit(account.member.limits.getSlice(contract.product(), isLong), weightedLots, order.epoch);
         if (account.groupLimits != null) {
-            holder.release(account.groupLimits.getSlice(contract.product(), isLong), weightedLots, order.epoch);
+            holder.releaseCredit(account.groupLimits.getSlice(contract.product(), isLong), weightedLots, order.epoch);
         }
     }
 

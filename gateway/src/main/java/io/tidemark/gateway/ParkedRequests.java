@@ -60,13 +60,13 @@ final class ParkedRequests {
         // An account's first request may always wait, so that the queues of others cannot cause its rejection.
         if (account.queue != null
                 && (requestCount >= MAX_COUNT || account.queue.getLength() == MAX_COUNT_PER_ACCOUNT)) {
-            admission.reject(request, account, Reason.OVERLOADED);
+            admission.rejectRequest(request, account, Reason.OVERLOADED);
             return true;
         }
         if (account.queue != null) {
-            admission.anticipate(request, account);
+            admission.announceClaims(request, account);
         }
-        enqueue(request, account);
+        enqueueRequest(request, account);
         scheduleLeaseTimeout(account);
         return false;
     }
@@ -78,9 +78,9 @@ final class ParkedRequests {
         }
         Reason outcome = credit.completeClaim(queue.getFirst().pins, result);
         if (outcome != Reason.NONE) {
-            reject(queue.getFirst(), account, outcome);
+            rejectRequest(queue.getFirst(), account, outcome);
         }
-        resume(account);
+        resumeQueue(account);
     }
 
     /** Evaluates the requests that wait for a lease again. */
@@ -92,7 +92,7 @@ final class ParkedRequests {
         for (AccountState account : List.copyOf(parkedAccounts)) {
             if (isWaitingForLease(account)) {
                 getQueue(account).progressTimeNs = nowNs;
-                resume(account);
+                resumeQueue(account);
             }
         }
     }
@@ -144,13 +144,13 @@ final class ParkedRequests {
             for (int remainingRequests = input.readInt(); remainingRequests > 0; remainingRequests--) {
                 Request request = new Request();
                 request.readSnapshot(input);
-                enqueue(request, account);
+                enqueueRequest(request, account);
             }
             getQueue(account).progressTimeNs = input.readLong();
         }
     }
 
-    private void enqueue(Request request, AccountState account) {
+    private void enqueueRequest(Request request, AccountState account) {
         if (account.queue == null) {
             account.queue = new RequestQueue();
             parkedAccounts.add(account);
@@ -159,15 +159,15 @@ final class ParkedRequests {
         requestCount++;
     }
 
-    private void dequeue(Request request, AccountState account) {
+    private void dequeueRequest(Request request, AccountState account) {
         getQueue(account).remove(request);
         requestCount--;
     }
 
-    private void reject(Request request, AccountState account, Reason reason) {
-        dequeue(request, account);
+    private void rejectRequest(Request request, AccountState account, Reason reason) {
+        dequeueRequest(request, account);
         admission.endAnticipation(request, account);
-        admission.reject(request, account, reason);
+        admission.rejectRequest(request, account, reason);
     }
 
     /** {@code requests} are in queue order. */
@@ -175,15 +175,15 @@ final class ParkedRequests {
         boolean includesFirst =
                 !requests.isEmpty() && requests.get(0) == getQueue(account).getFirst();
         for (Request request : requests) {
-            reject(request, account, reason);
+            rejectRequest(request, account, reason);
         }
         if (includesFirst) {
-            resume(account);
+            resumeQueue(account);
         }
     }
 
     /** Decides the account's requests until one has to wait. The first must have no pending claim. */
-    private void resume(AccountState account) {
+    private void resumeQueue(AccountState account) {
         RequestQueue queue = getQueue(account);
         while (queue.getLength() > 0) {
             Request request = queue.getFirst();
@@ -193,7 +193,7 @@ final class ParkedRequests {
                 scheduleLeaseTimeout(account);
                 return;
             }
-            dequeue(request, account);
+            dequeueRequest(request, account);
         }
         account.queue = null;
         parkedAccounts.remove(account);

@@ -91,7 +91,7 @@ final class EscrowPeers {
     void settle(long resource, int epoch, long amount, long nowNs) {
         Lender lender = getLender(resource);
         lender.beginEntry(nowNs);
-        lender.settle(lender.getPool(resource), 0, epoch, amount);
+        lender.settleFill(lender.getPool(resource), 0, epoch, amount);
         lender.endEntry();
     }
 
@@ -119,8 +119,8 @@ final class EscrowPeers {
     void reclaimEpoch(int epoch, long nowNs) {
         for (Lender lender : lenders.values()) {
             lender.beginEntry(nowNs);
-            lender.fence(0, epoch);
-            lender.reclaim(0, epoch);
+            lender.fenceEpoch(0, epoch);
+            lender.reclaimEpoch(0, epoch);
             lender.endEntry();
         }
     }

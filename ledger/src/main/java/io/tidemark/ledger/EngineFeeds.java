@@ -44,9 +44,9 @@ final class EngineFeeds {
         MemberState member = members.findMember(referenceData.getAccountMember(fill.account()));
         if (member != null) {
             Pool pool = shard.getFundsPool(member);
-            shard.lender.settle(
+            shard.lender.settleFill(
                     pool, referenceData.getAccountGateway(fill.account()), fill.epoch(), fill.frozenAmount());
-            shard.lender.settle(pool, engineGroup, 0, fill.topUpAmount());
+            shard.lender.settleFill(pool, engineGroup, 0, fill.topUpAmount());
             corrector.applyFill(member, fill);
             filledMembers.set(member.index);
         }

@@ -140,7 +140,7 @@ final class Leases {
             }
             if (shard.getNowNs() >= gateway.getReclaimTimeNs()) {
                 gateway.reclaimedEpoch = gateway.computeClosedEpoch();
-                shard.lender.reclaim(gateway.index, gateway.reclaimedEpoch);
+                shard.lender.reclaimEpoch(gateway.index, gateway.reclaimedEpoch);
                 shard.getCounter(LedgerCounter.RECLAIMS_TOTAL).increment();
             }
         }
@@ -249,6 +249,6 @@ final class Leases {
 
     private void endEpoch(GatewayState gateway, int epoch) {
         gateway.fencedEpoch = Math.max(gateway.fencedEpoch, epoch);
-        shard.lender.fence(gateway.index, epoch);
+        shard.lender.fenceEpoch(gateway.index, epoch);
     }
 }

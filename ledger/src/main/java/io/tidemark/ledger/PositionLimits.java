@@ -60,7 +60,7 @@ final class PositionLimits {
             ReferenceData referenceData = shard.getReferenceData();
             Contract contract = referenceData.getContract(fill.contract());
             Pool pool = shard.lender.getPool(getResource(scope, owner, contract.product(), Members.isLongSide(fill)));
-            shard.lender.settle(
+            shard.lender.settleFill(
                     pool,
                     referenceData.getAccountGateway(fill.account()),
                     fill.epoch(),

@@ -144,7 +144,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
      * Ends the history. Returns nothing if it turned out to be partial: it skips events of an account, or has accounts
      * or orders that neither the exchange files nor its sent rows explain.
      */
-    public Optional<FalseRejectReport> finish() {
+    public Optional<FalseRejectReport> createReport() {
         awaitBatches();
         if (isHistoryPartial) {
             return Optional.empty();
@@ -325,7 +325,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         RejectReview review = new RejectReview(ideal, order, request.row, rejection);
         request.effect = () -> review.start(referenceData);
         return () -> {
-            switch (review.finish()) {
+            switch (review.classifyReject()) {
                 case FALSE -> getCounters(order.account).falseRejectCount++;
                 case DEPOSIT_UNUSABLE -> {
                     getCounters(order.account).falseRejectCount++;

@@ -69,7 +69,7 @@ final class RejectReview {
     }
 
     /** Called when the ideal exchange has reached the time at which the rejection was received. */
-    Verdict finish() {
+    Verdict classifyReject() {
         exchange.refreshFunds(order.account);
         boolean fittedThroughout = true;
         for (Need need : needs) {

@@ -48,14 +48,14 @@ final class GroupReplay {
             this.disk = disk;
             reader = new CommittedLogReader(disk);
             latestSnapshotIndex = reader.findLatestSnapshotIndex();
-            advance();
+            advanceEntry();
         }
 
-        void advance() throws IOException {
+        void advanceEntry() throws IOException {
             entryIndex = reader.nextEntry() ? reader.getEntry().getIndex() : Long.MAX_VALUE;
         }
 
-        boolean covers(long index) {
+        boolean coversIndex(long index) {
             return index > reader.getSnapshotIndex() && index <= reader.getCommitIndex();
         }
 
@@ -128,7 +128,7 @@ final class GroupReplay {
             }
             for (ReplicaLog log : logs) {
                 if (log.entryIndex == index) {
-                    log.advance();
+                    log.advanceEntry();
                 }
             }
         }
@@ -162,7 +162,7 @@ final class GroupReplay {
     private void checkAgreement(ReplicaLog reference, UnsafeBuffer payload) {
         for (ReplicaLog log : logs) {
             if (log != reference
-                    && log.covers(reference.entryIndex)
+                    && log.coversIndex(reference.entryIndex)
                     && (log.entryIndex != reference.entryIndex || !hasEqualBytes(log.getPayload(), payload))) {
                 throw new Violation(
                         Promise.DURABILITY,

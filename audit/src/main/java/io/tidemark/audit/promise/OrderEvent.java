@@ -56,12 +56,12 @@ public record OrderEvent(
 
     /** Hashes the fields that a history must reproduce. A rejection's other fields only repeat the request. */
     int computeDigest() {
-        long digest = mix(mix(type.name().hashCode(), orderId), reason.value());
+        long digest = mixDigest(mixDigest(type.name().hashCode(), orderId), reason.value());
         switch (type) {
             case ACCEPTED, REPLACED, FILLED, CANCELLED -> {
-                digest = mix(mix(mix(digest, contract), side.value()), effect.value());
-                digest = mix(mix(mix(digest, tradeId), quantity), amount);
-                digest = mix(digest, type == HistoryType.CANCELLED ? 0 : price);
+                digest = mixDigest(mixDigest(mixDigest(digest, contract), side.value()), effect.value());
+                digest = mixDigest(mixDigest(mixDigest(digest, tradeId), quantity), amount);
+                digest = mixDigest(digest, type == HistoryType.CANCELLED ? 0 : price);
             }
             default -> {}
         }
@@ -72,7 +72,7 @@ public record OrderEvent(
         return value == HistoryRow.ABSENT ? 0 : value;
     }
 
-    private static long mix(long digest, long value) {
+    private static long mixDigest(long digest, long value) {
         return Long.rotateLeft((digest ^ value) * 0x9E3779B97F4A7C15L, 29);
     }
 }

@@ -111,12 +111,12 @@ class FalseRejectCounterTest {
         FalseRejectCounter counter = new FalseRejectCounter(HistoryScript.EXCHANGE);
         script.rows.subList(2, 4).forEach(counter);
 
-        assertThat(counter.finish()).isEmpty();
+        assertThat(counter.createReport()).isEmpty();
     }
 
     private FalseRejectReport createReport() {
         FalseRejectCounter counter = new FalseRejectCounter(HistoryScript.EXCHANGE);
         script.rows.forEach(counter);
-        return counter.finish().orElseThrow();
+        return counter.createReport().orElseThrow();
     }
 }

@@ -222,6 +222,6 @@ final class ScenarioRun implements AutoCloseable {
         var checker = new HistoryChecker(getReferenceData());
         var counter = new FalseRejectCounter(workload.exchange());
         HistoryPipeline.readFile(historyFile, List.of(checker::addBatch, counter::addBatch));
-        return counter.finish();
+        return counter.createReport();
     }
 }

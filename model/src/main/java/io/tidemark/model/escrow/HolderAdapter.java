@@ -68,11 +68,11 @@ final class HolderAdapter {
         holder.beginEntry(0);
         Slice slice = holder.getSlice(setup.resource());
         if (input instanceof Claim claim) {
-            results.put(claim.claimId, holder.claim(slice, claim.amount, claim.claimId, Long.MAX_VALUE));
+            results.put(claim.claimId, holder.claimCredit(slice, claim.amount, claim.claimId, Long.MAX_VALUE));
         } else if (input instanceof Abandon abandon) {
-            holder.abandon(abandon.claimId);
+            holder.abandonClaim(abandon.claimId);
         } else if (input instanceof Release release) {
-            holder.release(slice, release.amount, release.epoch);
+            holder.releaseCredit(slice, release.amount, release.epoch);
         } else if (input instanceof ExpireDenial) {
             holder.expireDenial(slice);
         } else if (input instanceof AdvanceEpoch advance) {
@@ -91,7 +91,7 @@ final class HolderAdapter {
         long smallestDeniedClaim = Long.MAX_VALUE;
         for (long amount = maxClaim; amount > slice.getIdle(); amount--) {
             long unusedClaimId = -amount;
-            if (holder.claim(slice, amount, unusedClaimId, Long.MAX_VALUE) == ClaimResult.DENIED) {
+            if (holder.claimCredit(slice, amount, unusedClaimId, Long.MAX_VALUE) == ClaimResult.DENIED) {
                 smallestDeniedClaim = amount;
             }
         }

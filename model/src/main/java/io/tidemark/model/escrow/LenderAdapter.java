@@ -84,9 +84,9 @@ final class LenderAdapter {
         if (input instanceof Receive receive) {
             lender.onMessage(receive.holder, receive.message.toBuffer(), 0);
         } else if (input instanceof Fence fence) {
-            lender.fence(fence.holder, fence.epoch);
+            lender.fenceEpoch(fence.holder, fence.epoch);
         } else if (input instanceof Reclaim reclaim) {
-            lender.reclaim(reclaim.holder, reclaim.epoch);
+            lender.reclaimEpoch(reclaim.holder, reclaim.epoch);
         } else {
             changePool(lender, state, input);
         }
@@ -97,7 +97,7 @@ final class LenderAdapter {
     private void changePool(Lender lender, State state, Input input) {
         Pool pool = lender.getPool(setup.resource());
         if (input instanceof Settle fill) {
-            lender.settle(pool, fill.holder, fill.epoch, fill.amount);
+            lender.settleFill(pool, fill.holder, fill.epoch, fill.amount);
         } else if (input instanceof ChangeTargets change) {
             lender.setTargets(
                     pool, state.capacityTarget + change.capacityChange, state.settledTarget + change.settledChange);

@@ -65,7 +65,7 @@ public final class PolicyTrial {
     }
 
     public FalseRejectReport countFalseRejects() {
-        return falseRejectCounter.finish().orElseThrow();
+        return falseRejectCounter.createReport().orElseThrow();
     }
 
     /** Returns a percentile of the simulated time in which new orders were answered. */
