@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -47,7 +48,7 @@ final class MarginCommand implements Callable<Integer> {
                 () -> sumPortfolios(calculator, positions, data.getAccountCount()));
         checksum += timeRuns(LOT_MARGIN_COUNT + " lot margins", RUN_COUNT, () -> sumLotMargins(data));
         spec.commandLine().getOut().println("checksum " + checksum);
-        return 0;
+        return ExitCode.OK;
     }
 
     private static long sumPortfolios(PortfolioCalculator calculator, PositionStore positions, int accountCount) {

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -37,7 +38,7 @@ final class AuditCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         try {
             printReport(ClusterAudit.run(cluster.openCluster().topology(), historyFile));
-            return 0;
+            return ExitCode.OK;
         } catch (Violation violation) {
             throw new CommandFailedException("audit failed: " + violation.getMessage());
         }

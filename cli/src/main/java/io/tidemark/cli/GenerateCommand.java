@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -47,6 +48,6 @@ final class GenerateCommand implements Callable<Integer> {
                         data.getAccountCount(),
                         workload.exchange().positions().getRowCount(),
                         workload.tape().getRowCount());
-        return 0;
+        return ExitCode.OK;
     }
 }

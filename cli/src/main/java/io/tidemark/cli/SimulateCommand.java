@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -39,7 +40,7 @@ final class SimulateCommand implements Callable<Integer> {
         Bounds.checkRange("--count", seedCount, 1, Integer.MAX_VALUE);
         Bounds.checkRange("--threads", threadCount, 1, 1024);
         Bounds.checkRange("--max-failures", maxFailureCount, 1, 10_000);
-        // The nodes' warnings about injected faults would bury the result.
+        // The nodes' warnings about injected faults would obscure the result.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
         PrintWriter output = spec.commandLine().getOut();
         Consumer<String> trace = seedCount == 1 ? output::println : line -> {};
@@ -49,7 +50,7 @@ final class SimulateCommand implements Callable<Integer> {
         if (sweep.failureBySeed().isEmpty()) {
             sweep.counts().forEach((name, count) -> output.printf(Locale.ROOT, "%,14d  %s%n", count, name));
             output.printf(Locale.ROOT, "Passed: %,d of %,d seeds%n", seedCount, seedCount);
-            return 0;
+            return ExitCode.OK;
         }
         sweep.failureBySeed().forEach((seed, failure) -> {
             output.print("Seed " + seed + " failed: ");

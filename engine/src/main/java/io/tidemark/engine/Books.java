@@ -1,5 +1,6 @@
 package io.tidemark.engine;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -35,16 +36,11 @@ final class Books {
     void writeSnapshot(DataOutput output) throws IOException {
         List<Order> restingOrders =
                 Arrays.stream(sides).flatMap(side -> side.listOrders().stream()).toList();
-        output.writeInt(restingOrders.size());
-        for (Order order : restingOrders) {
-            order.writeSnapshot(output);
-        }
+        Snapshots.writeEach(output, restingOrders, order -> order.writeSnapshot(output));
     }
 
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            addOrder(Order.readSnapshot(input, orders));
-        }
+        Snapshots.readEach(input, () -> addOrder(Order.readSnapshot(input, orders)));
     }
 
     private BookSide getSide(int contract, boolean isBuy) {

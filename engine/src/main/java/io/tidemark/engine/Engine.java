@@ -19,6 +19,7 @@ import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
@@ -49,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state machine of one matching engine: the authority on the fills and the marks of its contracts. */
 public final class Engine implements StateMachine, GroupView.EngineView {
+    private static final int SNAPSHOT_VERSION = 1;
+
     private final int index;
     private final long parkTimeoutNs;
     private final GroupLayout layout;
@@ -158,6 +161,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
 
     @Override
     public void writeSnapshot(DataOutput output) throws IOException {
+        output.writeByte(SNAPSHOT_VERSION);
         for (int epoch : firstUnfencedEpoch) {
             output.writeInt(epoch);
         }
@@ -172,6 +176,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
 
     @Override
     public void readSnapshot(DataInput input) throws IOException {
+        Snapshots.checkVersion(input, "engine snapshot", SNAPSHOT_VERSION);
         for (int gateway = 0; gateway < firstUnfencedEpoch.length; gateway++) {
             firstUnfencedEpoch[gateway] = input.readInt();
         }

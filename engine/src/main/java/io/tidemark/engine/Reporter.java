@@ -4,6 +4,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.BarrierEncoder;
 import io.tidemark.protocol.wire.DayClosedEncoder;
 import io.tidemark.protocol.wire.Effect;
@@ -94,15 +95,11 @@ final class Reporter {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        for (long fillCount : fillCountsByShard) {
-            output.writeLong(fillCount);
-        }
+        Snapshots.writeLongs(output, fillCountsByShard);
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        for (int shard = 0; shard < fillCountsByShard.length; shard++) {
-            fillCountsByShard[shard] = input.readLong();
-        }
+        Snapshots.readLongs(input, fillCountsByShard);
     }
 
     private void sendFillReport(int shard) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -37,15 +38,10 @@ final class WaitingOrders {
     void writeSnapshot(DataOutput output) throws IOException {
         List<Order> orders =
                 queuesByAccount.values().stream().flatMap(Collection::stream).toList();
-        output.writeInt(orders.size());
-        for (Order order : orders) {
-            order.writeSnapshot(output);
-        }
+        Snapshots.writeEach(output, orders, order -> order.writeSnapshot(output));
     }
 
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            appendOrder(Order.readSnapshot(input, orders));
-        }
+        Snapshots.readEach(input, () -> appendOrder(Order.readSnapshot(input, orders)));
     }
 }

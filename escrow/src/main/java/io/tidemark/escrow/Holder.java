@@ -7,6 +7,7 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.CreditRequestEncoder;
 import io.tidemark.protocol.wire.CreditReturnEncoder;
@@ -270,10 +271,7 @@ public final class Holder {
         output.writeInt(epoch);
         output.writeLong(requestCount);
         refillTime.writeSnapshot(output);
-        output.writeInt(slices.size());
-        for (Slice slice : slices) {
-            slice.writeSnapshot(output);
-        }
+        Snapshots.writeEach(output, slices, slice -> slice.writeSnapshot(output));
         parkedClaims.writeSnapshot(output);
         Invariant.check(dirtySlices.isEmpty(), "endEntry follows the last claim or release of an entry");
     }
@@ -283,9 +281,7 @@ public final class Holder {
         requestCount = input.readLong();
         refillTime.readSnapshot(input);
         Invariant.check(slices.isEmpty(), "no slice handle exists before the snapshot is read");
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            addSlice(Slice.readSnapshot(input));
-        }
+        Snapshots.readEach(input, () -> addSlice(Slice.readSnapshot(input)));
         parkedClaims.readSnapshot(input, this::getSlice);
     }
 

@@ -4,6 +4,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CreditRequestDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
 import java.io.DataInput;
@@ -194,14 +195,8 @@ public final class Lender {
             output.writeInt(firstUnreclaimedEpoch[holder]);
             output.writeInt(lastLentEpoch[holder]);
         }
-        output.writeInt(pools.size());
-        for (Pool pool : pools) {
-            pool.writeSnapshot(output);
-        }
-        output.writeInt(dirtyPools.size());
-        for (Pool pool : dirtyPools) {
-            output.writeLong(pool.resource);
-        }
+        Snapshots.writeEach(output, pools, pool -> pool.writeSnapshot(output));
+        Snapshots.writeEach(output, dirtyPools, pool -> output.writeLong(pool.resource));
     }
 
     /** Replaces all pools, so handles obtained before this call are no longer valid. */
@@ -214,12 +209,8 @@ public final class Lender {
             firstUnreclaimedEpoch[holder] = input.readInt();
             lastLentEpoch[holder] = input.readInt();
         }
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            addPool(Pool.readSnapshot(input));
-        }
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            markDirty(getPool(input.readLong()));
-        }
+        Snapshots.readEach(input, () -> addPool(Pool.readSnapshot(input)));
+        Snapshots.readEach(input, () -> markDirty(getPool(input.readLong())));
     }
 
     private void onRequest(int holder, CreditRequestDecoder request) {

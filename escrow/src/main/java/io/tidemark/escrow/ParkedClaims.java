@@ -1,6 +1,7 @@
 package io.tidemark.escrow;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -98,25 +99,24 @@ final class ParkedClaims {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        output.writeInt(claimsById.size());
-        for (Claim claim : claimsById.values()) {
+        Snapshots.writeEach(output, claimsById.values(), claim -> {
             output.writeLong(claim.id);
             output.writeLong(claim.slice.resource);
             output.writeLong(claim.amount);
             output.writeLong(claim.arrivalNs);
             output.writeLong(claim.deadlineNs);
-        }
+        });
     }
 
     void readSnapshot(DataInput input, LongFunction<Slice> slices) throws IOException {
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            addClaim(new Claim(
-                    input.readLong(),
-                    slices.apply(input.readLong()),
-                    input.readLong(),
-                    input.readLong(),
-                    input.readLong()));
-        }
+        Snapshots.readEach(
+                input,
+                () -> addClaim(new Claim(
+                        input.readLong(),
+                        slices.apply(input.readLong()),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong())));
     }
 
     private void unparkClaim(Claim claim) {

@@ -1,6 +1,7 @@
 package io.tidemark.escrow;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -115,10 +116,6 @@ public final class Pool {
     }
 
     /** Returns whether {@code holder} has nothing idle, so that its outstanding amount is frozen or in transit. */
-    public boolean isSwept(int holder) {
-        return loans.stream().allMatch(loan -> loan.holder != holder || loan.getRecoverable() == 0);
-    }
-
     public boolean isSwept(int holder, int epoch) {
         Loan loan = findLoan(holder, epoch);
         return loan == null || loan.getRecoverable() == 0;
@@ -245,10 +242,7 @@ public final class Pool {
         output.writeLong(resource);
         output.writeLong(capacity);
         output.writeLong(settled);
-        output.writeInt(loans.size());
-        for (Loan loan : loans) {
-            loan.writeSnapshot(output);
-        }
+        Snapshots.writeEach(output, loans, loan -> loan.writeSnapshot(output));
         output.writeLong(capacityTarget);
         output.writeLong(settledTarget);
         output.writeLong(hold);
@@ -257,8 +251,7 @@ public final class Pool {
         output.writeLong(exhaustedUntilNs);
         output.writeInt(denialCount);
         output.writeBoolean(isRestoreDue);
-        output.writeInt(requests.size());
-        for (WaitingRequest request : requests) {
+        Snapshots.writeEach(output, requests, request -> {
             output.writeInt(request.loan().holder);
             output.writeInt(request.loan().epoch);
             output.writeLong(request.requiredAmount());
@@ -266,7 +259,7 @@ public final class Pool {
             output.writeLong(request.desiredIdle());
             output.writeLong(request.idleAmount());
             output.writeLong(request.arrivalTimeNs());
-        }
+        });
     }
 
     static Pool readSnapshot(DataInput input) throws IOException {
@@ -287,11 +280,11 @@ public final class Pool {
         pool.exhaustedUntilNs = input.readLong();
         pool.denialCount = input.readInt();
         pool.isRestoreDue = input.readBoolean();
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+        Snapshots.readEach(input, () -> {
             Loan loan = Objects.requireNonNull(pool.findLoan(input.readInt(), input.readInt()));
             pool.requests.add(new WaitingRequest(
                     loan, input.readLong(), input.readLong(), input.readLong(), input.readLong(), input.readLong()));
-        }
+        });
         return pool;
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -78,29 +79,21 @@ final class CancelOnDisconnect {
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(graceEndNs);
         output.writeLong(nextScanTimeNs);
-        output.writeInt(keyBoundsByClient.size());
-        for (Map.Entry<Long, Long> entry : keyBoundsByClient.entrySet()) {
+        Snapshots.writeEach(output, keyBoundsByClient.entrySet(), entry -> {
             output.writeLong(entry.getKey());
             output.writeLong(entry.getValue());
-        }
+        });
         for (Set<Long> clients : List.of(connectedClients, missingClients)) {
-            output.writeInt(clients.size());
-            for (long clientId : clients) {
-                output.writeLong(clientId);
-            }
+            Snapshots.writeEach(output, clients, clientId -> output.writeLong(clientId));
         }
     }
 
     void readSnapshot(DataInput input) throws IOException {
         graceEndNs = input.readLong();
         nextScanTimeNs = input.readLong();
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            keyBoundsByClient.put(input.readLong(), input.readLong());
-        }
+        Snapshots.readEach(input, () -> keyBoundsByClient.put(input.readLong(), input.readLong()));
         for (Set<Long> clients : List.of(connectedClients, missingClients)) {
-            for (int remaining = input.readInt(); remaining > 0; remaining--) {
-                clients.add(input.readLong());
-            }
+            Snapshots.readEach(input, () -> clients.add(input.readLong()));
         }
     }
 

@@ -10,6 +10,7 @@ import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.Slice;
 import io.tidemark.margin.Contract;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -132,9 +133,7 @@ final class CreditCheck {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            membersInMarginCall.set(input.readInt());
-        }
+        Snapshots.readEach(input, () -> membersInMarginCall.set(input.readInt()));
     }
 
     private Reason waitForLeases(Request request, AccountState account) {

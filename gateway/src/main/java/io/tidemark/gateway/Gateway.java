@@ -16,6 +16,7 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.ClientConnectedDecoder;
@@ -252,10 +253,7 @@ public final class Gateway implements StateMachine {
 
     @Override
     public void readSnapshot(DataInput input) throws IOException {
-        int version = input.readUnsignedByte();
-        if (version != SNAPSHOT_VERSION) {
-            throw new IOException("gateway snapshot has format version " + version + ", expected " + SNAPSHOT_VERSION);
-        }
+        Snapshots.checkVersion(input, "gateway snapshot", SNAPSHOT_VERSION);
         settings.readSnapshot(input);
         holder.readSnapshot(input);
         deduplicator.readSnapshot(input);

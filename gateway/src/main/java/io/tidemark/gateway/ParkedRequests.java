@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.escrow.ClaimResult;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
@@ -126,15 +127,14 @@ final class ParkedRequests {
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(leaseDeadlineNs);
-        output.writeInt(parkedAccounts.size());
-        for (AccountState account : parkedAccounts) {
+        Snapshots.writeEach(output, parkedAccounts, account -> {
             output.writeInt(account.index);
             output.writeInt(getQueue(account).getLength());
             for (Request request : getQueue(account).listRequests()) {
                 request.writeSnapshot(output);
             }
             output.writeLong(getQueue(account).progressTimeNs);
-        }
+        });
     }
 
     void readSnapshot(DataInput input, AccountTable accounts) throws IOException {

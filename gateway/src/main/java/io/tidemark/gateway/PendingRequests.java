@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -77,12 +78,12 @@ final class PendingRequests {
     }
 
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+        Snapshots.readEach(input, () -> {
             Order order = orders.getByKey(input.readLong());
             PendingRequest.Kind kind = PendingRequest.Kind.valueOf(input.readUTF());
             PendingRequest pending = append(order, kind, input.readLong(), input.readInt(), input.readLong());
             pending.freezePrice = input.readLong();
             pending.lotMargin = input.readLong();
-        }
+        });
     }
 }

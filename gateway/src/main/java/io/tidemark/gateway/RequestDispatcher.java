@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.MassCancelDecoder;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the requests of clients and passes each on once, however often it is sent. */
 final class RequestDispatcher {
-    /** The server overwrites the account or member of a request that it has answered itself with this value. */
-    private static final int ALREADY_ANSWERED = -1;
-
     private final AccountTable accounts;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
@@ -82,7 +80,7 @@ final class RequestDispatcher {
                 }
             }
             case MassCancelDecoder.TEMPLATE_ID -> {
-                if (Messages.wrapDecoder(massCancel, buffer, offset).member() != ALREADY_ANSWERED) {
+                if (Messages.wrapDecoder(massCancel, buffer, offset).member() != SessionProtocol.SKIPPED_OWNER) {
                     Reason reason = massCancels.cancelOrders(
                             massCancel.member(), massCancel.account(), massCancel.contract(), massCancel.side());
                     listener.onRequestResult(requestId, reason);
@@ -111,7 +109,7 @@ final class RequestDispatcher {
     /** Returns the account, or null after answering the request. */
     private @Nullable AccountState resolveAccount(int accountIndex, long requestId) {
         AccountState account = accounts.findAccount(accountIndex);
-        if (account == null && accountIndex != ALREADY_ANSWERED) {
+        if (account == null && accountIndex != SessionProtocol.SKIPPED_OWNER) {
             listener.onRequestResult(requestId, Reason.UNKNOWN_ACCOUNT);
         }
         return account;

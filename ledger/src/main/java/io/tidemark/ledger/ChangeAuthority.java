@@ -6,6 +6,7 @@ import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.replication.StateMachine;

@@ -6,6 +6,7 @@ import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import java.io.DataInput;

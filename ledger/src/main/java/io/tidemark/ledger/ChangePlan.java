@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

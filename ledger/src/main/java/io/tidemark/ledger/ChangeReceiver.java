@@ -4,6 +4,7 @@ import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckEncoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;

@@ -1,6 +1,7 @@
 package io.tidemark.ledger;
 
 import io.tidemark.margin.MarginMath;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CorrectionNoticeEncoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.replication.StateMachine;

@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.escrow.Pool;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.FeedPosition;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MarkDecoder;

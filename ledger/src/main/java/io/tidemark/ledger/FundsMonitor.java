@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.MarginCallStatusEncoder;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;

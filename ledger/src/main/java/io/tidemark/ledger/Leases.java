@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.escrow.LeaseTerms;
 import io.tidemark.escrow.Pool;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.EpochFencedEncoder;
 import io.tidemark.protocol.wire.FenceEncoder;
@@ -26,7 +27,7 @@ final class Leases {
     static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(120);
 
     /**
-     * The most that one interval between entries counts as silence, so that the shard's own pause is not blamed on a
+     * The most that one interval between entries counts as silence, so that the shard's own pause is not attributed to a
      * gateway. It exceeds the gateways' renewal interval, so a healthy cluster needs no entries for it.
      */
     static final long MAX_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2_500);

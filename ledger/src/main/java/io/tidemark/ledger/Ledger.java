@@ -21,6 +21,7 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.CreditRequestDecoder;
@@ -200,11 +201,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
 
     @Override
     public void readSnapshot(DataInput input) throws IOException {
-        int version = input.readUnsignedByte();
-        if (version != SNAPSHOT_VERSION) {
-            throw new IOException("the ledger snapshot has version " + version + ", but this build reads version "
-                    + SNAPSHOT_VERSION);
-        }
+        Snapshots.checkVersion(input, "ledger snapshot", SNAPSHOT_VERSION);
         Map<Long, Valuation> readVersions = new HashMap<>();
         shard.readSnapshot(input);
         marks.readSnapshot(input);

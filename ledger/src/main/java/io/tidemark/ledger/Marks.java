@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

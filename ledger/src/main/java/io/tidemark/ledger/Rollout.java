@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.ChangeEndEncoder;
 import io.tidemark.protocol.wire.Flag;

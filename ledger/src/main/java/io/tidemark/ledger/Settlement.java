@@ -9,6 +9,7 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -10,6 +10,7 @@ import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.replication.Outbox;
 import java.io.DataInput;
 import java.io.DataOutput;

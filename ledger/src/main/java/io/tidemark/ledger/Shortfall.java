@@ -1,6 +1,7 @@
 package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ReduceFrozenEncoder;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;

@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferResultEncoder;

@@ -5,6 +5,7 @@ import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.Product;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

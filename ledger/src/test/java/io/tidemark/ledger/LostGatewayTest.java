@@ -49,7 +49,7 @@ class LostGatewayTest {
     }
 
     @Test
-    void shardThatStillHeardTheGatewayWaitsForItsOwnLeaseToEnd() {
+    void shardStillConnectedToTheGatewayWaitsForItsOwnLeaseToEnd() {
         cluster.cutChannel(LOST_GATEWAY, cluster.layout.getShardGroup(1));
         cluster.runFor(Duration.ofSeconds(9));
         cluster.isolateGroup(LOST_GATEWAY);

@@ -19,13 +19,6 @@ final class ArrayCodec {
         return length;
     }
 
-    static void checkVersion(DataInput input, String format, int expectedVersion) throws IOException {
-        int version = input.readUnsignedByte();
-        if (version != expectedVersion) {
-            throw new IOException(format + " has format version " + version + ", expected " + expectedVersion);
-        }
-    }
-
     static void writeInts(DataOutput output, int[] values, int length) throws IOException {
         output.writeInt(length);
         ByteBuffer chunk = ByteBuffer.allocate(Math.min(length, CHUNK_LENGTH) * Integer.BYTES);

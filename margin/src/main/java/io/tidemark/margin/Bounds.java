@@ -2,12 +2,13 @@ package io.tidemark.margin;
 
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Money;
+import io.tidemark.protocol.admin.FixedPoint;
 import io.tidemark.protocol.base.InvalidInputException;
 
 /** The ranges of reference data values. They bound every table and keep the margin formulas within 64 bits. */
 public final class Bounds {
     /** Rates count units of 10<sup>-4</sup> (basis points). */
-    public static final int RATE_SCALE = 4;
+    public static final int RATE_SCALE = FixedPoint.RATE_SCALE;
 
     /** The rate 1, which is also the largest. */
     public static final int RATE_ONE = 10_000;

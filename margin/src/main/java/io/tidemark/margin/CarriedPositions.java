@@ -1,6 +1,7 @@
 package io.tidemark.margin;
 
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -88,7 +89,7 @@ public final class CarriedPositions {
     }
 
     static CarriedPositions readFrom(DataInput input) throws IOException {
-        ArrayCodec.checkVersion(input, "carried positions", VERSION);
+        Snapshots.checkVersion(input, "carried positions", VERSION);
         return new CarriedPositions(
                 ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT + 1), ArrayCodec.readInts(input, MAX_ROW_COUNT),
                 ArrayCodec.readLongs(input, MAX_ROW_COUNT), ArrayCodec.readLongs(input, MAX_ROW_COUNT));

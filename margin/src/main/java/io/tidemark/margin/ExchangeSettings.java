@@ -3,6 +3,7 @@ package io.tidemark.margin;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckEncoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -132,22 +133,19 @@ public final class ExchangeSettings {
         for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
             ArrayCodec.writeInts(output, blocked.stream().toArray(), blocked.cardinality());
         }
-        output.writeInt(tokenHashesByMember.size());
-        for (Map.Entry<Integer, String> entry : tokenHashesByMember.entrySet()) {
+        Snapshots.writeEach(output, tokenHashesByMember.entrySet(), entry -> {
             output.writeInt(entry.getKey());
             output.writeUTF(entry.getValue());
-        }
+        });
     }
 
     public void readSnapshot(DataInput input) throws IOException {
-        ArrayCodec.checkVersion(input, "exchange settings", VERSION);
+        Snapshots.checkVersion(input, "exchange settings", VERSION);
         referenceData = ReferenceData.readFrom(input);
         for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
             IntStream.of(ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT)).forEach(blocked::set);
         }
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            tokenHashesByMember.put(input.readInt(), input.readUTF());
-        }
+        Snapshots.readEach(input, () -> tokenHashesByMember.put(input.readInt(), input.readUTF()));
     }
 
     private BitSet getBlocked(PartyType partyType) {

@@ -1,6 +1,6 @@
 package io.tidemark.margin;
 
-import java.util.Locale;
+import io.tidemark.protocol.Codes;
 
 /** The kind of owner that a position limit applies to. */
 public enum LimitScope {
@@ -9,6 +9,6 @@ public enum LimitScope {
 
     /** Returns the lower-case name used in files and JSON. */
     public String getCode() {
-        return name().toLowerCase(Locale.ROOT);
+        return Codes.getCode(this);
     }
 }

@@ -1,17 +1,16 @@
 package io.tidemark.margin;
 
-import io.tidemark.protocol.base.Invariant;
 import java.util.Arrays;
 import java.util.BitSet;
 
 /**
  * Holds the current marks and computes an account's portfolio requirement and profit at them, exactly and without
- * allocating. The formulas are in docs/formats.md. Not thread-safe: use {@link #copy} for another thread.
+ * allocating. The formulas are in docs/formats.md. Not thread-safe.
  */
 public final class PortfolioCalculator {
     private static final int END_OF_LIST = -1;
 
-    private ReferenceData referenceData;
+    private final ReferenceData referenceData;
 
     // By contract.
     private final int[] products;
@@ -79,24 +78,6 @@ public final class PortfolioCalculator {
             firstSpreadByProduct[spreads[index].productA()] = index;
         }
         resetMarks();
-    }
-
-    /** Returns an independent calculator with the same reference data and marks. */
-    public PortfolioCalculator copy() {
-        PortfolioCalculator copy = new PortfolioCalculator(referenceData);
-        for (int contract = 0; contract < marks.length; contract++) {
-            copy.setMark(contract, marks[contract]);
-        }
-        return copy;
-    }
-
-    /** Adopts the result of {@link ReferenceData#apply}. The marks stay. */
-    public void setReferenceData(ReferenceData updated) {
-        Invariant.check(updated.getContractCount() == marks.length, "an update keeps the contract count");
-        referenceData = updated;
-        for (int contract = 0; contract < marks.length; contract++) {
-            setMark(contract, marks[contract]);
-        }
     }
 
     /** Sets every mark to its contract's settlement price. */

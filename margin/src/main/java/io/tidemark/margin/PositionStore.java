@@ -1,6 +1,7 @@
 package io.tidemark.margin;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -112,7 +113,7 @@ public final class PositionStore {
     }
 
     public static PositionStore readFrom(DataInput input) throws IOException {
-        ArrayCodec.checkVersion(input, "position store", VERSION);
+        Snapshots.checkVersion(input, "position store", VERSION);
         PositionStore store = new PositionStore();
         for (int account = input.readInt(); account != END_OF_ACCOUNTS; account = input.readInt()) {
             store.setRow(account, ArrayCodec.readLongs(input, toOffset(Bounds.MAX_CONTRACT_COUNT)));

@@ -1,5 +1,6 @@
 package io.tidemark.margin;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -45,27 +46,21 @@ final class ReferenceDataCodec {
     }
 
     static ReferenceData read(DataInput input) throws IOException {
-        ArrayCodec.checkVersion(input, "reference data", VERSION);
+        Snapshots.checkVersion(input, "reference data", VERSION);
         ReferenceDataBuilder builder = new ReferenceDataBuilder();
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            builder.addProduct(readProduct(input));
-        }
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            builder.addContract(readContract(input));
-        }
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            builder.addMember(new Member(input.readUTF(), input.readLong()));
-        }
+        Snapshots.readEach(input, () -> builder.addProduct(readProduct(input)));
+        Snapshots.readEach(input, () -> builder.addContract(readContract(input)));
+        Snapshots.readEach(input, () -> builder.addMember(new Member(input.readUTF(), input.readLong())));
         builder.gatewayCount = ArrayCodec.readLength(input, Bounds.MAX_GATEWAY_COUNT);
         builder.accounts.restoreFrom(input);
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            builder.putOverride(
-                    new LimitOverride(readScope(input), input.readInt(), input.readInt(), input.readLong()));
-        }
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            builder.addSpread(
-                    new Spread(input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readLong()));
-        }
+        Snapshots.readEach(
+                input,
+                () -> builder.putOverride(
+                        new LimitOverride(readScope(input), input.readInt(), input.readInt(), input.readLong())));
+        Snapshots.readEach(
+                input,
+                () -> builder.addSpread(new Spread(
+                        input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readLong())));
         return builder.build();
     }
 

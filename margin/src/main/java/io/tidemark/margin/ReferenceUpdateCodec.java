@@ -8,6 +8,7 @@ import io.tidemark.margin.ReferenceUpdate.SetDefaultLimit;
 import io.tidemark.margin.ReferenceUpdate.SetLimitOverride;
 import io.tidemark.margin.ReferenceUpdate.SetMarginRate;
 import io.tidemark.margin.ReferenceUpdate.SetMaxOrderQuantity;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -66,7 +67,7 @@ final class ReferenceUpdateCodec {
     }
 
     static ReferenceUpdate read(DataInput input) throws IOException {
-        ArrayCodec.checkVersion(input, "reference update", VERSION);
+        Snapshots.checkVersion(input, "reference update", VERSION);
         int type = input.readUnsignedByte();
         return switch (type) {
             case ADD_MEMBER -> new AddMember(input.readUTF(), input.readLong());
@@ -84,13 +85,12 @@ final class ReferenceUpdateCodec {
     }
 
     private static void writePrices(List<DailyPrices> prices, DataOutput output) throws IOException {
-        output.writeInt(prices.size());
-        for (DailyPrices row : prices) {
+        Snapshots.writeEach(output, prices, row -> {
             output.writeUTF(row.contract());
             output.writeLong(row.settlementPrice());
             output.writeLong(row.lowerLimit());
             output.writeLong(row.upperLimit());
-        }
+        });
     }
 
     private static List<DailyPrices> readPrices(DataInput input) throws IOException {

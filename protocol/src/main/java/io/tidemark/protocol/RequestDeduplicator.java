@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -88,21 +89,20 @@ public final class RequestDeduplicator {
 
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(useCount);
-        output.writeInt(clients.size());
-        for (Client client : listClientsByActivity()) {
+        Snapshots.writeEach(output, listClientsByActivity(), client -> {
             output.writeLong(client.clientId);
             output.writeInt(client.member);
             output.writeLong(client.nextRequestId);
             output.writeLong(client.lastUseNumber);
-        }
+        });
     }
 
     public void readSnapshot(DataInput input) throws IOException {
         useCount = input.readLong();
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+        Snapshots.readEach(input, () -> {
             Client client = new Client(input.readLong(), input.readInt(), input.readLong(), input.readLong());
             clients.put(client.clientId, client);
-        }
+        });
     }
 
     private Client getOrAddClient(long clientId, int member) {

@@ -1,7 +1,5 @@
 package io.tidemark.protocol;
 
-import java.util.Locale;
-
 /** The state machine that a replica group runs. */
 public enum Role {
     GATEWAY,
@@ -10,6 +8,6 @@ public enum Role {
 
     /** Returns the lower-case name used in files, node names and JSON. */
     public String getCode() {
-        return name().toLowerCase(Locale.ROOT);
+        return Codes.getCode(this);
     }
 }

@@ -24,5 +24,8 @@ public final class SessionProtocol {
     /** The longest that a client should stay silent. */
     public static final int CLIENT_HEARTBEAT_INTERVAL_MS = 1_000;
 
+    /** The account or member of a logged request that the node has refused, and that the gateway therefore skips. */
+    public static final int SKIPPED_OWNER = -1;
+
     private SessionProtocol() {}
 }

@@ -20,10 +20,6 @@ public final class Call {
         return request;
     }
 
-    public long getSendTimeNs() {
-        return sendTimeNs;
-    }
-
     public boolean isAnswered() {
         return reason != null;
     }

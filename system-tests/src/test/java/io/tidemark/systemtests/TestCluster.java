@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** A cluster of real processes on free loopback ports, driven through the command line. Closing it kills them. */
 public final class TestCluster implements AutoCloseable {
-    /** Generous, because it only ends a test that has already failed. */
+    /** Long, because it only ends a test that has already failed. */
     public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Thread shutdownHook = new Thread(this::killAllNodes);

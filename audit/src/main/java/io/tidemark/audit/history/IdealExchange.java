@@ -98,7 +98,7 @@ final class IdealExchange {
 
     /**
      * Returns whether {@code cents} fit only because of a deposit that was due to be usable at {@code sentUs}, with no
-     * change of the member or of a mark since then that could excuse a rejection.
+     * change of the member or of a mark since then that could justify a rejection.
      */
     boolean needsOverdueDeposit(int account, long cents, long sentUs) {
         IdealFunds memberFunds = getFunds(account);

@@ -34,10 +34,6 @@ public final class EventStream {
         this.knowsAllOrders = knowsAllOrders;
     }
 
-    public long getFirstSequence() {
-        return firstSequence;
-    }
-
     public long getNextSequence() {
         return firstSequence + digests.size();
     }

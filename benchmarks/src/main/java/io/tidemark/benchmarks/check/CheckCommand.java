@@ -16,6 +16,7 @@ import org.openjdk.jmh.runner.Runner;
 import org.openjdk.jmh.runner.RunnerException;
 import org.openjdk.jmh.runner.options.OptionsBuilder;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -67,7 +68,7 @@ public final class CheckCommand implements Callable<Integer> {
         } finally {
             IoUtil.delete(directory.toFile(), /* ignoreFailures= */ false);
         }
-        return 0;
+        return ExitCode.OK;
     }
 
     private WorkloadOptions createOptions() {

@@ -9,9 +9,8 @@ import io.tidemark.benchmarks.load.LoadOptions;
 import io.tidemark.benchmarks.load.LoadResult;
 import io.tidemark.benchmarks.load.LoadRun;
 import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.client.OperatorClient;
-import io.tidemark.client.core.NodeProbe;
-import io.tidemark.client.core.NodeStatus;
 import io.tidemark.client.desk.MemberFigures;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.margin.ReferenceData;
@@ -31,7 +30,6 @@ import io.tidemark.workload.replay.ReplayReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -92,7 +90,7 @@ final class ScenarioRun implements AutoCloseable {
                 throw new InvalidInputException(
                         clusterDirectory + " was not created from the --write-exchange output of these options");
             }
-            awaitReadiness(cluster);
+            new LocalCluster(cluster).awaitAllNodes(READINESS_TIMEOUT);
         }
         operator = OperatorClient.connect(cluster.createClientConfig(UserRole.OPERATOR));
     }
@@ -202,20 +200,6 @@ final class ScenarioRun implements AutoCloseable {
     @Override
     public void close() {
         CloseHelper.closeAll(operator, localRun);
-    }
-
-    private static void awaitReadiness(ClusterDirectory cluster) throws IOException, InterruptedException {
-        Instant deadline = Instant.now().plus(READINESS_TIMEOUT);
-        try (NodeProbe probe = cluster.openProbe()) {
-            while (!probe.queryStatuses(Duration.ofSeconds(2)).stream()
-                    .allMatch(status -> status.filter(NodeStatus::isReady).isPresent())) {
-                if (Instant.now().isAfter(deadline)) {
-                    throw new IOException(
-                            "some nodes of " + cluster.path() + " are not ready; see 'tidemark cluster status'");
-                }
-                Thread.sleep(500);
-            }
-        }
     }
 
     private Optional<FalseRejectReport> auditHistory() {

@@ -106,18 +106,18 @@ public final class NodeProbe implements Closeable {
     private Directory requestDirectory(Predicate<NodeStatus> isEligible, boolean omitsAccounts) throws IOException {
         long deadlineNs = System.nanoTime() + config.requestTimeout().toNanos();
         nodes.forEach(ProbedNode::requestStatus);
-        List<ProbedNode> unaskedNodes = new ArrayList<>(nodes);
+        List<ProbedNode> unqueriedNodes = new ArrayList<>(nodes);
         while (directory == null
                 && System.nanoTime() - deadlineNs < 0
                 && nodes.stream().anyMatch(node -> node.connection.isOpen())) {
-            ProbedNode source = unaskedNodes.stream()
+            ProbedNode source = unqueriedNodes.stream()
                     .filter(node -> node.status != null && isEligible.test(node.status))
                     .findFirst()
                     .orElse(null);
             if (source == null) {
                 pollOnce();
             } else {
-                unaskedNodes.remove(source);
+                unqueriedNodes.remove(source);
                 source.connection.sendNow(Messages.encode(
                         new DirectoryRequestEncoder(),
                         request -> request.omitAccounts(Messages.toFlag(omitsAccounts))));

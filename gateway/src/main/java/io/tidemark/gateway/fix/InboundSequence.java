@@ -1,5 +1,6 @@
 package io.tidemark.gateway.fix;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -75,12 +76,12 @@ final class InboundSequence {
     void readSnapshot(DataInput input) throws IOException {
         expectedSeqNum = input.readLong();
         gapEndSeqNum = input.readLong();
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+        Snapshots.readEach(input, () -> {
             long seqNum = input.readLong();
             byte[] fields = new byte[input.readInt()];
             input.readFully(fields);
             waitingMessages.put(seqNum, fields);
             waitingByteCount += fields.length;
-        }
+        });
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.gateway.fix;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -101,12 +102,12 @@ public final class MessageStore {
     void readSnapshot(DataInput input) throws IOException {
         nextSeqNum = input.readLong();
         byte[] bytes = new byte[CHUNK_LENGTH];
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+        Snapshots.readEach(input, () -> {
             ByteBuffer records = addChunk(input.readLong());
             int length = input.readInt();
             input.readFully(bytes, 0, length);
             records.put(bytes, 0, length);
-        }
+        });
     }
 
     private ByteBuffer addChunk(long firstSeqNum) {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.fix;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -116,15 +117,13 @@ final class SessionOrders {
 
     void readSnapshot(DataInput input) throws IOException {
         Map<Long, FixOrder> restoredOrders = new HashMap<>();
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            retireId(readId(input, restoredOrders));
-        }
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+        Snapshots.readEach(input, () -> retireId(readId(input, restoredOrders)));
+        Snapshots.readEach(input, () -> {
             FixOrder order = readId(input, restoredOrders).getOrder();
             if (!order.hasEnded()) {
                 liveOrders.put(order.orderId, order);
             }
-        }
+        });
     }
 
     private ClOrdId addId(FixOrder order, CharSequence text, long requestId) {
@@ -155,13 +154,12 @@ final class SessionOrders {
     }
 
     private void writeIds(DataOutput output, Collection<ClOrdId> ids) throws IOException {
-        output.writeInt(ids.size());
-        for (ClOrdId id : ids) {
+        Snapshots.writeEach(output, ids, id -> {
             id.getOrder().writeSnapshot(output);
             output.writeUTF(id.toString());
             output.writeLong(id.requestId);
             output.writeBoolean(unansweredIds.containsKey(id.requestId));
-        }
+        });
     }
 
     private ClOrdId readId(DataInput input, Map<Long, FixOrder> restoredOrders) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.fix;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -82,17 +83,12 @@ final class SessionTable {
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(lastClientId);
-        output.writeInt(sessions.size());
-        for (FixSession session : sessions) {
-            session.writeSnapshot(output);
-        }
+        Snapshots.writeEach(output, sessions, session -> session.writeSnapshot(output));
     }
 
     void readSnapshot(DataInput input) throws IOException {
         lastClientId = input.readLong();
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            addSession(FixSession.readSnapshot(input, pools));
-        }
+        Snapshots.readEach(input, () -> addSession(FixSession.readSnapshot(input, pools)));
     }
 
     private void addSession(FixSession session) {

@@ -121,11 +121,6 @@ public final class FramedConnection implements FrameSink, AutoCloseable {
         }
     }
 
-    /** Returns the number of bytes that are sent but not yet written. */
-    public int getUnwrittenLength() {
-        return output.getLength();
-    }
-
     /** Returns whether the TCP handshake has completed. */
     public boolean isConnected() {
         return isConnected;

@@ -3,6 +3,7 @@ package io.tidemark.replication.entry;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.ChannelState;
@@ -66,7 +67,7 @@ public final class ReplicatedState<S extends StateMachine> {
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
-        output.writeInt(SNAPSHOT_VERSION);
+        output.writeByte(SNAPSHOT_VERSION);
         output.writeLong(logTimeNs);
         output.writeLong(leaderStartTimeNs);
         channels.writeSnapshot(output);
@@ -75,10 +76,7 @@ public final class ReplicatedState<S extends StateMachine> {
 
     /** Restores a newly created instance. */
     public void readSnapshot(DataInput input) throws IOException {
-        int version = input.readInt();
-        if (version != SNAPSHOT_VERSION) {
-            throw new IOException("snapshot has version " + version + ", but this build reads " + SNAPSHOT_VERSION);
-        }
+        Snapshots.checkVersion(input, "snapshot", SNAPSHOT_VERSION);
         logTimeNs = input.readLong();
         leaderStartTimeNs = input.readLong();
         channels.readSnapshot(input);

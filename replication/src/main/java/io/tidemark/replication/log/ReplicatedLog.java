@@ -71,11 +71,6 @@ public interface ReplicatedLog extends Network.Listener {
          */
         void onLeaderChange(int leaderReplica, long term);
 
-        /** Returns false to suspend {@link #onCommit}. Replication continues. */
-        default boolean canApply() {
-            return true;
-        }
-
         /**
          * Delivers the next committed entry. Indexes increase, and skip the log's internal entries. The buffer is valid
          * only during the call.

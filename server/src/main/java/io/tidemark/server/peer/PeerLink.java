@@ -16,7 +16,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>TCP retransmits ever more slowly during a partition, so a connection that outlived one would stay stalled long
  * after it has healed. A link is therefore closed when what it sent gets no response, and a link that only receives
  * responds with an empty frame. An idle link sends nothing. Timeouts count ticks of the local event loop, so that a
- * pause of this process is not blamed on the peer.
+ * pause of this process is not attributed to the peer.
  */
 final class PeerLink implements SocketHandler, FrameHandler {
     static final int TICK_MS = 250;

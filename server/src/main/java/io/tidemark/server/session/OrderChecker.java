@@ -3,6 +3,7 @@ package io.tidemark.server.session;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.MassCancelDecoder;
@@ -18,9 +19,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Another member's account is reported as unknown, so that its existence is not revealed.
  */
 final class OrderChecker implements BatchIntake.RequestChecker {
-    /** The account or member of a request that the gateway skips. */
-    private static final int SKIPPED_OWNER = -1;
-
     private final RoleService service;
     private final Identity identity;
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
@@ -80,7 +78,7 @@ final class OrderChecker implements BatchIntake.RequestChecker {
     }
 
     private static Reason refuseRequest(UnsafeBuffer buffer, int ownerOffset, Reason reason) {
-        buffer.putInt(ownerOffset, SKIPPED_OWNER, LITTLE_ENDIAN);
+        buffer.putInt(ownerOffset, SessionProtocol.SKIPPED_OWNER, LITTLE_ENDIAN);
         return reason;
     }
 

@@ -162,7 +162,7 @@ final class RecoveryCheck {
         }
     }
 
-    /** With ample funds, only a rule can reject an order. No lease, slice or channel may still be stuck. */
+    /** With ample funds, only a rule can reject an order. No lease, slice or channel may still be blocked. */
     private void verifyOrdersAreDecided() {
         ReferenceData data = exchange.getReferenceData();
         for (int member = 0; member < data.getMemberCount(); member++) {

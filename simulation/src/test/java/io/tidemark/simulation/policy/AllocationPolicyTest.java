@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Guards the false-reject and message counts, which a bad policy ruins without breaking any safety test. */
+/** Guards the false-reject and message counts, which a bad policy raises without breaking any safety test. */
 class AllocationPolicyTest {
     private static final int GATEWAY_COUNT = 8;
     private static final AllocationPolicy PRODUCTION = AllocationPolicy.createDefault();

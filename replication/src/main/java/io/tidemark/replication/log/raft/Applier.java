@@ -59,13 +59,13 @@ final class Applier {
     }
 
     private boolean canApplyEntry() {
-        return appliedIndex < context.getCommitIndex() && host.canApply();
+        return appliedIndex < context.getCommitIndex();
     }
 
     private void applyEntries() {
         long lastIndex =
                 context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), MAX_BYTES_PER_POLL, records);
-        while (appliedIndex < lastIndex && host.canApply()) {
+        while (appliedIndex < lastIndex) {
             appliedIndex++;
             Invariant.check(
                     records.nextRecord() && records.getIndex() == appliedIndex,

@@ -59,11 +59,6 @@ public final class RecordBatch {
         return true;
     }
 
-    /** Returns whether no bytes follow the current record. */
-    public boolean isAtEnd() {
-        return nextRecordOffset >= length;
-    }
-
     public DirectBuffer getBuffer() {
         return buffer;
     }

@@ -22,7 +22,6 @@ final class SegmentWriter implements Disk.Task {
     private final ArrayDeque<Segment> unsyncedSegments = new ArrayDeque<>();
     private long endPosition;
     private long syncedPosition;
-    private long syncCount;
     private @Nullable Segment taskSegment;
     private long taskEndPosition;
 
@@ -91,7 +90,6 @@ final class SegmentWriter implements Disk.Task {
     @Override
     public void onComplete() {
         syncedPosition = taskEndPosition;
-        syncCount++;
         taskSegment = null;
         if (unsyncedSegments.element().getEndPosition() == syncedPosition) {
             unsyncedSegments.remove();
@@ -112,10 +110,6 @@ final class SegmentWriter implements Disk.Task {
 
     long getSyncedPosition() {
         return syncedPosition;
-    }
-
-    long getSyncCount() {
-        return syncCount;
     }
 
     private int toRingOffset(long position) {
