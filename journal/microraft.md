@@ -2,8 +2,9 @@
 
 ## Problem
 
-Consensus is not this product's idea, so the log starts on a library. A comparison with a purpose-built log means something
-only if the library is given its best chance. This entry records what MicroRaft 0.9 needed and what it still cannot do.
+Consensus is not this product's idea, so the log started on a library. A comparison with a purpose-built log means something
+only if the library is given its best chance. This entry records what MicroRaft 0.9 needed and what it still could not do.
+The adapter and its `--log` option have since been removed; [log-choice.md](log-choice.md) names the commits.
 
 ## What the adapter does
 

@@ -6,9 +6,8 @@ import io.tidemark.replication.channel.ChannelConfig;
  * The settings of one {@link Replica}.
  *
  * @param node this node's number, see {@link NodeIds}
- * @param minEntryIntervalNs the minimum time between two partly filled entries. Each entry costs three syncs, so a
- *     positive value trades latency for disk time. It is 0 by default; set it for groups that no client waits for when
- *     many nodes share a disk (journal/channels.md)
+ * @param minEntryIntervalNs the minimum time between two partly filled entries. A positive value trades
+ *     latency for fewer syncs, so it is 0 unless many nodes share a disk (journal/channels.md)
  * @param maxPendingCommandBytes the size of the commands waiting for an entry at which back pressure starts
  */
 public record ReplicaConfig(
