@@ -34,8 +34,8 @@ final class Corrector {
      */
     private static final long ENTRY_INTERVAL_PER_COST_NS = 170;
 
-    /** The interval between periodic passes grows with their cost, which holds them to about 3% of a core. */
-    private static final long INTERVAL_PER_COST_NS = 2_000;
+    /** The interval between periodic passes grows with their cost, which holds them to a few percent of a core. */
+    private static final long INTERVAL_PER_COST_NS = 4_000;
 
     private static final long MAX_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 

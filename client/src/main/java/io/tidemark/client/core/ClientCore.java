@@ -180,7 +180,7 @@ public final class ClientCore implements Closeable {
 
     /**
      * Writes the queued requests of every group whose leader is known, without blocking. At a high rate some are deferred
-     * for up to 0.5 ms to share a packet, so call it again after each {@link #poll}, which then returns early.
+     * for up to 1 ms to share a packet, so call it again after each {@link #poll}, which then returns early.
      */
     public void flush() {
         long nowNs = System.nanoTime();

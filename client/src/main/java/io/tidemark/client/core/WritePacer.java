@@ -10,6 +10,12 @@ final class WritePacer {
     private static final long MAX_INTERVAL_NS = 500_000;
     private static final int MAX_BURST_WRITE_COUNT = 4;
 
+    // A group that paces its log entries answers a few requests quickly, but gains nothing from frequent packets.
+    private static final int WRITES_PER_MEAN_ANSWER_TIME = 12;
+    private static final long MAX_SLOW_INTERVAL_NS = 1_000_000;
+    private static final int MEAN_SMOOTHING = 8;
+
+    private long meanAnswerTimeNs;
     private long intervalNs = MAX_INTERVAL_NS;
     private long nextWriteNs;
     private long timedRequestId = Long.MAX_VALUE;
@@ -24,8 +30,10 @@ final class WritePacer {
     }
 
     void onWrite(long lastRequestId, long nowNs) {
-        long unusedNs = Math.min(nowNs - nextWriteNs, (MAX_BURST_WRITE_COUNT - 1) * intervalNs);
-        nextWriteNs = nowNs - unusedNs + intervalNs;
+        long pacedNs =
+                Math.max(intervalNs, Math.min(MAX_SLOW_INTERVAL_NS, meanAnswerTimeNs / WRITES_PER_MEAN_ANSWER_TIME));
+        long unusedNs = Math.min(nowNs - nextWriteNs, (MAX_BURST_WRITE_COUNT - 1) * pacedNs);
+        nextWriteNs = nowNs - unusedNs + pacedNs;
         if (timedRequestId == Long.MAX_VALUE) {
             timedRequestId = lastRequestId;
             timedWriteNs = nowNs;
@@ -35,6 +43,7 @@ final class WritePacer {
     /** Notes that the group has applied the requests below {@code endRequestId}. */
     void onApplied(long endRequestId, long nowNs) {
         if (endRequestId > timedRequestId) {
+            meanAnswerTimeNs += (nowNs - timedWriteNs - meanAnswerTimeNs) / MEAN_SMOOTHING;
             intervalNs = Math.min(intervalNs, (nowNs - timedWriteNs) / WRITES_PER_ANSWER_TIME);
             timedRequestId = Long.MAX_VALUE;
         }
