@@ -41,6 +41,7 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
     private static final long GATEWAY_INTERVAL_US_PER_NODE = 50;
     private static final long OTHER_INTERVAL_US_PER_NODE = 70;
     private static final int MAX_UNPACED_NODE_COUNT = 18;
+    private static final int MAX_ZERO_FILLING_NODE_COUNT = 48;
 
     private static final int MAX_PREALLOCATING_NODE_COUNT = 8;
     private static final long MAX_PREALLOCATED_BYTES = 256 << 20;
@@ -99,6 +100,7 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                 .setStandbyLazy(tuning.getText(Setting.LOG_STANDBY).equals("lazy"))
                 .setAllowsEarlyCommit(topology.layout().getRole(node.getGroup()) == Role.GATEWAY
                         && tuning.getText(Setting.FOLLOWER_ANSWERS).equals("auto"))
+                .setFillsSegments(fillsSegments())
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
                 .setLostReplica(lostReplica)
                 .build();
@@ -108,6 +110,12 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                 .withMinEntryIntervalNs(MICROSECONDS.toNanos(getEntryIntervalUs()))
                 .withChannels(ChannelConfig.DEFAULT.withMinFlushIntervalNs(
                         MICROSECONDS.toNanos(tuning.getLong(Setting.CHANNEL_FLUSH_INTERVAL_US))));
+    }
+
+    private boolean fillsSegments() {
+        return topology.tuning().overrides().containsKey(Setting.LOG_SEGMENTS)
+                ? topology.tuning().getText(Setting.LOG_SEGMENTS).equals("zero_filled")
+                : topology.countNodesOnHost(node) <= MAX_ZERO_FILLING_NODE_COUNT;
     }
 
     /**

@@ -3,7 +3,7 @@ package io.tidemark.client.core;
 /**
  * Coalesces a busy client's requests to one group. Without it each request takes a packet, and between machines the
  * packets queue for longer than the requests would have waited here (journal/packet-rate.md). The interval is a
- * fraction of the fastest answer so far, and a short burst never waits.
+ * fraction of the answer time, and a short burst never waits.
  */
 final class WritePacer {
     private static final int WRITES_PER_ANSWER_TIME = 4;

@@ -12,8 +12,8 @@ class WritePacerTest {
     private final WritePacer pacer = new WritePacer(0);
 
     @ParameterizedTest
-    @CsvSource({"400000, 10000", "2000000, 2000", "80000000, 2000"})
-    void writeRateFollowsTheFastestAnswer(long answerTimeNs, int expectedWritesPerSecond) {
+    @CsvSource({"400000, 10000", "2000000, 2000", "40000000, 2000", "200000000, 1000"})
+    void writeRateFollowsTheAnswerTime(long answerTimeNs, int expectedWritesPerSecond) {
         pacer.onWrite(1, 0);
         pacer.onApplied(2, answerTimeNs);
 

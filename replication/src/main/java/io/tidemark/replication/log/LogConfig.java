@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
  *     neither is scarce (journal/commit-pipeline.md)
  * @param allowsEarlyCommit whether the leader reports its syncs where the network is slower than the disk, so that
  *     followers commit before it does
+ * @param fillsSegments whether new segments are zero-filled, which halves the time of a sync but doubles the bytes written
  * @param preferredLeader the replica that campaigns first when the whole group starts
  * @param lostReplica the replica that an operator has declared lost, or {@link #NO_REPLICA}. Recovery does not wait for
  *     it. The declaration asserts that the other two disks are intact
@@ -29,6 +30,7 @@ public record LogConfig(
         long electionTimeoutNs,
         int pipelineDepth,
         boolean isStandbyLazy,
+        boolean fillsSegments,
         boolean allowsEarlyCommit,
         int preferredLeader,
         int lostReplica) {
@@ -77,6 +79,7 @@ public record LogConfig(
         private int pipelineDepth = 8;
         private boolean isStandbyLazy = true;
         private boolean allowsEarlyCommit = true;
+        private boolean fillsSegments = true;
         private int preferredLeader;
         private int lostReplica = NO_REPLICA;
 
@@ -117,6 +120,11 @@ public record LogConfig(
             return this;
         }
 
+        public Builder setFillsSegments(boolean fillsSegments) {
+            this.fillsSegments = fillsSegments;
+            return this;
+        }
+
         public Builder setPreferredLeader(int preferredLeader) {
             this.preferredLeader = preferredLeader;
             return this;
@@ -135,6 +143,7 @@ public record LogConfig(
                     electionTimeoutNs,
                     pipelineDepth,
                     isStandbyLazy,
+                    fillsSegments,
                     allowsEarlyCommit,
                     preferredLeader,
                     lostReplica);
