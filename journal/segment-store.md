@@ -34,3 +34,14 @@ A throw-away program ran three `RaftLog`s in one spinning thread on real files, 
 
 No object is created per entry. What remains belongs to segments and snapshots, such as the growth of a segment's offset
 array. After 1.7 GB of entries the three directories held 254 to 256 MiB, for a budget of 256 MiB.
+
+## A restart after a failed sync
+
+Start-up used to sync every recovered segment, for the records that a killed process leaves in the page cache. That misses a
+failed sync: Linux marks those pages clean, ext4 and XFS keep their new content readable, and the next sync succeeds without
+writing them (Rebello et al., "Can Applications Recover from fsync Failures?", 2020). The restarted replica then acknowledged
+entries that its disk lacked. The simulated disk hid this, because its failed sync also dropped the cached data. It now does
+either, and `SegmentStoreTest` lost 4 of 10 synced entries at the next power loss.
+
+Start-up now writes the records of the last segment again, 4 MiB with the default budget. Reading with `O_DIRECT` would also
+work, but not every file system supports it. Neither the defect nor the fix was run on a failing device.

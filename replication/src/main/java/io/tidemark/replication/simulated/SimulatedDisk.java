@@ -67,7 +67,7 @@ public final class SimulatedDisk implements Disk {
         this.capacityBytes = capacityBytes;
     }
 
-    /** Makes the next file sync fail and discard part of that file's unsynced data. */
+    /** Makes the next file sync fail. Part of that file's unsynced data is never written, but may stay readable. */
     public void failNextSync() {
         isNextSyncFailing = true;
     }
@@ -333,7 +333,11 @@ public final class SimulatedDisk implements Disk {
             countOperation();
             if (isNextSyncFailing) {
                 isNextSyncFailing = false;
-                file.losePower(random, 0.5);
+                if (random.nextBoolean()) {
+                    file.failSync(random);
+                } else {
+                    file.losePower(random, 0.5);
+                }
                 throw new IOException("Input/output error");
             }
             syncCount++;

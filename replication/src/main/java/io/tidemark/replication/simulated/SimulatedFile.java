@@ -71,12 +71,20 @@ final class SimulatedFile {
         durableSize = size;
     }
 
+    /** Marks some dirty sectors clean without writing them, as Linux does. Reads still return their cached content. */
+    void failSync(RandomGenerator random) {
+        for (int sector : dirtySectors.stream().toArray()) {
+            dirtySectors.set(sector, random.nextBoolean());
+        }
+    }
+
     /** Keeps each unsynced sector, and an unsynced size, with {@code survivalProbability}. */
     void losePower(RandomGenerator random, double survivalProbability) {
         dirtySectors.stream()
                 .filter(sector -> random.nextDouble() >= survivalProbability)
                 .forEach(sector -> copySector(sector, durableBytes, cachedBytes));
         truncate(random.nextDouble() < survivalProbability ? size : durableSize);
+        System.arraycopy(durableBytes, 0, cachedBytes, 0, size);
     }
 
     void truncate(int newSize) {

@@ -2,6 +2,7 @@ package io.tidemark.replication.log.store;
 
 import io.tidemark.replication.io.Disk;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * What a starting replica finds in its segments behind its latest snapshot.
@@ -25,15 +26,14 @@ record RecoveredLog(
         boolean isContiguous = true;
         boolean continuesSnapshot = false;
         RecordBatch record = scanner.getRecord();
-        for (Segment segment : scanner.findSegmentsFrom(snapshot.index() + 1)) {
+        List<Segment> segments = scanner.findSegmentsFrom(snapshot.index() + 1);
+        for (Segment segment : segments) {
             if (firstIndex == 0) {
                 firstIndex = segment.getFirstIndex();
             } else {
                 isContiguous &= scanner.isContinuedBy(segment);
             }
-            // A killed process may have left records in the page cache only.
             segment.setFile(disk.openFile(segment.getName()));
-            segment.getFile().sync();
             segment.setStartPosition(position);
             scanner.openSegment(segment);
             while (scanner.nextRecord()) {
@@ -49,6 +49,10 @@ record RecoveredLog(
             }
             observedCommitIndex = Math.max(observedCommitIndex, scanner.findCommitIndexBehindDamage());
             position = segment.getEndPosition();
+        }
+        if (!segments.isEmpty()) {
+            // Every other segment was durable before its successor received a record.
+            segments.get(segments.size() - 1).rewriteRecords(record);
         }
         return continuesSnapshot
                 ? new RecoveredLog(firstIndex, lastIndex, lastTerm, commitIndex, observedCommitIndex, position)

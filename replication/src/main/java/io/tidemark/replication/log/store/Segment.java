@@ -119,6 +119,16 @@ final class Segment {
         }
     }
 
+    /**
+     * Makes the added records durable, given the result of {@link #readContent}. An earlier process may have left them in
+     * the page cache only. A sync alone is not enough, because Linux marks the pages of a failed sync clean.
+     */
+    void rewriteRecords(RecordBatch content) throws IOException {
+        int length = Math.toIntExact(getEndPosition() - startPosition);
+        getFile().write(FileHeader.LENGTH, ByteBuffer.wrap(content.getBuffer().byteArray(), 0, length));
+        getFile().sync();
+    }
+
     void setFirstRecord(RecordBatch record) {
         firstIndex = record.getIndex();
         previousTerm = record.getPreviousTerm();

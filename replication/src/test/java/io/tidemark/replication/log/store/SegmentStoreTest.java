@@ -3,6 +3,7 @@ package io.tidemark.replication.log.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedDisk;
@@ -54,6 +55,25 @@ class SegmentStoreTest {
 
         assertThat(LongStream.rangeClosed(1, store.getLastIndex()).map(store::getTerm))
                 .containsExactly(1L, 1L, 1L, 2L, 2L);
+    }
+
+    @Test
+    void entriesRecoveredAfterFailedSyncSurvivePowerLoss() {
+        for (int round = 0; round < 30; round++) {
+            appendEntries(1, 1, 700);
+            syncStore();
+            appendEntries(5, 1, 700);
+            runDiskTasks();
+            disk.failNextSync();
+            assertThatThrownBy(this::syncStore).isInstanceOf(StorageException.class);
+            disk.crashProcess();
+            long syncedIndex = openStore().getSyncedIndex();
+
+            disk.losePower();
+            store = openStore();
+
+            assertThat(store.getLastIndex()).isEqualTo(syncedIndex);
+        }
     }
 
     @Test
