@@ -85,6 +85,30 @@ class MemberClientTest {
     }
 
     @Test
+    void deposedLeaderThatLacksAppliedRequestsDoesNotCloseTheClient() throws Exception {
+        connectClient(group.createConfig());
+        var answer = placeAndExpectOrder(1);
+        ScriptedNode successor = group.secondLeader;
+        successor.becomeLeader(2);
+        successor.expectMessage(new OpenSessionDecoder());
+        successor.sendMessage(new SessionOpenedEncoder(), opened -> opened.nextRequestId(clientId + 1));
+        successor.expectMessage(new RequestBatchDecoder());
+
+        successor.close();
+        leader.expectMessage(new OpenSessionDecoder());
+        leader.sendMessage(new SessionOpenedEncoder(), opened -> opened.nextRequestId(clientId));
+
+        ScriptedNode thirdLeader = group.thirdLeader;
+        leader.expectMessage(new OpenSessionDecoder());
+        thirdLeader.becomeLeader(3);
+        thirdLeader.expectMessage(new OpenSessionDecoder());
+        thirdLeader.sendMessage(new SessionOpenedEncoder(), opened -> opened.nextRequestId(clientId + 1));
+        thirdLeader.sendEvent(
+                FIRST_POSITION + 1, event -> event.requestId(clientId).sequence(1));
+        assertThat(answer.join().sequence()).isOne();
+    }
+
+    @Test
     void eachEventIsDeliveredOnceFromTheFirstReplicaThatSendsIt() throws Exception {
         connectClient(group.createConfig());
         ScriptedNode follower = group.secondLeader;

@@ -13,7 +13,8 @@ final class ScriptedGroup implements AutoCloseable {
     final List<String> accountNames = new CopyOnWriteArrayList<>(List.of("A1"));
     final ScriptedNode firstLeader = new ScriptedNode(this::writeDirectory);
     final ScriptedNode secondLeader = new ScriptedNode(this::writeDirectory);
-    private final List<ScriptedNode> nodes = List.of(firstLeader, secondLeader, new ScriptedNode(this::writeDirectory));
+    final ScriptedNode thirdLeader = new ScriptedNode(this::writeDirectory);
+    private final List<ScriptedNode> nodes = List.of(firstLeader, secondLeader, thirdLeader);
 
     ScriptedGroup() throws IOException {
         firstLeader.becomeLeader(1);

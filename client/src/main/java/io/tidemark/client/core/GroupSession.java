@@ -187,7 +187,10 @@ final class GroupSession implements LeaderTracker.Listener {
                         .cancelOnDisconnect(Messages.toFlag(mode == SessionOptions.Mode.CANCEL_ON_DISCONNECT)));
     }
 
-    private void onSessionOpened(SessionOpenedDecoder opened) {
+    private void onSessionOpened(SessionOpenedDecoder opened) throws IOException {
+        if (opened.nextRequestId() < requests.getAppliedId() && tracker.isLeaderDeposed()) {
+            throw new IOException("the node is a deposed leader that lacks requests which its successor has applied");
+        }
         state = State.OPEN;
         leaderEventCount = eventCount;
         missingSnapshotCount = 0;

@@ -43,6 +43,7 @@ final class LeaderTracker {
     private final Replica[] replicas;
     private @Nullable Replica leader;
     private long leaderTerm;
+    private long highestTerm;
 
     LeaderTracker(int group, ClientConfig config, Directory directory, Selector selector, Listener listener) {
         this.config = config;
@@ -75,6 +76,11 @@ final class LeaderTracker {
         }
         leaderTerm = candidate.term;
         return candidate.connection;
+    }
+
+    /** Returns whether some replica has reported a higher term than that of the selected leader. */
+    boolean isLeaderDeposed() {
+        return leaderTerm < highestTerm;
     }
 
     /** Sends heartbeats and reconnects. Throws if a node has refused the client for a permanent reason. */
@@ -139,6 +145,7 @@ final class LeaderTracker {
         public void onStatus(NodeStatusDecoder status) {
             isLeader = status.isLeader() == Flag.TRUE;
             term = status.term();
+            highestTerm = Math.max(highestTerm, term);
             selectLeader();
             if (status.offersEvents() == Flag.TRUE) {
                 listener.onEventsOffered(connection);
