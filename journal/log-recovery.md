@@ -38,6 +38,13 @@ a replica that finds intact records behind the damage refuses candidates whose l
 searched the rest of the segment for any valid record. A client's payload could imitate one, so it now follows the damaged
 record's length field only, and misses damage to that field in the last segment.
 
+**A wiped replica never caught up under load.** Each new snapshot trimmed the snapshot or the entries that the replica was
+still fetching. The random tests missed it, because their snapshots are small and their load ends before they check recovery.
+With a budget of 2 MiB, a snapshot of 1.5 MB, 2 MB/s of entries and a round trip of 20 ms, the replica was still recovering
+after 5 s, about ten transfer times. The leader now defers the next snapshot while a follower answers but is behind, for one
+budget of entries at most, so that a stalled follower cannot fill its peers' disks. A transfer moves 64 KiB per round trip,
+so a load that writes about a whole budget during one transfer still needs a larger budget.
+
 ## Can the tests see a bug?
 
 Each line is one planted change, run against seeds 0 to 499 of `RaftSimulationTest`.

@@ -98,7 +98,7 @@ final class Leader {
 
     void onRejected(int follower, AppendRejectedDecoder response, long nowNs) {
         quorumDetector.recordContact(nowNs);
-        pipeline.getStream(follower).onRejected(response);
+        pipeline.getStream(follower).onRejected(response, nowNs);
     }
 
     void onConnected(int follower) {
@@ -150,9 +150,19 @@ final class Leader {
                 || (pipeline.isEmpty() && !context.log.hasCapacity(ReplicatedLog.MAX_ENTRY_LENGTH));
     }
 
+    /**
+     * A new snapshot allows the log to trim what a follower that is catching up still needs. Under load that follower would
+     * restart its transfer for ever, so the snapshot waits for it, up to the retention budget.
+     */
+    private long getSnapshotThresholdBytes(long nowNs) {
+        boolean isDeferred = pipeline.getPrimary().isCatchingUp(nowNs)
+                || pipeline.getStandby().isCatchingUp(nowNs);
+        return isDeferred ? context.config.retentionBytes() : snapshotIntervalBytes;
+    }
+
     /** Chooses one follower to save the next snapshot, so that the other stays ready for a failover. */
     private void assignSnapshot(long nowNs) {
-        if (context.log.countBytesAfter(context.getSnapshotIndex()) < snapshotIntervalBytes) {
+        if (context.log.countBytesAfter(context.getSnapshotIndex()) < getSnapshotThresholdBytes(nowNs)) {
             snapshotFollower = LogConfig.NO_REPLICA;
         } else if (snapshotFollower == LogConfig.NO_REPLICA
                 || !pipeline.getStream(snapshotFollower).isHealthy(nowNs)) {

@@ -120,7 +120,8 @@ final class ReplicationStream {
         }
     }
 
-    void onRejected(AppendRejectedDecoder response) {
+    void onRejected(AppendRejectedDecoder response, long nowNs) {
+        lastResponseNs = nowNs;
         long retryIndex = Math.max(response.nextIndex(), log.getFirstIndex());
         // A follower that rejects the start of the log is fetching the snapshot. The heartbeats repeat that probe.
         if (response.streamId() == streamId && (!isProbing || retryIndex != nextIndex)) {
@@ -140,15 +141,20 @@ final class ReplicationStream {
 
     /** Returns whether the follower has recovered, answers, and is less than a window behind. */
     boolean isHealthy(long nowNs) {
-        return !isProbing
-                && !isRecovering
-                && nowNs - lastResponseNs < context.config.electionTimeoutNs()
-                && log.countBytesAfter(syncedIndex) < windowBytes;
+        return !isProbing && !isRecovering && isResponsive(nowNs) && log.countBytesAfter(syncedIndex) < windowBytes;
+    }
+
+    boolean isCatchingUp(long nowNs) {
+        return isResponsive(nowNs) && !isHealthy(nowNs);
     }
 
     /** Returns whether the follower could serve clients as soon as it is elected. */
     boolean isReadyToLead(long nowNs) {
         return isHealthy(nowNs) && !isApplyDelayed;
+    }
+
+    private boolean isResponsive(long nowNs) {
+        return nowNs - lastResponseNs < context.config.electionTimeoutNs();
     }
 
     private void probeAt(long index) {

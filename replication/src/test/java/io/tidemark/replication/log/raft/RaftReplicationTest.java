@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.store.CommittedLogReader;
+import io.tidemark.replication.simulated.SimulatedNetwork;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,24 @@ class RaftReplicationTest {
     }
 
     @Test
+    void followerIgnoresDelayedSyncReportOfDeposedLeader() {
+        RaftGroup distantGroup = startDistantGroup();
+        SimulatedNetwork network = distantGroup.cluster.getNetwork();
+        network.isolateNode(0);
+        distantGroup.runLoad(100, 100);
+        distantGroup.waitUntil(
+                () -> distantGroup.hasLeader() && distantGroup.getLeader().getId() != 0);
+        var successor = distantGroup.getLeader();
+        successor.getDisk().setLatency(200_000_000, 200_000_000);
+
+        // The reports of the deposed leader cover the indexes of the successor's next entries.
+        distantGroup.getNode(0).pauseProcess();
+        network.healPartitions();
+
+        assertThat(distantGroup.commitCommand()).isGreaterThanOrEqualTo(200);
+    }
+
+    @Test
     void fastNetworkCarriesNoSyncReports() {
         group.runLoad(200, 100);
         assertThat(group.cluster.getNodes()).noneMatch(node -> node.getReplica().commitsEarly());
@@ -118,6 +137,30 @@ class RaftReplicationTest {
     }
 
     @Test
+    void wipedReplicaCatchesUpWhenTransferOutlastsSnapshotInterval() {
+        RaftGroup distantGroup = startDistantGroup(LogConfig.builder().setRetentionBytes(RETENTION_BYTES), 1_500_000);
+        var node = distantGroup.getNode(2);
+        node.crashProcess();
+        node.getDisk().wipe();
+        distantGroup.runLoad(2000, 2000);
+
+        node.startProcess();
+        distantGroup.runLoad(5000, 2000);
+
+        assertThat(node.getReplica().isRecovering()).isFalse();
+    }
+
+    @Test
+    void followerWithStalledDiskDefersSnapshotsByOneBudgetAtMost() {
+        group.getNode(2).getDisk().setLatency(60_000_000_000L, 60_000_000_000L);
+
+        for (int round = 0; round < 20; round++) {
+            group.runLoad(200, 2000);
+            assertThat(group.getLeader().getDisk().getUsedBytes()).isLessThan(RETENTION_BYTES + 500_000);
+        }
+    }
+
+    @Test
     void leaderStopsInsteadOfSendingDamagedSnapshot() {
         var leader = group.getLeader();
         group.runLoad(2000, 2000);
@@ -137,7 +180,11 @@ class RaftReplicationTest {
 
     /** Returns an idle group whose hops take 10 ms. */
     private static RaftGroup startDistantGroup() {
-        var distantGroup = new RaftGroup(1, LogConfig.builder(), 0);
+        return startDistantGroup(LogConfig.builder(), 0);
+    }
+
+    private static RaftGroup startDistantGroup(LogConfig.Builder config, int snapshotLength) {
+        var distantGroup = new RaftGroup(1, config, snapshotLength);
         distantGroup.cluster.getNetwork().setLatency(10_000_000, 0);
         distantGroup.cluster.startStoppedNodes();
         distantGroup.waitForConvergence();
