@@ -48,6 +48,7 @@ public final class FaultSimulation {
         workload = new RandomWorkload(random.split(), exchange);
         exchange.addCommitListener(new PromiseCheck(exchange));
         exchange.addCommitListener(new DurabilityCheck(exchange.getCluster()));
+        exchange.addCommitListener((group, buffer, offset, length) -> countEarlyCommit(group));
         if (random.nextBoolean()) {
             workload.enableOperatorCommands();
         }
@@ -143,6 +144,13 @@ public final class FaultSimulation {
     /** Draws log-uniformly, so that every order of magnitude is equally likely. */
     private long drawDurationNs(Duration min, Duration max) {
         return (long) (min.toNanos() * StrictMath.pow((double) max.toNanos() / min.toNanos(), random.nextDouble()));
+    }
+
+    private void countEarlyCommit(int group) {
+        exchange.getCluster()
+                .findLeader(group)
+                .filter(leader -> leader.getReplica().getCounters().commitIndex() < exchange.getAppliedIndex(group))
+                .ifPresent(leader -> addCount("log entries committed first by a follower", 1));
     }
 
     private void countOutcomes() {
