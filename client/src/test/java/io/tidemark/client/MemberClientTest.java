@@ -134,6 +134,17 @@ class MemberClientTest {
     }
 
     @Test
+    void leaderThatHasMovedToAnotherAddressIsFound() throws Exception {
+        connectClient(group.createConfig());
+
+        ScriptedNode movedLeader = group.moveNode(leader);
+        movedLeader.becomeLeader(2);
+
+        assertThat(movedLeader.expectMessage(new OpenSessionDecoder()).clientId())
+                .isEqualTo(clientId);
+    }
+
+    @Test
     void timeoutIsAnUnknownOutcomeAndTheLateEventStillArrives() throws Exception {
         connectClient(group.createConfig().withRequestTimeout(Duration.ofSeconds(2)));
         var answer = placeAndExpectOrder(1);

@@ -14,7 +14,9 @@ final class ScriptedGroup implements AutoCloseable {
     final ScriptedNode firstLeader = new ScriptedNode(this::writeDirectory);
     final ScriptedNode secondLeader = new ScriptedNode(this::writeDirectory);
     final ScriptedNode thirdLeader = new ScriptedNode(this::writeDirectory);
-    private final List<ScriptedNode> nodes = List.of(firstLeader, secondLeader, thirdLeader);
+    
+    private final List<ScriptedNode> nodes =
+            new CopyOnWriteArrayList<>(List.of(firstLeader, secondLeader, thirdLeader));
 
     ScriptedGroup() throws IOException {
         firstLeader.becomeLeader(1);
@@ -22,6 +24,13 @@ final class ScriptedGroup implements AutoCloseable {
 
     ClientConfig createConfig() {
         return ClientConfig.create(nodes.stream().map(ScriptedNode::getEndpoint).toList(), List.of(ScriptedNode.TOKEN));
+    }
+
+    /** Closes {@code node}, and returns its replacement on another address. */
+    ScriptedNode moveNode(ScriptedNode node) throws IOException {
+        var replacement = new ScriptedNode(this::writeDirectory);
+        nodes.set(nodes.indexOf(node), replacement).close();
+        return replacement;
     }
 
     @Override

@@ -2,12 +2,15 @@ package io.tidemark.client.core;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.wire.DirectoryDecoder;
+import io.tidemark.protocol.wire.DirectoryRequestEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.FollowerBatchDecoder;
 import io.tidemark.protocol.wire.NodeStatusDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.Selector;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -36,6 +39,10 @@ final class LeaderTracker {
     private static final long MIN_RECONNECT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_RECONNECT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** Longer than a failover takes, because a directory is large. */
+    private static final long ADDRESS_REFRESH_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final int group;
     private final ClientConfig config;
     private final Selector selector;
     private final long expectedClusterId;
@@ -44,8 +51,10 @@ final class LeaderTracker {
     private @Nullable Replica leader;
     private long leaderTerm;
     private long highestTerm;
+    private long leaderSeenNs = System.nanoTime();
 
     LeaderTracker(int group, ClientConfig config, Directory directory, Selector selector, Listener listener) {
+        this.group = group;
         this.config = config;
         this.selector = selector;
         this.listener = listener;
@@ -85,6 +94,9 @@ final class LeaderTracker {
 
     /** Sends heartbeats and reconnects. Throws if a node has refused the client for a permanent reason. */
     void runTimers(long nowNs) throws SessionRefusedException {
+        if (leader != null) {
+            leaderSeenNs = nowNs;
+        }
         for (Replica replica : replicas) {
             replica.runTimers(nowNs);
         }
@@ -108,28 +120,55 @@ final class LeaderTracker {
         Stream.of(replicas).forEach(replica -> replica.connection.close());
     }
 
+    private void updateAddresses(List<Endpoint> endpoints) {
+        for (int index = 0; index < replicas.length; index++) {
+            if (!replicas[index].isLoggedOn() && !replicas[index].endpoint.equals(endpoints.get(index))) {
+                replicas[index].connection.close();
+                replicas[index] = new Replica(endpoints.get(index));
+            }
+        }
+    }
+
     private final class Replica implements NodeConnection.Listener {
+        final Endpoint endpoint;
         final NodeConnection connection;
+
+        /** A node reads its topology when it starts, so one directory request for each connection is enough. */
+        boolean mayHaveNewAddresses;
+
+        boolean hasLoggedOn;
         boolean isLeader;
         long term;
         long connectTimeNs;
         long reconnectDelayNs;
 
         Replica(Endpoint endpoint) {
+            this.endpoint = endpoint;
             connection = new NodeConnection(endpoint, this);
         }
 
         void runTimers(long nowNs) throws SessionRefusedException {
             if (connection.isOpen()) {
                 connection.runTimers(nowNs);
+                if (mayHaveNewAddresses && nowNs - leaderSeenNs > ADDRESS_REFRESH_DELAY_NS) {
+                    // The leader may be a replica that has moved to another host.
+                    mayHaveNewAddresses = false;
+                    connection.sendNow(Messages.encode(new DirectoryRequestEncoder(), request -> {}));
+                }
             } else if (connection.getFailure() instanceof SessionRefusedException refusal && refusal.isPermanent()) {
                 throw refusal;
             } else if (reconnectDelayNs == 0 || nowNs - connectTimeNs >= reconnectDelayNs) {
                 isLeader = false;
+                hasLoggedOn = false;
+                mayHaveNewAddresses = false;
                 connectTimeNs = nowNs;
                 reconnectDelayNs = Math.min(2 * reconnectDelayNs + MIN_RECONNECT_DELAY_NS, MAX_RECONNECT_DELAY_NS);
                 connection.open(config, selector, nowNs);
             }
+        }
+
+        boolean isLoggedOn() {
+            return hasLoggedOn && connection.isOpen();
         }
 
         @Override
@@ -139,6 +178,8 @@ final class LeaderTracker {
                         "the node belongs to cluster %016x, not %016x".formatted(clusterId, expectedClusterId));
             }
             reconnectDelayNs = 0;
+            hasLoggedOn = true;
+            mayHaveNewAddresses = true;
         }
 
         @Override
@@ -156,6 +197,10 @@ final class LeaderTracker {
         public void onMessage(UnsafeBuffer buffer, int offset, int length) throws IOException {
             if (Messages.getTemplateId(buffer, offset) == FollowerBatchDecoder.TEMPLATE_ID) {
                 listener.onFollowerBatch(buffer, offset, length);
+            } else if (Messages.getTemplateId(buffer, offset) == DirectoryDecoder.TEMPLATE_ID) {
+                var directory =
+                        new Directory(expectedClusterId, Messages.wrapDecoder(new DirectoryDecoder(), buffer, offset));
+                updateAddresses(directory.getReplicas(group));
             } else if (this == leader) {
                 listener.onLeaderMessage(buffer, offset, length);
             }
