@@ -14,7 +14,7 @@ final class ScriptedGroup implements AutoCloseable {
     final ScriptedNode firstLeader = new ScriptedNode(this::writeDirectory);
     final ScriptedNode secondLeader = new ScriptedNode(this::writeDirectory);
     final ScriptedNode thirdLeader = new ScriptedNode(this::writeDirectory);
-    
+
     private final List<ScriptedNode> nodes =
             new CopyOnWriteArrayList<>(List.of(firstLeader, secondLeader, thirdLeader));
 

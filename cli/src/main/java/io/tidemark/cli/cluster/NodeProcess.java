@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.SystemUtil;
@@ -18,6 +19,8 @@ import org.agrona.SystemUtil;
 /** The process of one node on this machine, with its pid file and its log file. */
 public final class NodeProcess {
     private static final int LOG_TAIL_LINE_COUNT = 5;
+    private static final long EXEC_POLL_INTERVAL_NS = 200_000;
+    private static final int MAX_EXEC_POLL_COUNT = 5_000;
 
     private final ClusterDirectory cluster;
     private final NodeConfig node;
@@ -75,7 +78,18 @@ public final class NodeProcess {
         builder.environment().put("CLASSPATH", getAbsoluteClassPath());
         Process process = builder.start();
         Files.writeString(getPidFile(), process.pid() + "\n");
+        awaitExec(process);
         return process;
+    }
+
+    /** A process has no command line while it changes its program, so {@link #findProcess} would miss it until then. */
+    private static void awaitExec(Process process) {
+        for (int pollCount = 0; pollCount < MAX_EXEC_POLL_COUNT && process.isAlive(); pollCount++) {
+            if (process.info().command().orElse("").endsWith("/java") && isRunning(process.toHandle())) {
+                return;
+            }
+            LockSupport.parkNanos(EXEC_POLL_INTERVAL_NS);
+        }
     }
 
     String readLogTail() throws IOException {
