@@ -36,6 +36,7 @@ export function startControlPanels() {
     event.preventDefault();
     const { scope, party } = event.target.elements;
     showConfirmation({ scope: scope.value, id: party.value.trim(), engaged: true });
+    party.value = '';
   });
   findElement('#kill-switches table').addEventListener('click', ({ target }) => {
     if (target.matches('button')) showConfirmation({ ...target.dataset, engaged: false });

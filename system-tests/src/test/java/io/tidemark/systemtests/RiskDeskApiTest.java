@@ -1,5 +1,6 @@
 package io.tidemark.systemtests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.NodeReport;
@@ -9,6 +10,7 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.api.ApiRouter;
@@ -18,6 +20,7 @@ import io.tidemark.server.config.Topology;
 import io.tidemark.server.http.Router;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -33,6 +36,7 @@ import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -146,6 +150,29 @@ class RiskDeskApiTest {
     }
 
     @Test
+    void stalledChangesDoNotDelayAKillSwitch() throws Exception {
+        var client = ApiTestClient.create(cluster, nodes.get(2), UserRole.OPERATOR);
+        Endpoint address = Endpoint.parse(client.node().httpAddress());
+        String path = "/api/v1/accounts";
+        String head = "POST " + path + " HTTP/1.1\r\nAuthorization: Bearer " + client.token()
+                + "\r\nContent-Length: 2\r\n\r\n";
+        List<Socket> stalledSockets = new ArrayList<>();
+        try {
+            TestCluster.waitUntil("changes are refused", () -> {
+                var socket = new Socket(address.host(), address.port());
+                stalledSockets.add(socket);
+                socket.getOutputStream().write(head.getBytes(UTF_8));
+                return client.sendRequest("POST", path, "{}").statusCode() == 429;
+            });
+            client.expectStatus(200, "PUT", "/kill-switches/group/G2400", "{'engaged':true}");
+            assertThat(client.readJson("/kill-switches").at("/rows/0/id").asString())
+                    .isEqualTo("G2400");
+        } finally {
+            CloseHelper.closeAll(stalledSockets);
+        }
+    }
+
+    @Test
     void longListsArePagedWithoutGapsOrDuplicates() throws Exception {
         int orderCount = 2_100;
         try (MemberClient client = MemberClient.connect(cluster.createMemberConfig("LARGE"), event -> {})) {
@@ -186,6 +213,10 @@ class RiskDeskApiTest {
         Path prices = Files.writeString(directory.resolve("prices.csv"), header + "X1;n/a;40;160\r\n");
         assertThat(cluster.runCommand("desk", "settle", 1, "--prices", prices).errorOutput())
                 .contains("prices.csv:3: settlement_price");
+
+        Files.writeString(prices, header + "X1;100;40;160\r\nTotal;100;40;160\r\n");
+        assertThat(cluster.runCommand("desk", "settle", 1, "--prices", prices).errorOutput())
+                .contains("unknown contract 'Total'");
 
         Files.writeString(prices, header + "X1;100,00;40;160\r\n;;;\r\n");
         cluster.runCommand("desk", "settle", 1, "--prices", prices).assertSuccess();

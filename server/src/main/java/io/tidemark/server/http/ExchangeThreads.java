@@ -16,6 +16,7 @@ import java.util.concurrent.Semaphore;
  */
 final class ExchangeThreads implements Executor {
     static final int MAX_UNAUTHENTICATED_COUNT = 64;
+    /** Exceeds the sum of the API's concurrency limits, so that a kill switch never waits for a permit. */
     private static final int MAX_RUNNING_HANDLER_COUNT = 64;
 
     private final Set<Thread> unauthenticatedThreads = new LinkedHashSet<>();
