@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.gateway.fix.FixAcceptor;
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.Effect;
@@ -9,7 +10,6 @@ import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers, encodes and counts account events. */
@@ -17,7 +17,7 @@ final class EventWriter {
     private static final int NO_CONTRACT = -1;
     private static final int EVENT_LENGTH = Messages.HEADER_LENGTH + AccountEventEncoder.BLOCK_LENGTH;
 
-    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[EVENT_LENGTH]);
+    private final HeapBuffer buffer = new HeapBuffer(new byte[EVENT_LENGTH]);
     private final AccountEventEncoder event = Messages.wrapEncoder(new AccountEventEncoder(), buffer, 0);
     private final Contracts contracts;
     private final GatewayCounters counters;

@@ -161,7 +161,7 @@ final class OrderTable {
     long loadOrders(long[] keys, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += peekByKey(keys[index]).loadFields();
+            sum += loadSlot(toSlot(keys[index]));
         }
         return sum;
     }
@@ -170,7 +170,7 @@ final class OrderTable {
     long loadFreeOrders(int count) {
         long sum = 0;
         for (int index = Math.max(0, freeSlots.size() - count); index < freeSlots.size(); index++) {
-            sum += getBySlot(freeSlots.getInt(index)).loadFields();
+            sum += loadSlot(freeSlots.getInt(index));
         }
         return sum;
     }
@@ -276,6 +276,10 @@ final class OrderTable {
             previous = getBySlot(previous.nextInBucket);
         }
         previous.nextInBucket = order.nextInBucket;
+    }
+
+    private long loadSlot(int slot) {
+        return getBySlot(slot).loadFields() + members[slot >>> CHUNK_BITS][slot & (CHUNK_LENGTH - 1)];
     }
 
     private void setMember(int slot, short member) {

@@ -1,12 +1,11 @@
 package io.tidemark.protocol;
 
 import io.tidemark.protocol.base.MessageSink;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Encodes one message at a time and sends it: {@code writer.send(group, writer.begin(encoder).field(value))}. */
 public final class MessageWriter {
-    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[1 << 16]);
+    private final HeapBuffer buffer = new HeapBuffer(new byte[1 << 16]);
     private final MessageSink sink;
 
     public MessageWriter(MessageSink sink) {

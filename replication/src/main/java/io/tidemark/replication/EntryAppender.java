@@ -1,11 +1,11 @@
 package io.tidemark.replication;
 
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.channel.ChannelTransport;
 import io.tidemark.replication.entry.PendingRecords;
 import io.tidemark.replication.log.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Decides when a leader appends an entry: for input, a read barrier or a deadline. Lives for one term. */
 final class EntryAppender {
@@ -18,7 +18,7 @@ final class EntryAppender {
     private final long minEntryIntervalNs;
     private final long startNs;
     private final PendingRecords records = new PendingRecords();
-    private final UnsafeBuffer entry = new UnsafeBuffer(new byte[ReplicatedLog.MAX_ENTRY_LENGTH]);
+    private final HeapBuffer entry = new HeapBuffer(new byte[ReplicatedLog.MAX_ENTRY_LENGTH]);
     private final Queue<PendingBarrier> barriers = new ArrayDeque<>();
     private long appendedCount;
     private long appliedCount;

@@ -6,6 +6,7 @@ import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.Outbox;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +15,6 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Measurement;
@@ -61,7 +61,7 @@ public class GatewayBenchmark {
     public Segment segment;
 
     private final Queue<Gateway> gateways = new ArrayDeque<>();
-    private final UnsafeBuffer outputRing = new UnsafeBuffer(new byte[2 * OUTPUT_RING_LENGTH]);
+    private final HeapBuffer outputRing = new HeapBuffer(new byte[2 * OUTPUT_RING_LENGTH]);
     private InputLog entries;
     private int startOffset;
     private int endOffset;

@@ -1,12 +1,12 @@
 package io.tidemark.benchmarks.check;
 
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.MessageFrames;
 import io.tidemark.replication.entry.ReplicatedState;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Inputs of one state machine, in order. A record is {@code [int source][int length][bytes]}. */
 final class InputLog {
@@ -20,8 +20,8 @@ final class InputLog {
     private static final int ENTRY_END = -4;
     private static final int RECORD_HEADER_LENGTH = 2 * Integer.BYTES;
 
-    private final UnsafeBuffer records;
-    private final UnsafeBuffer currentBatch = new UnsafeBuffer(new byte[0]);
+    private final HeapBuffer records;
+    private final HeapBuffer currentBatch = new HeapBuffer(new byte[0]);
     private int length;
     private int lastRecordOffset;
     private long newOrderTimeNs;
@@ -31,7 +31,7 @@ final class InputLog {
     }
 
     InputLog(byte[] bytes) {
-        records = new UnsafeBuffer(bytes);
+        records = new HeapBuffer(bytes);
         length = bytes.length;
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.protocol.net;
 
+import io.tidemark.protocol.HeapBuffer;
 import java.nio.ByteBuffer;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -16,7 +17,7 @@ final class ByteQueue {
     private static final int MAX_TRANSFER_LENGTH = 256 << 10;
 
     private ByteBuffer view = ByteBuffer.allocate(INITIAL_CAPACITY);
-    private final UnsafeBuffer buffer = new UnsafeBuffer(view.array());
+    private final HeapBuffer buffer = new HeapBuffer(view.array());
     private int head;
     private int tail;
 

@@ -1,11 +1,11 @@
 package io.tidemark.replication.channel;
 
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.base.Invariant;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** The retained suffix of a byte stream, contiguous in memory and addressed by stream position. */
 public final class ByteQueue {
@@ -14,7 +14,7 @@ public final class ByteQueue {
     private static final byte[] EMPTY = {};
 
     private byte[] bytes = EMPTY;
-    private final UnsafeBuffer buffer = new UnsafeBuffer(EMPTY);
+    private final HeapBuffer buffer = new HeapBuffer(EMPTY);
     private long firstBytePosition;
     private long startPosition;
     private long endPosition;

@@ -1,5 +1,6 @@
 package io.tidemark.server.events;
 
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.EventBatchEncoder;
 import java.util.Arrays;
@@ -11,8 +12,8 @@ final class EventBatchWriter {
     private static final int HEADER_LENGTH = Messages.HEADER_LENGTH + EventBatchEncoder.BLOCK_LENGTH;
     private static final int MAX_EVENT_COUNT = 512;
 
-    private final UnsafeBuffer buffer =
-            new UnsafeBuffer(new byte[HEADER_LENGTH + MAX_EVENT_COUNT * EventRing.EVENT_LENGTH]);
+    private final HeapBuffer buffer =
+            new HeapBuffer(new byte[HEADER_LENGTH + MAX_EVENT_COUNT * EventRing.EVENT_LENGTH]);
     private final EventBatchEncoder header = Messages.wrapEncoder(new EventBatchEncoder(), buffer, 0);
     private int length = HEADER_LENGTH;
 

@@ -1,9 +1,9 @@
 package io.tidemark.server.events;
 
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AccountEventDecoder;
-import java.nio.ByteBuffer;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -15,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class EventRing {
     public static final int EVENT_LENGTH = Messages.HEADER_LENGTH + AccountEventDecoder.BLOCK_LENGTH;
 
-    private final UnsafeBuffer events;
+    private final HeapBuffer events;
     private final int[] members;
     private long startPosition;
     private long endPosition;
@@ -23,7 +23,7 @@ public final class EventRing {
     /** Rounds {@code capacity} up to a power of two. */
     public EventRing(int capacity) {
         members = new int[BitUtil.findNextPositivePowerOfTwo(capacity)];
-        events = new UnsafeBuffer(ByteBuffer.allocateDirect(members.length * EVENT_LENGTH));
+        events = new HeapBuffer(new byte[members.length * EVENT_LENGTH]);
     }
 
     public void appendEvent(long position, int member, DirectBuffer buffer, int offset, int length) {

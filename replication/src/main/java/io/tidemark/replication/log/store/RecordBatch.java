@@ -2,13 +2,13 @@ package io.tidemark.replication.log.store;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A reusable buffer of consecutive log records, with a cursor. A record has the same bytes on disk and on the wire, so the
@@ -36,7 +36,7 @@ public final class RecordBatch {
 
     private final CRC32C checksum = new CRC32C();
     private byte[] bytes = new byte[1024];
-    private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+    private final HeapBuffer buffer = new HeapBuffer(bytes);
     private int length;
     private int recordOffset;
     private int nextRecordOffset;

@@ -1,0 +1,74 @@
+package io.tidemark.protocol;
+
+import static org.agrona.BufferUtil.NATIVE_BYTE_ORDER;
+
+import java.nio.ByteOrder;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A buffer that wraps only byte arrays, for the order path. The accessors that SBE calls check the same bounds as those
+ * of the superclass, in fewer instructions ({@code journal/gateway-speed.md}).
+ */
+public final class HeapBuffer extends UnsafeBuffer {
+    public HeapBuffer(byte[] bytes) {
+        super(bytes);
+    }
+
+    @Override
+    public long getLong(int index, ByteOrder order) {
+        long value = UnsafeApi.getLong(getArray(), toOffset(index, Long.BYTES));
+        return order == NATIVE_BYTE_ORDER ? value : Long.reverseBytes(value);
+    }
+
+    @Override
+    public void putLong(int index, long value, ByteOrder order) {
+        long nativeValue = order == NATIVE_BYTE_ORDER ? value : Long.reverseBytes(value);
+        UnsafeApi.putLong(getArray(), toOffset(index, Long.BYTES), nativeValue);
+    }
+
+    @Override
+    public int getInt(int index, ByteOrder order) {
+        int value = UnsafeApi.getInt(getArray(), toOffset(index, Integer.BYTES));
+        return order == NATIVE_BYTE_ORDER ? value : Integer.reverseBytes(value);
+    }
+
+    @Override
+    public void putInt(int index, int value, ByteOrder order) {
+        int nativeValue = order == NATIVE_BYTE_ORDER ? value : Integer.reverseBytes(value);
+        UnsafeApi.putInt(getArray(), toOffset(index, Integer.BYTES), nativeValue);
+    }
+
+    @Override
+    public short getShort(int index, ByteOrder order) {
+        short value = UnsafeApi.getShort(getArray(), toOffset(index, Short.BYTES));
+        return order == NATIVE_BYTE_ORDER ? value : Short.reverseBytes(value);
+    }
+
+    @Override
+    public void putShort(int index, short value, ByteOrder order) {
+        short nativeValue = order == NATIVE_BYTE_ORDER ? value : Short.reverseBytes(value);
+        UnsafeApi.putShort(getArray(), toOffset(index, Short.BYTES), nativeValue);
+    }
+
+    @Override
+    public byte getByte(int index) {
+        return UnsafeApi.getByte(getArray(), toOffset(index, Byte.BYTES));
+    }
+
+    @Override
+    public void putByte(int index, byte value) {
+        UnsafeApi.putByte(getArray(), toOffset(index, Byte.BYTES), value);
+    }
+
+    /** An access with a base that may be null may alias any memory, so the compiler would reload every field after it. */
+    private byte[] getArray() {
+        return Objects.requireNonNull(byteArray);
+    }
+
+    /** Unlike {@code checkFromIndexSize}, {@code checkIndex} is an intrinsic, and the compiler merges adjacent ones. */
+    private long toOffset(int index, int length) {
+        return addressOffset + Objects.checkIndex(index, capacity - length + 1);
+    }
+}
