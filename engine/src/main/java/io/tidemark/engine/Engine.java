@@ -14,6 +14,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GroupView;
@@ -60,6 +61,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     private final EngineListener listener;
     private final Holder holder;
     private final OrderTable orders;
+    private final OrderPrefetcher prefetcher;
     private final Reporter reporter;
     private final MarkPublisher marks;
     private final Matcher matcher;
@@ -90,6 +92,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         writer = new MessageWriter(outbox);
         holder = new Holder(layout.getEngineGroup(index), layout, opening, policy, outbox, this::onClaimResolved);
         orders = new OrderTable(layout.gatewayCount());
+        prefetcher = new OrderPrefetcher(orders);
         reporter = new Reporter(layout, writer);
         marks = new MarkPublisher(layout, exchange.referenceData().getContractCount(), outbox, writer);
         matcher = new Matcher(index, exchange.referenceData(), orders, holder, reporter, marks);
@@ -146,6 +149,13 @@ public final class Engine implements StateMachine, GroupView.EngineView {
             case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
             default -> onChangeMessage(sourceGroup, buffer, offset);
         }
+    }
+
+    @Override
+    public int prefetchMessages(int sourceGroup, DirectBuffer frames, int startOffset, int endOffset) {
+        return layout.getRole(sourceGroup) == Role.GATEWAY
+                ? prefetcher.prefetchOrders(sourceGroup, frames, startOffset, endOffset)
+                : endOffset;
     }
 
     @Override

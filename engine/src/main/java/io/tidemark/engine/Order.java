@@ -39,6 +39,10 @@ final class Order {
     @Nullable
     Order next;
 
+    /** Owned by {@link OrderTable}. */
+    @Nullable
+    Order nextInBucket;
+
     int getOpenQuantity() {
         return quantity - filledQuantity;
     }

@@ -1,54 +1,113 @@
 package io.tidemark.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.protocol.base.Invariant;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The live orders, by gateway and order key. It reuses the objects of ended orders. */
+/**
+ * The live orders, by gateway and order key. It reuses the objects of ended orders. A gateway's live keys differ in their
+ * low bits, so those select the bucket without a hash function.
+ */
 final class OrderTable {
-    private final List<Long2ObjectHashMap<Order>> ordersByGateway;
-    private final Deque<Order> unusedOrders = new ArrayDeque<>();
+    private static final int INITIAL_BUCKET_COUNT = 1 << 10;
+    private static final int BUCKET_GROWTH_FACTOR = 4;
+
+    private final @Nullable Order[][] bucketsByGateway;
+    private final int[] orderCountsByGateway;
+    private final List<Order> unusedOrders = new ArrayList<>();
 
     OrderTable(int gatewayCount) {
-        ordersByGateway = Stream.generate(Long2ObjectHashMap<Order>::new)
-                .limit(gatewayCount)
-                .toList();
+        bucketsByGateway = new Order[gatewayCount][INITIAL_BUCKET_COUNT];
+        orderCountsByGateway = new int[gatewayCount];
     }
 
     /** Returns an order whose other fields the caller sets. */
     Order addOrder(int gateway, long key) {
-        Order order = unusedOrders.isEmpty() ? new Order() : unusedOrders.pop();
+        Invariant.check(findOrder(gateway, key) == null, "orderKey is not in use", gateway, key);
+        if (++orderCountsByGateway[gateway] > bucketsByGateway[gateway].length / 2) {
+            growBuckets(gateway);
+        }
+        Order order = unusedOrders.isEmpty() ? new Order() : unusedOrders.remove(unusedOrders.size() - 1);
         order.gateway = gateway;
         order.key = key;
-        Invariant.check(ordersByGateway.get(gateway).put(key, order) == null, "orderKey is not in use", gateway, key);
+        linkToBucket(order);
         return order;
     }
 
     @Nullable
     Order findOrder(int gateway, long key) {
-        return ordersByGateway.get(gateway).get(key);
+        Order order = getFirstInBucket(gateway, key);
+        while (order != null && order.key != key) {
+            order = order.nextInBucket;
+        }
+        return order;
+    }
+
+    @Nullable
+    Order getFirstInBucket(int gateway, long key) {
+        return bucketsByGateway[gateway][toBucket(gateway, key)];
+    }
+
+    /** Returns the object that {@link #addOrder} will use after {@code depth} others, or null if it will create one. */
+    @Nullable
+    Order peekUnusedOrder(int depth) {
+        return depth < unusedOrders.size() ? unusedOrders.get(unusedOrders.size() - 1 - depth) : null;
     }
 
     void removeOrder(Order order) {
-        ordersByGateway.get(order.gateway).remove(order.key);
-        unusedOrders.push(order);
+        Order previous = requireNonNull(getFirstInBucket(order.gateway, order.key));
+        if (previous == order) {
+            bucketsByGateway[order.gateway][toBucket(order.gateway, order.key)] = order.nextInBucket;
+        } else {
+            while (previous.nextInBucket != order) {
+                previous = requireNonNull(previous.nextInBucket);
+            }
+            previous.nextInBucket = order.nextInBucket;
+        }
+        orderCountsByGateway[order.gateway]--;
+        unusedOrders.add(order);
     }
 
     /** Returns the orders that pass {@code filter} by gateway and key, which does not depend on the table's history. */
     List<Order> selectOrders(Predicate<Order> filter) {
-        return ordersByGateway.stream()
-                .flatMap(orders ->
-                        orders.values().stream().filter(filter).sorted(Comparator.comparingLong(order -> order.key)))
+        return IntStream.range(0, bucketsByGateway.length)
+                .mapToObj(this::listOrders)
+                .flatMap(orders -> orders.stream().filter(filter).sorted(Comparator.comparingLong(order -> order.key)))
                 .toList();
     }
 
     int getOrderCount() {
-        return ordersByGateway.stream().mapToInt(Long2ObjectHashMap::size).sum();
+        return IntStream.of(orderCountsByGateway).sum();
+    }
+
+    private List<Order> listOrders(int gateway) {
+        List<Order> orders = new ArrayList<>(orderCountsByGateway[gateway]);
+        for (Order first : bucketsByGateway[gateway]) {
+            for (Order order = first; order != null; order = order.nextInBucket) {
+                orders.add(order);
+            }
+        }
+        return orders;
+    }
+
+    private void growBuckets(int gateway) {
+        List<Order> orders = listOrders(gateway);
+        bucketsByGateway[gateway] = new Order[bucketsByGateway[gateway].length * BUCKET_GROWTH_FACTOR];
+        orders.forEach(this::linkToBucket);
+    }
+
+    private void linkToBucket(Order order) {
+        order.nextInBucket = getFirstInBucket(order.gateway, order.key);
+        bucketsByGateway[order.gateway][toBucket(order.gateway, order.key)] = order;
+    }
+
+    private int toBucket(int gateway, long key) {
+        return (int) key & (bucketsByGateway[gateway].length - 1);
     }
 }

@@ -44,8 +44,6 @@ public final class Holder {
     /** Keeps the sum of all queued claims within a {@code long}. */
     private static final long MAX_QUEUED_CLAIM = 1L << 44;
 
-    private static final int INITIAL_TABLE_CAPACITY = 1 << 12;
-
     private final int group;
     private final GroupLayout layout;
     private final OpeningAllocation opening;
@@ -57,9 +55,9 @@ public final class Holder {
     private final AllocationDecoder allocationDecoder = new AllocationDecoder();
     private final DenialDecoder denialDecoder = new DenialDecoder();
 
-    private final Long2ObjectHashMap<Slice> slicesByResource =
-            new Long2ObjectHashMap<>(INITIAL_TABLE_CAPACITY, Hashing.DEFAULT_LOAD_FACTOR);
-    private final List<Slice> slices = new ArrayList<>();
+    private Long2ObjectHashMap<Slice> slicesByResource = new Long2ObjectHashMap<>();
+    private final ArrayList<Slice> slices = new ArrayList<>();
+    private final Queue<Slice> unusedSlices = new ArrayDeque<>();
     private final Queue<Slice> dirtySlices = new ArrayDeque<>();
     private final ParkedClaims parkedClaims = new ParkedClaims();
     private final RefillTime refillTime = new RefillTime();
@@ -83,6 +81,16 @@ public final class Holder {
         this.policy = policy;
         this.listener = listener;
         this.writer = new MessageWriter(sink);
+    }
+
+    /** Allocates {@code count} slices in advance, so that the first use of that many resources allocates nothing. */
+    public void reserveSlices(int count) {
+        Invariant.check(slices.isEmpty(), "slices are reserved before their first use");
+        slicesByResource = new Long2ObjectHashMap<>(2 * count, Hashing.DEFAULT_LOAD_FACTOR);
+        slices.ensureCapacity(count);
+        while (unusedSlices.size() < count) {
+            unusedSlices.add(new Slice());
+        }
     }
 
     public void beginEntry(long nowNs) {
@@ -446,7 +454,8 @@ public final class Holder {
     }
 
     private Slice createSlice(long resource) {
-        Slice slice = new Slice(resource);
+        Slice slice = unusedSlices.isEmpty() ? new Slice() : unusedSlices.remove();
+        slice.resource = resource;
         slice.idle = getOpeningAmount(resource);
         slice.allowance = policy.getAllowance(slice.idle, 0);
         slice.refillCeiling = slice.idle - slice.idle / 8;

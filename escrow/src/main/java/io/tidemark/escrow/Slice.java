@@ -27,7 +27,8 @@ public final class Slice {
 
     long demandWindow;
 
-    final long resource;
+    /** Set once, at the first use. */
+    long resource;
 
     /** Credit that has left {@link #idle} and goes back to the ledger at the end of the entry. */
     long returning;
@@ -56,9 +57,7 @@ public final class Slice {
     boolean isReturnDue;
     boolean isDirty;
 
-    Slice(long resource) {
-        this.resource = resource;
-    }
+    Slice() {}
 
     public long getResource() {
         return resource;
@@ -143,7 +142,8 @@ public final class Slice {
     }
 
     static Slice readSnapshot(DataInput input) throws IOException {
-        Slice slice = new Slice(input.readLong());
+        Slice slice = new Slice();
+        slice.resource = input.readLong();
         slice.idle = input.readLong();
         slice.refillCeiling = input.readLong();
         slice.allowance = input.readLong();

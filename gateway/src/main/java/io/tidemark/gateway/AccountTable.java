@@ -64,6 +64,12 @@ final class AccountTable {
         return members.values();
     }
 
+    /** Returns the number of funds and position limits that the accounts can use. */
+    long countResources() {
+        return members.size()
+                + 2L * settings.getReferenceData().getProductCount() * (members.size() + limitsByGroup.size());
+    }
+
     /** Adds the accounts that are new in the settings, and copies the state of the kill switches. */
     void applySettings() {
         ReferenceData referenceData = settings.getReferenceData();

@@ -60,6 +60,9 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway implements StateMachine {
     private static final int SNAPSHOT_VERSION = 1;
 
+    /** About 5 MB. A gateway at full size uses a third of them in 25 s of peak traffic. */
+    private static final int MAX_RESERVED_SLICE_COUNT = 1 << 15;
+
     private final GroupLayout layout;
     private final MessageWriter writer;
     private final ExchangeSettings settings;
@@ -104,6 +107,7 @@ public final class Gateway implements StateMachine {
         holder = new Holder(index, layout, opening, policy, outbox, this::onClaimResolved);
         leases = new Leases(layout, outbox, writer);
         accounts = new AccountTable(index, layout, settings, holder);
+        holder.reserveSlices((int) Math.min(accounts.countResources(), MAX_RESERVED_SLICE_COUNT));
         contracts = new Contracts(settings);
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
@@ -212,7 +216,7 @@ public final class Gateway implements StateMachine {
     }
 
     @Override
-    public int prefetchMessages(DirectBuffer frames, int startOffset, int endOffset) {
+    public int prefetchMessages(int sourceGroup, DirectBuffer frames, int startOffset, int endOffset) {
         return prefetcher.prefetchReports(frames, startOffset, endOffset);
     }
 

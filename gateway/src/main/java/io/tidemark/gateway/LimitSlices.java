@@ -8,6 +8,7 @@ import io.tidemark.margin.LimitScope;
 /** Caches the position limit slices of one member or account group, so that the order path needs no hash lookup. */
 final class LimitSlices {
     private static final Slice[] NO_SLICES = {};
+    private static final int MAX_EAGER_PRODUCT_COUNT = 128;
 
     /** The ledger shard that lends these slices. */
     final int shard;
@@ -17,8 +18,8 @@ final class LimitSlices {
     private final int owner;
     private final int productCount;
 
-    /** By product and side. Allocated on first use, because most groups never trade on a given day. */
-    private Slice[] slices = NO_SLICES;
+    /** By product and side. With many products it is allocated on first use. */
+    private Slice[] slices;
 
     LimitSlices(Holder holder, LimitScope scope, int owner, int shard, int productCount) {
         this.holder = holder;
@@ -26,6 +27,7 @@ final class LimitSlices {
         this.owner = owner;
         this.shard = shard;
         this.productCount = productCount;
+        slices = productCount <= MAX_EAGER_PRODUCT_COUNT ? new Slice[2 * productCount] : NO_SLICES;
     }
 
     /** For {@link Prefetcher}: reads the slice if it is cached here, and returns a meaningless value. */

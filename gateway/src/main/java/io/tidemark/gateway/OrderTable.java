@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.BitUtil;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,7 @@ final class OrderTable {
     static final int MAX_ORDER_COUNT = (1 << SLOT_BITS) - 1;
     private static final int MAX_ORDERS_PER_FREE_SLOT = 7;
 
-    private static final int CHUNK_BITS = 10;
-    private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
+    private static final int CHUNK_LENGTH = 1 << 10;
     /** The hash table starts small enough for the processor's cache, and grows in few steps. */
     private static final int INITIAL_BUCKET_COUNT = 1 << 14;
 
@@ -41,16 +41,15 @@ final class OrderTable {
     private static final int MAX_INITIAL_ORDER_COUNT = 1 << 16;
 
     private final AccountTable accounts;
-    private final Order[][] chunks = new Order[1 << (SLOT_BITS - CHUNK_BITS)][];
-
-    /** By chunk and slot: the order's member, or {@link #NO_MEMBER}. */
-    private final short[][] members = new short[chunks.length][];
+    // By slot.
+    private Order[] orders = {};
+    private short[] members = {};
 
     private int[] buckets = new int[INITIAL_BUCKET_COUNT];
     /** A stack, because the slot that was freed last is the most likely to be in the cache. */
     private final IntArrayList freeSlots = new IntArrayList();
 
-    private int chunkCount;
+    private int allocatedSlotCount;
     private int highestUsedSlot;
 
     private int orderCount;
@@ -116,7 +115,7 @@ final class OrderTable {
     void remove(Order order, MemberState member) {
         int slot = toSlot(order.key);
         unlinkFromBucket(order, slot);
-        setMember(slot, NO_MEMBER);
+        members[slot] = NO_MEMBER;
         order.key = 0;
         freeSlots.pushInt(slot);
         member.orderCount--;
@@ -139,45 +138,37 @@ final class OrderTable {
         return hash & (buckets.length - 1);
     }
 
-    /** For {@link Prefetcher}: reads the buckets, and returns a meaningless sum. */
-    long loadBuckets(int[] bucketIndexes, int count) {
+    /** For {@link Prefetcher}: replaces each bucket index with the slot of that bucket's first order. */
+    void loadBuckets(int[] indexes, int count) {
+        for (int index = 0; index < count; index++) {
+            indexes[index] = buckets[indexes[index]];
+        }
+    }
+
+    /** For {@link Prefetcher}: lists the free slots that {@code maxCount} new orders will take, and returns their number. */
+    int peekFreeSlots(int[] slots, int maxCount) {
+        int count = Math.min(maxCount, freeSlots.size());
+        for (int index = 0; index < count; index++) {
+            slots[index] = freeSlots.getInt(freeSlots.size() - 1 - index);
+        }
+        return count;
+    }
+
+    /** For {@link Prefetcher}: reads the orders, and returns a meaningless sum. No loop has two dependent misses. */
+    long loadOrders(int[] slots, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += buckets[bucketIndexes[index]];
+            sum += members[slots[index]] + (orders[slots[index]] == null ? 1 : 0);
         }
-        return sum;
-    }
-
-    /** For {@link Prefetcher}: reads the first order in each bucket. */
-    long loadFirstOrders(int[] bucketIndexes, int count) {
-        long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += getBySlot(buckets[bucketIndexes[index]]).loadFields();
+            sum += orders[slots[index]].loadFields();
         }
         return sum;
     }
 
-    /** For {@link Prefetcher}: reads the orders that have or had these keys. */
-    long loadOrders(long[] keys, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += loadSlot(toSlot(keys[index]));
-        }
-        return sum;
-    }
-
-    /** For {@link Prefetcher}: reads the free orders that the next {@code count} calls of {@link #add} will take. */
-    long loadFreeOrders(int count) {
-        long sum = 0;
-        for (int index = Math.max(0, freeSlots.size() - count); index < freeSlots.size(); index++) {
-            sum += loadSlot(freeSlots.getInt(index));
-        }
-        return sum;
-    }
-
-    /** Like {@link #getByKey}, but the order may have ended. */
-    Order peekByKey(long key) {
-        return getBySlot(toSlot(key));
+    /** Returns the order in {@code slot}, which may be free. */
+    Order getBySlot(int slot) {
+        return orders[slot];
     }
 
     /** Includes the free list, because it decides the keys of later orders. */
@@ -214,16 +205,13 @@ final class OrderTable {
     }
 
     private List<Order> scanMembers(int firstMember, int lastMember) {
-        List<Order> orders = new ArrayList<>();
-        for (int chunk = 0; chunk <= highestUsedSlot >>> CHUNK_BITS; chunk++) {
-            short[] chunkMembers = members[chunk];
-            for (int index = 0; index < CHUNK_LENGTH; index++) {
-                if (chunkMembers[index] >= firstMember && chunkMembers[index] <= lastMember) {
-                    orders.add(chunks[chunk][index]);
-                }
+        List<Order> selection = new ArrayList<>();
+        for (int slot = 0; slot <= highestUsedSlot; slot++) {
+            if (members[slot] >= firstMember && members[slot] <= lastMember) {
+                selection.add(orders[slot]);
             }
         }
-        return orders;
+        return selection;
     }
 
     private int takeSlot() {
@@ -235,13 +223,15 @@ final class OrderTable {
     }
 
     private void allocateChunks(int lastSlot) {
-        while (chunkCount <= lastSlot >>> CHUNK_BITS) {
-            Order[] chunk = new Order[CHUNK_LENGTH];
-            Arrays.setAll(chunk, index -> new Order());
-            chunks[chunkCount] = chunk;
-            members[chunkCount] = new short[CHUNK_LENGTH];
-            Arrays.fill(members[chunkCount++], NO_MEMBER);
-            freeSlots.ensureCapacity(chunkCount * CHUNK_LENGTH);
+        if (lastSlot >= orders.length) {
+            int capacity = Math.max(CHUNK_LENGTH, BitUtil.findNextPositivePowerOfTwo(lastSlot + 1));
+            orders = Arrays.copyOf(orders, capacity);
+            members = Arrays.copyOf(members, capacity);
+            freeSlots.ensureCapacity(capacity);
+        }
+        for (; allocatedSlotCount < BitUtil.align(lastSlot + 1, CHUNK_LENGTH); allocatedSlotCount++) {
+            orders[allocatedSlotCount] = new Order();
+            members[allocatedSlotCount] = NO_MEMBER;
         }
     }
 
@@ -254,7 +244,7 @@ final class OrderTable {
 
     private void link(Order order, MemberState member) {
         linkToBucket(order);
-        setMember(toSlot(order.key), (short) member.index);
+        members[toSlot(order.key)] = (short) member.index;
         member.orderCount++;
         orderCount++;
     }
@@ -278,19 +268,7 @@ final class OrderTable {
         previous.nextInBucket = order.nextInBucket;
     }
 
-    private long loadSlot(int slot) {
-        return getBySlot(slot).loadFields() + members[slot >>> CHUNK_BITS][slot & (CHUNK_LENGTH - 1)];
-    }
-
-    private void setMember(int slot, short member) {
-        members[slot >>> CHUNK_BITS][slot & (CHUNK_LENGTH - 1)] = member;
-    }
-
-    private Order getBySlot(int slot) {
-        return chunks[slot >>> CHUNK_BITS][slot & (CHUNK_LENGTH - 1)];
-    }
-
-    private static int toSlot(long key) {
+    static int toSlot(long key) {
         return (int) key & MAX_ORDER_COUNT;
     }
 }

@@ -21,6 +21,7 @@ import org.agrona.DirectBuffer;
  */
 final class Prefetcher {
     private static final int WINDOW_LENGTH = 64;
+    private static final long NO_KEY = 0;
     private static final int NO_SLICE = Integer.MAX_VALUE;
 
     private final AccountTable accounts;
@@ -34,16 +35,16 @@ final class Prefetcher {
     private final OrderFilledDecoder filled = new OrderFilledDecoder();
     private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
 
-    // By order of the current window.
-    private final long[] orderKeys = new long[WINDOW_LENGTH];
-    private final int[] accountIndexes = new int[WINDOW_LENGTH];
-    private final int[] sliceIndexes = new int[WINDOW_LENGTH];
-    private final int[] buckets = new int[WINDOW_LENGTH];
-    private int orderCount;
-
+    // The current window. Each list of buckets becomes a list of slots when it is loaded.
+    private final int[] reportedSlots = new int[WINDOW_LENGTH];
+    private final int[] freeSlots = new int[WINDOW_LENGTH];
+    private final int[] newOrderBuckets = new int[WINDOW_LENGTH];
+    private int newOrderCount;
     private final int[] liveOrderBuckets = new int[WINDOW_LENGTH];
     private int liveOrderCount;
-
+    private final int[] accountIndexes = new int[WINDOW_LENGTH];
+    private final int[] sliceIndexes = new int[WINDOW_LENGTH];
+    private int orderCount;
     private final long[] positionKeys = new long[WINDOW_LENGTH];
     private int positionCount;
 
@@ -77,24 +78,19 @@ final class Prefetcher {
 
     /** Like {@link #prefetchRequests}, for the frames of a channel. */
     int prefetchReports(DirectBuffer frames, int startOffset, int endOffset) {
-        int keyCount = 0;
+        int reportCount = 0;
         int frameOffset = startOffset;
-        while (keyCount < WINDOW_LENGTH && frameOffset < endOffset) {
+        while (reportCount < WINDOW_LENGTH && frameOffset < endOffset) {
             int offset = frameOffset + MessageFrames.HEADER_LENGTH;
-            switch (Messages.getTemplateId(frames, offset)) {
-                case OrderRemovedDecoder.TEMPLATE_ID ->
-                    orderKeys[keyCount++] = wrapDecoder(removed, frames, offset).orderKey();
-                case OrderFilledDecoder.TEMPLATE_ID ->
-                    orderKeys[keyCount++] = wrapDecoder(filled, frames, offset).orderKey();
-                case OrderAmendedDecoder.TEMPLATE_ID ->
-                    orderKeys[keyCount++] = wrapDecoder(amended, frames, offset).orderKey();
-                default -> {}
+            long key = readOrderKey(frames, offset);
+            if (key != NO_KEY) {
+                reportedSlots[reportCount++] = OrderTable.toSlot(key);
             }
             frameOffset = offset + MessageFrames.getMessageLength(frames, frameOffset);
         }
-        loadedValues += orders.loadOrders(orderKeys, keyCount);
-        for (int index = 0; index < keyCount; index++) {
-            Order order = orders.peekByKey(orderKeys[index]);
+        loadedValues += orders.loadOrders(reportedSlots, reportCount);
+        for (int index = 0; index < reportCount; index++) {
+            Order order = orders.getBySlot(reportedSlots[index]);
             addLiveOrder(order.account, order.orderId, getSliceIndex(order.contract, order.isLongSide()));
             addPosition(Positions.toKey(order.account, order.contract, order.isLongSide()), !order.isOpening);
         }
@@ -102,23 +98,35 @@ final class Prefetcher {
         return frameOffset;
     }
 
+    private long readOrderKey(DirectBuffer buffer, int offset) {
+        return switch (Messages.getTemplateId(buffer, offset)) {
+            case OrderRemovedDecoder.TEMPLATE_ID ->
+                wrapDecoder(removed, buffer, offset).orderKey();
+            case OrderFilledDecoder.TEMPLATE_ID ->
+                wrapDecoder(filled, buffer, offset).orderKey();
+            case OrderAmendedDecoder.TEMPLATE_ID ->
+                wrapDecoder(amended, buffer, offset).orderKey();
+            default -> NO_KEY;
+        };
+    }
+
     private void addNewOrder(NewOrderDecoder order) {
         int account = order.account();
         int contract = order.contract();
         boolean isBuy = order.sideRaw() == Side.BUY.value();
-        addOrder(account, order.orderId(), contracts.isKnown(contract) ? getSliceIndex(contract, isBuy) : NO_SLICE);
+        newOrderBuckets[newOrderCount++] = orders.toBucket(account, order.orderId());
+        addOrder(account, contracts.isKnown(contract) ? getSliceIndex(contract, isBuy) : NO_SLICE);
         addPosition(Positions.toKey(account, contract, !isBuy), order.effectRaw() != Effect.OPEN.value());
     }
 
     private void addLiveOrder(int account, long orderId, int sliceIndex) {
-        addOrder(account, orderId, sliceIndex);
-        liveOrderBuckets[liveOrderCount++] = buckets[orderCount - 1];
+        liveOrderBuckets[liveOrderCount++] = orders.toBucket(account, orderId);
+        addOrder(account, sliceIndex);
     }
 
-    private void addOrder(int account, long orderId, int sliceIndex) {
+    private void addOrder(int account, int sliceIndex) {
         accountIndexes[orderCount] = account;
-        sliceIndexes[orderCount] = sliceIndex;
-        buckets[orderCount++] = orders.toBucket(account, orderId);
+        sliceIndexes[orderCount++] = sliceIndex;
     }
 
     private void addPosition(long key, boolean isNeeded) {
@@ -131,12 +139,14 @@ final class Prefetcher {
     }
 
     private void loadWindow() {
-        loadedValues += orders.loadBuckets(buckets, orderCount)
-                + orders.loadFreeOrders(orderCount - liveOrderCount)
-                + orders.loadFirstOrders(liveOrderBuckets, liveOrderCount)
+        orders.loadBuckets(newOrderBuckets, newOrderCount);
+        orders.loadBuckets(liveOrderBuckets, liveOrderCount);
+        loadedValues += orders.loadOrders(liveOrderBuckets, liveOrderCount)
+                + orders.loadOrders(freeSlots, orders.peekFreeSlots(freeSlots, newOrderCount))
                 + positions.loadLots(positionKeys, positionCount)
                 + loadAccountsAndSlices();
         orderCount = 0;
+        newOrderCount = 0;
         liveOrderCount = 0;
         positionCount = 0;
     }

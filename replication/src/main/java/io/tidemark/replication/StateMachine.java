@@ -38,7 +38,7 @@ public interface StateMachine {
      * @param frames holds {@link io.tidemark.replication.channel.MessageFrames} between the two offsets
      * @return the offset of the frame at which to call again, which exceeds {@code startOffset}
      */
-    default int prefetchMessages(DirectBuffer frames, int startOffset, int endOffset) {
+    default int prefetchMessages(int sourceGroup, DirectBuffer frames, int startOffset, int endOffset) {
         return endOffset;
     }
 

@@ -59,6 +59,7 @@ public final class CheckCommand implements Callable<Integer> {
                             .jvmArgs(
                                     "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                                     "-XX:+UseSerialGC",
+                                    "-XX:+UseTransparentHugePages",
                                     "-Xms3g",
                                     "-Xmx3g",
                                     "-XX:+AlwaysPreTouch")

@@ -113,7 +113,7 @@ public final class ReplicatedState<S extends StateMachine> {
         int prefetchedOffset = startOffset;
         while (frameOffset < endOffset) {
             if (frameOffset == prefetchedOffset) {
-                prefetchedOffset = stateMachine.prefetchMessages(buffer, frameOffset, endOffset);
+                prefetchedOffset = stateMachine.prefetchMessages(sourceGroup, buffer, frameOffset, endOffset);
             }
             int length = MessageFrames.getMessageLength(buffer, frameOffset);
             stateMachine.onMessage(sourceGroup, buffer, frameOffset + MessageFrames.HEADER_LENGTH, length);
