@@ -1,15 +1,30 @@
 package io.tidemark.benchmarks.fix;
 
-import io.tidemark.cli.ReplaySchedule;
+import io.tidemark.benchmarks.load.LoadOptions;
+import io.tidemark.benchmarks.load.LoadRun;
+import io.tidemark.cli.WorkloadArguments;
 import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.fix.FixTarget;
+import io.tidemark.cli.warmup.WarmUp;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.workload.generate.Workload;
+import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.replay.LatencyDistribution;
+import io.tidemark.workload.replay.LatencyKind;
 import io.tidemark.workload.replay.Replay;
 import io.tidemark.workload.replay.ReplayOptions;
 import io.tidemark.workload.replay.ReplayReport;
+import io.tidemark.workload.tape.Action;
 import io.tidemark.workload.tape.Tape;
-import io.tidemark.workload.tape.TapeReader;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.IntPredicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -17,29 +32,102 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The counterpart of {@code tidemark replay} for FIX: the same open-loop generator and the same report. */
+/** Times FIX with the open-loop generator of the binary protocol, and its effect on the binary clients of its gateways. */
 @Command(
         name = "fix",
-        description = "Play the orders of a tape against a running cluster over FIX, and print the report.")
+        description = "Play a generated workload over FIX on a new local cluster, and print its latency.")
 public final class FixCommand implements Callable<Integer> {
+    private static final Set<Action> ORDER_ACTIONS = Set.of(Action.NEW, Action.CANCEL, Action.REPLACE);
+    private static final Duration GENERATOR_WARM_UP_CPU_TIME = Duration.ofSeconds(15);
+
+    /** Lets both generators connect and warm up before their common start. */
+    private static final Duration START_DELAY = Duration.ofSeconds(10);
+
+    enum Protocol {
+        FIX,
+        BINARY
+    }
+
     @Spec
     CommandSpec spec;
 
-    @Option(names = "--data", required = true, paramLabel = "DIR", description = "The cluster's directory.")
-    Path dataDirectory;
-
-    @Option(names = "--tape", required = true, paramLabel = "FILE", description = "The tape.")
-    Path tapeFile;
+    @Mixin
+    WorkloadArguments workloadArguments = new WorkloadArguments();
 
     @Mixin
-    ReplaySchedule schedule;
+    LoadOptions options = new LoadOptions();
+
+    @Option(names = "--protocol", paramLabel = "NAME", description = "fix, or binary for a control run.")
+    Protocol protocol = Protocol.FIX;
+
+    @Option(
+            names = "--mixed",
+            description =
+                    "Keep every second member, the market maker included, on the binary protocol, and time those too.")
+    boolean isMixed;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
-        ReplayOptions options = schedule.createOptions();
-        Tape tape = TapeReader.read(tapeFile);
-        ReplayReport report = Replay.playTape(tape, new FixTarget(ClusterDirectory.open(dataDirectory), tape), options);
-        spec.commandLine().getOut().println(report.formatJson(options.partitionCount() > 1));
-        return report.getCount(ReplayReport.Count.UNANSWERED) == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        Workload workload =
+                WorkloadGenerator.generate(workloadArguments.createBuilder().build());
+        IntPredicate staysBinary = member -> isMixed && member % 2 == 0;
+        Tape selectedTape = selectOrders(workload, staysBinary.negate());
+        Tape otherTape = selectOrders(workload, staysBinary);
+        try (LoadRun run = LoadRun.startCluster(workload, options)) {
+            ClusterDirectory cluster = run.getCluster();
+            WarmUp.tradeOverFix(cluster.path().resolve("generator.warm-up"), GENERATOR_WARM_UP_CPU_TIME);
+            ReplayOptions schedule =
+                    options.createReplayOptions().withStartTime(Instant.now().plus(START_DELAY));
+            var otherReplay = new FutureTask<>(() -> playTape(cluster, Protocol.BINARY, otherTape, schedule));
+            if (isMixed) {
+                new Thread(otherReplay, "other-members").start();
+            }
+            boolean isComplete = printReport(protocol.name(), playTape(cluster, protocol, selectedTape, schedule));
+            if (isMixed) {
+                isComplete &= printReport("other members", otherReplay.get());
+            }
+            return isComplete ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+
+    /** Returns whether every request was answered. */
+    private boolean printReport(String label, ReplayReport report) {
+        LatencyDistribution accept = report.getLatency(LatencyKind.ACCEPT);
+        long unansweredCount = report.getCount(ReplayReport.Count.UNANSWERED);
+        spec.commandLine()
+                .getOut()
+                .printf(
+                        Locale.ROOT,
+                        "%s: rate=%.0f p50=%.2f p99=%.2f p999=%.1f max=%.0f rejects=%d unanswered=%d%n",
+                        label,
+                        report.getOrdersPerSecond(),
+                        accept.getPercentileUs(50) / 1e3,
+                        accept.getPercentileUs(99) / 1e3,
+                        accept.getPercentileUs(99.9) / 1e3,
+                        accept.getPercentileUs(100) / 1e3,
+                        report.getLatency(LatencyKind.REJECT).getCount(),
+                        unansweredCount);
+        return unansweredCount == 0;
+    }
+
+    private static ReplayReport playTape(ClusterDirectory cluster, Protocol protocol, Tape tape, ReplayOptions schedule)
+            throws IOException, InterruptedException {
+        return switch (protocol) {
+            case FIX -> Replay.playTape(tape, new FixTarget(cluster, tape), schedule);
+            case BINARY -> cluster.connectReplay().playTape(tape, schedule, null, (second, answeredCount) -> {});
+        };
+    }
+
+    private static Tape selectOrders(Workload workload, IntPredicate memberFilter) {
+        ReferenceData referenceData = workload.exchange().referenceData();
+        Tape tape = workload.tape();
+        Tape selection = Tape.withNamesOf(referenceData);
+        for (int row = 0; row < tape.getRowCount(); row++) {
+            if (ORDER_ACTIONS.contains(tape.getAction(row))
+                    && memberFilter.test(referenceData.getAccountMember(tape.getAccount(row)))) {
+                selection.copyRow(tape, row);
+            }
+        }
+        return selection;
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.cli.warmup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.fix.FixTarget;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
@@ -17,6 +18,7 @@ import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.WorkloadOptions;
 import io.tidemark.workload.replay.ClosedLoopReplay;
+import io.tidemark.workload.tape.Tape;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -25,6 +27,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.IoUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +49,16 @@ public final class WarmUp {
     private static final int CONNECT_TIMEOUT_MS = 200;
     private static final int ACCOUNTS_PER_CPU_SECOND = 200;
     private static final int ORDERS_PER_CPU_SECOND = 10_000;
+
+    /** A gateway with at least this budget spends a fraction of it on FIX. */
+    private static final Duration MIN_BUDGET_WITH_FIX = Duration.ofSeconds(10);
+
+    private static final int FIX_BUDGET_DIVISOR = 3;
+
+    @FunctionalInterface
+    private interface TapePlayer {
+        void playTape(ClusterDirectory cluster, Tape tape, BooleanSupplier shouldStop) throws IOException;
+    }
 
     private final long startNs = System.nanoTime();
     private final Duration endCpuTime;
@@ -73,7 +86,12 @@ public final class WarmUp {
             }
             LOG.info("{} warms up for at most {} ms of CPU time", node.name(), cpuBudget.toMillis());
             Path directory = node.dataDirectory().resolveSibling(node.name() + ".warm-up");
-            tradeOnScratchCluster(directory, cpuBudget, topology.tlsDirectory() != null);
+            Duration fixBudget = Duration.ZERO;
+            if (node.fixAddress() != null && cpuBudget.compareTo(MIN_BUDGET_WITH_FIX) >= 0) {
+                fixBudget = cpuBudget.dividedBy(FIX_BUDGET_DIVISOR);
+                tradeOverFix(directory, fixBudget);
+            }
+            tradeOverBinaryProtocol(directory, cpuBudget.minus(fixBudget), topology.tlsDirectory() != null);
             // The node then reuses the memory of the scratch cluster.
             System.gc();
         } catch (IOException | RuntimeException e) {
@@ -98,8 +116,33 @@ public final class WarmUp {
                 Math.min(TimeUnit.SECONDS.toMillis(maxSeconds), HOST_BUDGET.toMillis() * coreCount / hostNodeCount));
     }
 
+    static void tradeOverBinaryProtocol(Path directory, Duration cpuBudget, boolean usesTls) throws IOException {
+        tradeOnScratchCluster(
+                directory,
+                cpuBudget,
+                usesTls,
+                (cluster, tape, shouldStop) -> ClosedLoopReplay.playTape(
+                        tape,
+                        cluster.createClientConfig(UserRole.OPERATOR),
+                        cluster.readCredentials().getTokens(UserRole.MEMBER),
+                        shouldStop));
+    }
+
+    /** Warms up both ends of a FIX connection. It needs no TLS, because the two protocols share that code. */
+    public static void tradeOverFix(Path directory, Duration cpuBudget) throws IOException {
+        tradeOnScratchCluster(
+                directory,
+                cpuBudget,
+                /* usesTls= */ false,
+                (cluster, tape, shouldStop) -> {
+                    var target = new FixTarget(cluster, tape);
+                    ClosedLoopReplay.playTape(tape, target, target.getLaneCount(), shouldStop);
+                });
+    }
+
     /** Replaces {@code directory}, and deletes it afterwards. */
-    static void tradeOnScratchCluster(Path directory, Duration cpuBudget, boolean usesTls) throws IOException {
+    private static void tradeOnScratchCluster(Path directory, Duration cpuBudget, boolean usesTls, TapePlayer player)
+            throws IOException {
 
         Workload workload = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.TRANSFERS)
                 .gatewayCount(1)
@@ -118,11 +161,7 @@ public final class WarmUp {
         System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
         try (var nodes = new ScratchCluster()) {
             ClusterDirectory cluster = nodes.startNodes(directory, workload.exchange(), usesTls);
-            ClosedLoopReplay.playTape(
-                    workload.tape(),
-                    cluster.createClientConfig(UserRole.OPERATOR),
-                    cluster.readCredentials().getTokens(UserRole.MEMBER),
-                    new WarmUp(cpuBudget)::isBudgetSpent);
+            player.playTape(cluster, workload.tape(), new WarmUp(cpuBudget)::isBudgetSpent);
         } finally {
             System.setErr(logStream);
             IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);

@@ -32,16 +32,26 @@ public final class ClosedLoopReplay implements ReplayTarget.Listener {
         Directory directory = NodeProbe.fetchDirectory(operatorConfig);
         var target = new ClusterTarget(
                 tape, tape.getRowCount(), directory, operatorConfig, memberTokens, /* awaitsFills= */ false);
+        playTape(tape, target, directory.getLayout().getGroupCount(), shouldStop);
+    }
+
+    /** Plays the rows of the first {@code laneCount} lanes of any target. */
+    public static void playTape(Tape tape, ReplayTarget target, int laneCount, BooleanSupplier shouldStop)
+            throws IOException {
         var listener = new ClosedLoopReplay();
         var random = new SplittableRandom(0);
-        try (ReplayTarget.Driver driver = target.openDriver(
-                IntStream.range(0, directory.getLayout().getGroupCount()).toArray(), listener)) {
+        try (ReplayTarget.Driver driver =
+                target.openDriver(IntStream.range(0, laneCount).toArray(), listener)) {
             int row = 0;
             while (row < tape.getRowCount() && !shouldStop.getAsBoolean()) {
                 int endRow = Math.min(
                         tape.getRowCount(), listener.answeredCount + (1 << random.nextInt(MAX_WINDOW_BITS + 1)));
-                while (row < endRow && driver.sendRow(target.getLane(row), row)) {
-                    row++;
+                for (; row < endRow; row++) {
+                    if (target.getLane(row) == ReplayTarget.NO_LANE) {
+                        listener.answeredCount++;
+                    } else if (!driver.sendRow(target.getLane(row), row)) {
+                        break;
+                    }
                 }
                 driver.poll(System.nanoTime() + POLL_TIMEOUT_NS);
             }

@@ -53,4 +53,8 @@ public record ReplayOptions(
     long getScheduledNs(Tape tape, int row) {
         return (long) (tape.getTimeUs(row) * 1e3 / speed);
     }
+
+    public ReplayOptions withStartTime(Instant time) {
+        return new ReplayOptions(speed, threadCount, sendInterval, answerTimeout, time, partitionIndex, partitionCount);
+    }
 }

@@ -1,4 +1,4 @@
-package io.tidemark.benchmarks.fix;
+package io.tidemark.cli.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.PositionEffectValues;
@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Plays a tape's new orders, cancels and replaces over FIX. A lane is a gateway, and a ClOrdID is a row number. */
-final class FixTarget implements ReplayTarget {
+public final class FixTarget implements ReplayTarget {
     private static final int NO_ROW = -1;
 
     private record OrderKey(int account, long orderId) {}
@@ -37,7 +37,7 @@ final class FixTarget implements ReplayTarget {
     private final int[] newRows;
     private final int[] previousRows;
 
-    FixTarget(ClusterDirectory cluster, Tape tape) throws IOException {
+    public FixTarget(ClusterDirectory cluster, Tape tape) throws IOException {
         this.cluster = cluster;
         this.tape = tape;
         referenceData =

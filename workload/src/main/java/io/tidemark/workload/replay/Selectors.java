@@ -1,4 +1,4 @@
-package io.tidemark.benchmarks.reference;
+package io.tidemark.workload.replay;
 
 import java.io.IOException;
 import java.nio.channels.SelectionKey;

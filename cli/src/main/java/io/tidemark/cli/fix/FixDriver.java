@@ -1,4 +1,4 @@
-package io.tidemark.benchmarks.fix;
+package io.tidemark.cli.fix;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,7 +6,6 @@ import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import io.tidemark.benchmarks.reference.Selectors;
 import io.tidemark.gateway.fix.FieldWriter;
 import io.tidemark.gateway.fix.FixLimits;
 import io.tidemark.margin.ReferenceData;
@@ -17,6 +16,7 @@ import io.tidemark.replication.NodeIds;
 import io.tidemark.server.fix.MessageFramer;
 import io.tidemark.server.fix.MessageParser;
 import io.tidemark.workload.replay.ReplayTarget;
+import io.tidemark.workload.replay.Selectors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -30,7 +30,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One replay thread's FIX sessions: one for each member on each of its gateways. It does not follow a failover. */
 final class FixDriver implements ReplayTarget.Driver {
@@ -40,6 +42,7 @@ final class FixDriver implements ReplayTarget.Driver {
     private static final int HEARTBEAT_INTERVAL_SECONDS = 300;
 
     private static final long LOGON_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+    private static final long CONNECT_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Selector selector = Selector.open();
     private final Consumer<SelectionKey> keyHandler = this::readMessages;
@@ -137,8 +140,19 @@ final class FixDriver implements ReplayTarget.Driver {
         return session;
     }
 
+    /** Waits for a leader, because only a leader listens. */
     private SocketChannel connectToLeader(int gateway) throws IOException {
-        var failure = new IOException("no replica of gateway " + gateway + " accepts FIX connections");
+        for (long startNs = System.nanoTime(); System.nanoTime() - startNs < LOGON_TIMEOUT_NS; ) {
+            SocketChannel channel = tryConnect(gateway);
+            if (channel != null) {
+                return channel;
+            }
+            LockSupport.parkNanos(CONNECT_RETRY_DELAY_NS);
+        }
+        throw new IOException("no replica of gateway " + gateway + " accepts FIX connections");
+    }
+
+    private @Nullable SocketChannel tryConnect(int gateway) throws IOException {
         for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
             Endpoint address = target.cluster
                     .topology()
@@ -150,10 +164,10 @@ final class FixDriver implements ReplayTarget.Driver {
                     return SocketChannel.open(address.resolveAddress());
                 }
             } catch (ConnectException notLeader) {
-                failure.addSuppressed(notLeader);
+                // The next replica may lead.
             }
         }
-        throw failure;
+        return null;
     }
 
     private void sendFields(Session session, char type) {
