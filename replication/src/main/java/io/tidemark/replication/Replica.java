@@ -244,6 +244,12 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     private final class LogHost implements ReplicatedLog.Host {
         @Override
+        public boolean tryAppendEntry() {
+            EntryAppender leader = getEstablishedAppender();
+            return leader != null && leader.tryAppendEntry(environment.clock().nanoTime(), channels);
+        }
+
+        @Override
         public void onLeaderChange(int leaderReplica, long newTerm) {
             stopLeading();
             if (leaderReplica != ReplicatedLog.NO_LEADER && newTerm != term) {

@@ -63,6 +63,11 @@ final class GroupMonitor {
             }
 
             @Override
+            public boolean tryAppendEntry() {
+                return host.tryAppendEntry();
+            }
+
+            @Override
             public void onLeaderChange(int leaderReplica, long term) {
                 host.onLeaderChange(leaderReplica, term);
             }

@@ -1,8 +1,12 @@
 package io.tidemark.benchmarks.load;
 
 import io.tidemark.cli.WorkloadArguments;
+import io.tidemark.margin.Bounds;
+import io.tidemark.margin.csv.ExchangeReader;
+import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.generate.WorkloadGenerator;
-import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.tape.Tape;
+import io.tidemark.workload.tape.TapeReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +34,13 @@ public final class LoadCommand implements Callable<Integer> {
     LoadOptions options = new LoadOptions();
 
     @Option(
+            names = "--exchange",
+            paramLabel = "DIR",
+            description = "Play this exchange and its tape.csv instead of generating them.")
+    @Nullable
+    Path exchangeDirectory;
+
+    @Option(
             names = "--kill-leader",
             paramLabel = "GROUP",
             description = "Send SIGKILL to the leader of a group, such as gateway-0, in the middle of the tape.")
@@ -42,9 +53,17 @@ public final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        WorkloadOptions workloadOptions = workloadArguments.createBuilder().build();
-        long killSecond = workloadOptions.duration().toSeconds() / 2;
-        try (LoadRun run = LoadRun.startCluster(WorkloadGenerator.generate(workloadOptions), options)) {
+        Workload workload = exchangeDirectory == null
+                ? WorkloadGenerator.generate(workloadArguments.createBuilder().build())
+                : new Workload(
+                        ExchangeReader.read(exchangeDirectory),
+                        TapeReader.read(exchangeDirectory.resolve(Workload.TAPE_FILE_NAME)));
+        Tape tape = workload.tape();
+        Bounds.checkRange("tape row count", tape.getRowCount(), 1, Integer.MAX_VALUE);
+        long killSecond = Math.round(tape.getTimeUs(tape.getRowCount() - 1)
+                / 2e6
+                / options.schedule.createOptions().speed());
+        try (LoadRun run = LoadRun.startCluster(workload, options)) {
             ProcessHandle leader = killedGroup == null ? null : run.findLeader(killedGroup);
             LoadResult result = run.playTape((second, answeredCount) -> {
                 if (leader != null && second == killSecond) {

@@ -72,6 +72,14 @@ public interface ReplicatedLog extends Network.Listener {
         void onLeaderChange(int leaderReplica, long term);
 
         /**
+         * Lets a leader append its next entry before committed ones are delivered, so that its syncs overlap their
+         * application. Returns whether it appended.
+         */
+        default boolean tryAppendEntry() {
+            return false;
+        }
+
+        /**
          * Delivers the next committed entry. Indexes increase, and skip the log's internal entries. The buffer is valid
          * only during the call.
          */

@@ -94,9 +94,12 @@ public final class RaftLog implements ReplicatedLog {
         disk.pollCompletions();
         long nowNs = clock.nanoTime();
         long deadlineNs = recovery.isTermKnown() ? pollRole(nowNs) : recovery.poll(nowNs);
+        reportLeader();
+        if (leader != null && applier.getAppliedIndex() + 1 == context.getCommitIndex() && host.tryAppendEntry()) {
+            deadlineNs = leader.poll(clock.nanoTime());
+        }
         // The peers and the disk work while this replica applies.
         context.sender.flushMessages();
-        reportLeader();
         if (applier.poll()) {
             deadlineNs = nowNs;
         }

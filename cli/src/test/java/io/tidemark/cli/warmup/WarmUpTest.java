@@ -1,0 +1,53 @@
+package io.tidemark.cli.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.server.config.ClusterFiles;
+import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.Topology;
+import io.tidemark.server.config.Tuning;
+import io.tidemark.workload.generate.Preset;
+import io.tidemark.workload.generate.Scenario;
+import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.generate.WorkloadOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WarmUpTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void scratchClusterLeavesNoFileAndNoNodeThread() throws IOException, InterruptedException {
+        WarmUp.tradeOnScratchCluster(directory.resolve("scratch"), Duration.ofSeconds(1), /* usesTls= */ false);
+
+        assertThat(directory).isEmptyDirectory();
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            if (thread.getName().startsWith("warm-up-")) {
+                thread.join(5_000);
+                assertThat(thread.isAlive()).as(thread.getName()).isFalse();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90000, 32, 20", "90000, 9, 10", "90000, 4, 0", "600, 32, 3", "100, 32, 0"})
+    void budgetFollowsExchangeSizeAndCoresPerNode(int accountCount, int coreCount, int expectedSeconds)
+            throws IOException {
+        Exchange exchange = WorkloadGenerator.generate(
+                        WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY).build())
+                .exchange();
+        var plan = ClusterPlan.createLocal(new GroupLayout(3, 2, 1), ClusterPlan.DEFAULT_BASE_PORT, Tuning.DEFAULTS);
+        Topology topology = ClusterFiles.generate(directory, plan, exchange);
+
+        assertThat(WarmUp.computeCpuBudget(topology, topology.nodes().get(0), accountCount, coreCount))
+                .hasSeconds(expectedSeconds);
+    }
+}
