@@ -16,8 +16,7 @@ final class NodeJavaOptions {
     static List<String> listSharedMachineOptions(int nodeCount) {
         return nodeCount > MAX_OPTIMIZED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()
                 ? List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1")
-                // A branch that the warm-up did not take would otherwise discard its compiled method at the open.
-: List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+                : List.of();
     }
 
     /** The maximum heap stays at the JVM's default, a quarter of the memory, and is used only if the state needs it. */
@@ -34,6 +33,9 @@ final class NodeJavaOptions {
                 // The state is read at random, so most cache misses would also be TLB misses.
                 "-XX:+UseTransparentHugePages",
                 "-XX:CICompilerCount=2",
+                // A branch that the warm-up did not take would otherwise discard its compiled method at the open.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
                 // The counters wake a thread 20 times a second, and their mapped file can stall a safepoint.
                 "-XX:-UsePerfData",
                 "-XX:+ExitOnOutOfMemoryError");
