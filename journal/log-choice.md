@@ -37,3 +37,18 @@ The figures are from the simulator; [microraft.md](microraft.md) has the details
 
 The purpose-built log alone meets the requirements. Commit 3a74770 added the adapter, and commit 946e67c removed it with
 its switch.
+
+## Between machines
+
+6 gateways, 2 engines and a shard, each process on its own 2-vCPU virtual machine, at 37,500 new orders/s for 20 s. This was
+commit 7b2af45, before warm-up, packet pacing and follower answers. The runs alternated and rejected nothing. The first pair
+was audited, and passed. Accept p50 / p99 / p99.9 in ms:
+
+| Run | MicroRaft | Without the first 8 s | Purpose-built | Without the first 8 s |
+|---|---|---|---|---|
+| 1 | 9.4 / 33 / 64 | 8.5 / 19 / 35 | 7.3 / 28 / 40 | 6.7 / 23 / 30 |
+| 2 | 7.9 / 25 / 66 | 7.2 / 17 / 117 | 7.5 / 29 / 38 | 7.1 / 22 / 29 |
+| 3 | 8.9 / 34 / 66 | 7.9 / 20 / 69 | 6.6 / 27 / 34 | 5.8 / 22 / 29 |
+
+Ours has the lower p50 and p99.9, but once compiled **MicroRaft had the better p99**. It made 225 entries/s where ours made
+970, and these small hosts [could not take the packets](packet-rate.md). Here too latency does not decide.

@@ -17,7 +17,7 @@ public enum Setting {
     LOG_STANDBY("lazy", List.of("lazy", "eager")),
     FOLLOWER_ANSWERS("auto", List.of("auto", "off")),
 
-    /** Saves packets between groups but delays fills and cancels. Set it where packets are scarce (journal/channels.md). */
+    /** Saves packets but delays fills, cancels and credit. Set it if the automatic pacing is too weak (journal/packet-rate.md). */
     CHANNEL_FLUSH_INTERVAL_US(0, 0, 100_000),
 
     /** Unless they are set, the three entry intervals follow the number of nodes on the host. */
