@@ -52,4 +52,4 @@ freshly started client of `RiskDesk`:
 
 The first kill switch misses the 100 ms target. It was the first command that the client and the cluster had ever run, and
 how the time divides between them was not measured. The node's warm-up now also builds the encoder of the reply; the gain
-of that is not measured either.
+of that is not measured either. [risk-desk.md](risk-desk.md) has the later figures and the paged scan of the limits.

@@ -3,7 +3,7 @@
 import { findElement } from './dom.js';
 import { formatLatency } from './numbers.js';
 
-const WINDOW_SECONDS = 120;
+const WINDOW_SECONDS = 60;
 const PLOT = { left: 56, right: 388, top: 8, bottom: 118 };
 
 let samples = [];
@@ -18,7 +18,7 @@ export function addLatencySample(sample) {
   const getY = (exponent) =>
     PLOT.bottom - ((PLOT.bottom - PLOT.top) * (exponent - minExponent)) / (maxExponent - minExponent);
 
-  const shapes = [90, 60, 30, 0].map((age) =>
+  const shapes = [45, 30, 15, 0].map((age) =>
     createShape('text', { x: getX(age), y: PLOT.bottom + 14 }, age === 0 ? 'now' : `−${age} s`));
   for (let exponent = minExponent; exponent <= maxExponent; exponent++) {
     const y = getY(exponent);

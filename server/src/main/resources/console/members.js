@@ -8,15 +8,12 @@ import { blockedMembers, selectedMember } from './state.js';
 
 const getCommitted = (member) => Number(member.frozen) + Number(member.collected);
 const hasMarginCall = (member) => Number(member.margin_call) > 0;
-const getUtilization = (member) =>
-  hasMarginCall(member) ? 1 : computeRatio(getCommitted(member), member.recorded_equity);
+const getUtilization = (member) => computeRatio(getCommitted(member), member.recorded_equity);
 
 const COLUMNS = [
   ['Member', '', createName],
-  ['Utilization', 'chart', (member) =>
-    createBar(['collected', 'frozen'].map((part) => [part, computeRatio(member[part], member.recorded_equity)]))],
-  ['', 'number', (member) =>
-    createElement('span', getSeverity(getUtilization(member)), formatPercent(getUtilization(member)))],
+  ['Utilization', 'chart', createUtilizationBar],
+  ['', 'number', createUtilizationText],
   ['Equity', 'number', (member) => abbreviateMoney(member.recorded_equity)],
   ['Frozen', 'number', (member) => abbreviateMoney(member.frozen)],
   ['Available', 'number', (member) => abbreviateMoney(member.available)],
@@ -37,7 +34,7 @@ export function startMemberPanel() {
   startPolling('members', () => getJson('overview/members'), ({ rows }) => {
     members = rows.sort((first, second) =>
       second.margin_call - first.margin_call || getUtilization(second) - getUtilization(first));
-    selectedMember.value ??= members[0]?.member;
+    selectedMember.value ??= members.toSorted((first, second) => second.frozen - first.frozen)[0]?.member;
     renderMembers();
     renderTotals();
   });
@@ -46,6 +43,17 @@ export function startMemberPanel() {
 function createName({ member }) {
   const badge = blockedMembers.value.has(member) ? createElement('span', 'badge critical', 'BLOCKED') : '';
   return createElement('span', '', createElement('button', '', member), badge);
+}
+
+/** A margin call has no meaningful ratio, because the recorded equity may be zero. */
+function createUtilizationBar(member) {
+  if (hasMarginCall(member)) return createBar([['margin_call', 1]]);
+  return createBar(['collected', 'frozen'].map((part) => [part, computeRatio(member[part], member.recorded_equity)]));
+}
+
+function createUtilizationText(member) {
+  if (hasMarginCall(member)) return createElement('span', 'critical', 'Call');
+  return createElement('span', getSeverity(getUtilization(member)), formatPercent(getUtilization(member)));
 }
 
 function renderMembers() {
