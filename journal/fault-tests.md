@@ -1,0 +1,93 @@
+# Fault tests on real processes, and the independent verifier
+
+## Problem
+
+The simulator covers the state machines, the log and the channels, but not sockets, sessions, the client library or answers
+from followers. The audit replays production code, so a wrong formula or a wrong idea of a promise could pass both. Something
+had to judge the running system from outside.
+
+## The verifier
+
+It was written from the requirements and `docs/`, without reading the audit's source.
+
+| Option | Outcome |
+|---|---|
+| Search for a linearization | Not tried. A history has 100 million rows, with hundreds of thousands of requests in flight after an outage. |
+| Apply events in the order of their arrival | Unsound. Gateway B may accept an order with money that A released before A's client hears of it, and a fence cancels orders 10 s before. |
+| Count a use only while it is certain | Chosen. One sort for each resource, and no false alarm under any timing. |
+
+Certain use alone never counts an `ioc` order or one that a fence cancels, and those are what a woken gateway would wrongly
+accept. So each accepted order must also have fitted at some instant between its sending and its answer.
+
+Collected margin has no useful lower bound for an account with both sides of a product, because the ledger sees the fills of
+two engines in any order. Instead of a cleverer checker, the test exchange has a product with a constant lot margin and
+one-sided traders, for which the bound is exact. Everything else is compared to the cent at the end.
+
+It is plain Java with strings and `BigDecimal`: 4.5 minutes for the soak's 94 million rows, and 11 minutes for the 100 million
+compressed rows of 90,000 accounts. It reported no false alarm, from its first history on.
+
+## The tests
+
+A tape has a fixed length, but a fault takes ten times as long on two cores. The tests therefore trade until every route has
+made progress, and record the history themselves. Partitions need no root: the topology advertises `127.0.0.2`, where a proxy
+reads the first frame to learn who is calling. It delays one gateway's replicas by 2 ms, so that their followers answer clients.
+
+Every scripted test passed at once, which says little about the tests. So ten of the simulator's planted bugs were run through them:
+
+| Planted bug | Caught by |
+|---|---|
+| `skip-group-limit` | The verifier, from one lot too many |
+| `leak-pinned-credit`, `reuse-fenced-credit`, `withdraw-before-recall` | The audit only. No order had used the error yet. |
+| `commit-without-follower`, `accept-fenced-order` | A node stopped |
+| `vote-with-old-disk` | Missed alone, since the replica still waits for both peers' terms. Caught with that rule removed too. |
+| `no-duplicate-transfer-check` | Missed at first: no fault hit the millisecond between a commit and its answer. A test that drops all answers was added, and the verifier catches it. |
+| `no-duplicate-request-check` | Missed. The client does not send again what the new session reports as applied. |
+| `incomplete-snapshot` | Missed. It needs a margin call at the moment of a snapshot. |
+
+Starting a JVM costs more than any fault. The first set took 297 s on two cores. Now the groups get different disk faults at
+once, and the three procedures with the most restarts run only with more cores or in `check-promises`.
+
+## What was found
+
+No run produced a wrong answer. The defects were in what an operator does after a fault:
+
+| Defect | Found by | Fix |
+|---|---|---|
+| A group that had lost two disks, or was restored alone, continued from its earlier state. Its peers would drop its new messages as duplicates. | Reading the channels in order to document the procedure | A peer then acknowledges bytes that the log never sent. Either the leader is deposed or the log has lost entries, and one read barrier tells which. |
+| A client waited for ever once a replica with a new address became the leader: 27,741 of 35,502 requests unanswered. | Replacing a host under load | After 1 s without a leader it asks each replica for the directory, once for each connection. The same run then answered everything, within 1.05 s. |
+| A node that had just been started looked stopped, because its command line is empty while `setsid` executes `java`. | Seed 3 of the random faults | Starting returns once the process can be found. The test is unchanged. |
+| Nothing told a script when the next host may restart. | Writing the rolling restart | `cluster status --wait` |
+
+Seed 3 also made the audit report a withdrawal that was acknowledged before a recall. The raw log shows the request in entry
+26,753, the oldest retained snapshot at 27,003, the client's retry after a failover in 27,088, and every holder's answer by
+27,090. The ledger was right. An audit that starts from the snapshot sees only the retry, and must not take it for the request.
+Seed 7 failed in the same way, again with the request before the snapshot and a retry behind it.
+
+## Failover times
+
+Of four runs of `benchmarks/run failover`, one ended early because a restarted follower was not ready after 8 s. Its logs were
+not kept. In the next two runs the five cold JVMs needed 5 to 6 s on the loaded machine, nearly all of it before they listened,
+so the benchmark now allows 16 s.
+
+In the gateway's logs a handover's election took 3 to 16 ms, and the new leader was ready 12 to 77 ms after the handover began:
+it first applies an entry and asks for its leases again. Carrying the leases over a planned handover is the next thing to try.
+
+## The full-size run
+
+The first audit failed with "the entry is committed, but only one replica holds it". The directories had been copied while the
+nodes ran and renewed leases. All 240 entries that only one copy held date from the three seconds of the copying, 90 s after the
+last answer. The hosts were gone by then, so those entries were removed from the copies, and the audit passed. Stop the nodes first.
+
+At 102% utilization the market maker's orders wait for up to 1 s at every gateway in almost every second. The slowest accept
+therefore says nothing about a failover, and the gap is measured as the silence at the client.
+
+The one-way partition took 543 ms. The leader resigned on time, but its message did not arrive. The likely cause is that TCP
+stops sending soon after its acknowledgements stop, which the simulated network does not model. The followers had heard the
+leader for another 150 ms and then needed their own timeout. Only a shorter timeout would help, and that has not been tried
+against false elections.
+
+After the power loss on all hosts, the warm-up was three quarters of the outage. `warm_up_cpu_seconds = 0` would skip it, and
+meet the backlog with cold code. That was not measured.
+
+Resident memory in the soak was not quite flat. The live heap stayed under 43 MB, so the growth is probably garbage that reached
+the old generation, which is large enough not to have been collected. A longer run would settle it.
