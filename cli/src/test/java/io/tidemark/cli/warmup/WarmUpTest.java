@@ -26,7 +26,7 @@ class WarmUpTest {
 
     @Test
     void scratchClusterLeavesNoFileAndNoNodeThread() throws IOException, InterruptedException {
-        WarmUp.tradeOnScratchCluster(directory.resolve("scratch"), Duration.ofSeconds(1), /* usesTls= */ false);
+        WarmUp.tradeOverBinaryProtocol(directory.resolve("scratch"), Duration.ofSeconds(1), /* usesTls= */ false);
 
         assertThat(directory).isEmptyDirectory();
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
