@@ -39,7 +39,7 @@ final class LeaderTracker {
     private static final long MIN_RECONNECT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_RECONNECT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** Longer than a failover takes, because a directory is large. */
+    /** Longer than a failover takes, so that an election causes no directory requests. */
     private static final long ADDRESS_REFRESH_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final int group;
@@ -153,7 +153,8 @@ final class LeaderTracker {
                 if (mayHaveNewAddresses && nowNs - leaderSeenNs > ADDRESS_REFRESH_DELAY_NS) {
                     // The leader may be a replica that has moved to another host.
                     mayHaveNewAddresses = false;
-                    connection.sendNow(Messages.encode(new DirectoryRequestEncoder(), request -> {}));
+                    connection.sendNow(
+                            Messages.encode(new DirectoryRequestEncoder(), request -> request.omitAccounts(Flag.TRUE)));
                 }
             } else if (connection.getFailure() instanceof SessionRefusedException refusal && refusal.isPermanent()) {
                 throw refusal;
