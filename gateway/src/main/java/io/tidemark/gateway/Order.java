@@ -16,11 +16,6 @@ import org.jspecify.annotations.Nullable;
  * no references that the garbage collector would have to track.
  */
 final class Order implements OrderEntry.OrderState {
-    // A lookup needs no branch, which the processor could not predict.
-    private static final Side[] SIDES = {Side.SELL, Side.BUY};
-    private static final Effect[] EFFECTS = {Effect.CLOSE, Effect.OPEN};
-    private static final TimeInForce[] TIMES_IN_FORCE = {TimeInForce.DAY, TimeInForce.IOC};
-
     /** Identifies the order at its engine. A later order has a larger key. */
     long key;
 
@@ -127,15 +122,15 @@ final class Order implements OrderEntry.OrderState {
     }
 
     Side getSide() {
-        return SIDES[isBuy ? 1 : 0];
+        return isBuy ? Side.BUY : Side.SELL;
     }
 
     Effect getEffect() {
-        return EFFECTS[isOpening ? 1 : 0];
+        return isOpening ? Effect.OPEN : Effect.CLOSE;
     }
 
     TimeInForce getTimeInForce() {
-        return TIMES_IN_FORCE[isImmediateOrCancel ? 1 : 0];
+        return isImmediateOrCancel ? TimeInForce.IOC : TimeInForce.DAY;
     }
 
     /** Writes all but the key, the links and the pending requests. */
