@@ -34,12 +34,22 @@ We use Philadelphia 2.0.0 for messages, values, timestamps, checksums and the FI
 - **One budget for all sessions, evicted from the largest.** A shared ring lets a busy session displace the fills of a
   disconnected one, and a useful budget for each of 1,024 sessions does not fit in the process.
 
-## Speed: not good yet
+## Speed
 
-`docs/fix.md` has the figures. At 6,250 orders/s FIX had 2 to 17 times the binary p50, and at 25,000/s it fell behind
+At 6,250 orders/s the first version had a p99 of 39 to 180 ms against the binary 5 to 29 ms, and at 25,000/s it fell behind
 (20,500/s). The guess that ordinary strings and maps would do on this path was wrong. A profile of a freshly started leader at
 25,000/s, at a load average of up to 100, was flat, with `HashMap` on top, but showed eight young collections of 38 to 56 ms.
 The retained messages and `ClOrdID`s survive each collection and are copied.
 
-Orders now share their account and contract names with the reference data, which removes four retained objects an order. That
-gain is not measured. Still to try: pooled store chunks, and `ClOrdID`s in primitive arrays.
+Short-lived garbage was never the problem; what a session keeps for seconds was. So stored messages now sit in pooled
+chunks off the heap, and orders and `ClOrdID`s are pooled objects. Tables of primitives would also spare the collector the
+one copy of each pool, but not the code's readers. A leader at 25,000 orders/s now has one young collection in 15 s, of 26 to
+44 ms on a busy machine, while the pools grow. A gateway also spends a third of its warm-up on FIX. The two changes were
+not timed apart.
+
+Pooling brought one trap. A cancel that loses to the order's end retires its id after the order's current id, so the current
+id can be evicted while the order is still reachable. A status report would then have shown the text of whichever session
+took that instance next. The current id now returns to the pool with its order (`SessionOrdersTest`).
+
+`AvgPx` moved from the session to the gateway's order, so a drop copy has it for binary orders, also for fills before its
+logon. The value of the fills can exceed 64 bits, so the order keeps its quotient and remainder by the filled quantity.
