@@ -69,3 +69,17 @@ Four runs in a row had a p99 of 44 to 56 ms whatever the settings. One gateway h
 hypervisor as it used; minutes earlier it had been among the best. With 32 hosts on the accept path, the worst one sets the
 p99. All later runs first time a 0.2 ms sleep on every host for a second, leave out the slowest hosts, and do the same for the
 references. Moving leadership off a slow host automatically is the missing piece.
+
+## With one leader on each host
+
+Two further 8 s runs on the [final layout](../docs/performance-separate-machines.md), where the defaults give an accept p50 of
+5.2 to 5.6 ms and a cancel p50 of 26 to 29 ms:
+
+| Setting | Accept p50 / p99 | Cancel p50 / p99 |
+|---|---|---|
+| `log_standby=eager` | 5.4 / 21 | 25 / 68 |
+| `channel_flush_interval_us=10000` | 4.7 / 14.5 | 27 / 51 |
+
+The second halves an engine host's packets and puts p50 under the floor's 5.1 ms, at no cost to cancels. With 6 gateways a
+long interval only slowed the cancels, so the round should probably grow with the number of channels. One run was too little
+to change the default.
