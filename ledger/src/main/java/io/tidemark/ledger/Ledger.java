@@ -248,6 +248,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         return members.getMember(member).getCash();
     }
 
+    /** Returns whether a withdrawal has been requested and is not decided yet. */
+    public boolean isWithdrawalPending(int member, long transferId) {
+        return transfers.isWithdrawalPending(member, transferId);
+    }
+
     /** Returns the pools that have been used. */
     public List<Pool> getPools() {
         return shard.lender.getPools();

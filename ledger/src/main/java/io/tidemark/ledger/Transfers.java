@@ -74,6 +74,11 @@ final class Transfers {
         withdrawalsByMember.values().removeIf(Deque::isEmpty);
     }
 
+    boolean isWithdrawalPending(int member, long transferId) {
+        Deque<Withdrawal> queue = withdrawalsByMember.get(member);
+        return queue != null && queue.stream().anyMatch(withdrawal -> withdrawal.request.transferId() == transferId);
+    }
+
     long getNextDeadlineNs() {
         long deadlineNs = StateMachine.NO_DEADLINE;
         for (Deque<Withdrawal> queue : withdrawalsByMember.values()) {

@@ -58,7 +58,10 @@ final class CashBook {
     }
 
     void observeRequest(LoggedTransferDecoder transfer) {
-        if (transfer.member() >= 0
+        // A retry does not restart the recall, and its original may precede the snapshot.
+        boolean isRetry = isRestored && ledger.isWithdrawalPending(transfer.member(), transfer.transferId());
+        if (!isRetry
+                && transfer.member() >= 0
                 && transfer.member() < ledger.getReferenceData().getMemberCount()) {
             requestTimes.putIfAbsent(createKey(transfer.member(), transfer.transferId()), loanBook.advanceTime());
         }
