@@ -138,6 +138,8 @@ final class ScenarioRun implements AutoCloseable {
                     report.getLatency(kind).getPercentileUs(99) / 1e3);
         }
         report.getRejectsByReason().forEach((reason, count) -> table.addFigure("Rejected with " + reason, count));
+        report.getOtherRejectsByReason()
+                .forEach((reason, count) -> table.addFigure("Other requests rejected with " + reason, count));
         return outcome;
     }
 
