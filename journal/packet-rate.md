@@ -51,7 +51,8 @@ Fixed intervals would be wrong on a fast network, so both follow measurements.
 - A channel to or from an engine sends once per smoothed commit latency, and only where a hop outlasts a sync. Queueing
   lengthens the commit, which slows the channels and leaves the network to the log.
 - The first version paced every channel. A seeded policy test then counted more ledger requests than its limit allows, so
-  the channels between gateways and shards are exempt.
+  the channels between gateways and shards are exempt. The whole-cluster simulator now paces no channel; `ChannelTest` and
+  `ChannelFaultTest` pace all.
 
 ## What did not help
 

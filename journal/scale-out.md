@@ -24,7 +24,7 @@ MicroRaft by mistake, overloaded a shard until leases expired and gateways were 
 Preallocation changed the timing of the test of the disk budget, which then failed. Without preallocation the same check
 failed on 15 of 40 other seeds. The leader withdrew its request for a snapshot only at its next heartbeat, so a fast follower
 saved over a dozen in 50 ms. They displaced the entries that the standby still needed. The request now ends when the snapshot
-arrives.
+arrives, and all 40 seeds pass.
 
 ## What is left
 
