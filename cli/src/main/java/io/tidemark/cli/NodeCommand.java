@@ -32,6 +32,7 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--id", required = true, paramLabel = "NODE", description = "The node's name, such as gateway-0-a.")
     private String nodeName;
 
+    /** Restarts a group whose third replica is gone. Off by default, because it trusts both disks (journal/log-recovery.md). */
     @Option(
             names = "--lost-node",
             paramLabel = "NODE",

@@ -15,6 +15,7 @@ public final class ReplaySchedule {
     @Option(names = "--threads", paramLabel = "N", description = "Sending threads; 0 derives the number from the rate.")
     int threadCount;
 
+    /** Off by default, because it adds latency. Set it where packets are scarce (journal/load-generator.md). */
     @Option(
             names = "--send-interval-us",
             paramLabel = "N",

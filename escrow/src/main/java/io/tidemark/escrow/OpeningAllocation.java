@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongCounterMap;
 
 /**
@@ -54,13 +53,6 @@ public final class OpeningAllocation {
     /** Returns the margin requirement or the weighted lots of the carried positions. */
     public long getSettled(long resource) {
         return settledByResource.get(resource);
-    }
-
-    /** Returns the resources that carried positions use, in no particular order. */
-    public LongStream listCarriedResources() {
-        LongStream.Builder resources = LongStream.builder();
-        settledByResource.forEach((resource, settled) -> resources.add(resource));
-        return resources.build();
     }
 
     /** Returns the opening slice of the group {@code holder}, which is 0 for an owner that was added later. */

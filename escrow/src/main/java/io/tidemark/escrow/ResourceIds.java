@@ -1,5 +1,7 @@
 package io.tidemark.escrow;
 
+import io.tidemark.margin.LimitScope;
+
 /**
  * Packs the identity of a resource into a non-negative {@code long}. A resource is a member's funds, in cents, or one
  * side of one position limit of a member or an account group, in weighted lots.
@@ -27,6 +29,12 @@ public final class ResourceIds {
 
     public static long getGroupLimit(int group, int product, boolean isLong) {
         return pack(GROUP_LIMIT, group, product, isLong);
+    }
+
+    public static long getLimit(LimitScope scope, int owner, int product, boolean isLong) {
+        return scope == LimitScope.MEMBER
+                ? getMemberLimit(owner, product, isLong)
+                : getGroupLimit(owner, product, isLong);
     }
 
     public static boolean isFunds(long resource) {

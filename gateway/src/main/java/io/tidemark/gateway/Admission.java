@@ -61,24 +61,24 @@ final class Admission {
     void announceClaims(Request request, AccountState account) {
         if (!request.isReplace && request.isOpening && validateNewOrder(request, account) == Reason.NONE) {
             long freezePrice = contracts.selectFreezePrice(request.contract, request.price);
-            request.anticipatedCents = MarginMath.multiplySaturated(
+            request.announcedCents = MarginMath.multiplySaturated(
                     request.quantity, contracts.computeLotMargin(request.contract, freezePrice));
             credit.announceClaims(request, account, contracts.getContract(request.contract));
         }
     }
 
     /** Must be called before a queued request is decided. */
-    void endAnticipation(Request request, AccountState account) {
-        if (request.anticipatedCents != Request.NOT_ANTICIPATED) {
-            credit.endAnticipation(request, account, contracts.getContract(request.contract));
-            request.anticipatedCents = Request.NOT_ANTICIPATED;
+    void endAnnouncement(Request request, AccountState account) {
+        if (request.announcedCents != Request.NOT_ANNOUNCED) {
+            credit.endAnnouncement(request, account, contracts.getContract(request.contract));
+            request.announcedCents = Request.NOT_ANNOUNCED;
         }
     }
 
     void rejectRequest(Request request, AccountState account, Reason reason) {
         credit.abandonClaim(request.pins, account);
         if (request.isReplace) {
-            events.emitReplaceRejected(account, request, orders.find(account.index, request.orderId), reason);
+            events.emitReplaceRejected(account, request, orders.findOrder(account.index, request.orderId), reason);
         } else {
             events.emitRejected(account, request, reason);
         }
@@ -145,7 +145,7 @@ final class Admission {
     }
 
     private Reason evaluateReplace(Request request, AccountState account) {
-        Order order = orders.find(account.index, request.orderId);
+        Order order = orders.findOrder(account.index, request.orderId);
         if (order == null) {
             return Reason.UNKNOWN_ORDER;
         }
@@ -154,11 +154,11 @@ final class Admission {
             return violation;
         }
         if (order.isBeingCancelled() || order.isImmediateOrCancel) {
-            pendingRequests.append(
+            pendingRequests.appendRequest(
                     order, PendingRequest.Kind.LATE_REPLACE, request.requestId, (int) request.quantity, request.price);
             return Reason.NONE;
         }
-        int extraLots = exposure.compute(order).computeLotsWith((int) request.quantity) - order.heldLots;
+        int extraLots = exposure.computeFigures(order).computeLotsWith((int) request.quantity) - order.heldLots;
         return order.isOpening
                 ? evaluateOpeningReplace(request, account, order, extraLots)
                 : evaluateClosingReplace(request, account, order, extraLots);
@@ -192,7 +192,7 @@ final class Admission {
                 && extraLots > positions.getUnreservedLots(order.account, order.contract, order.isLongSide())) {
             return Reason.INSUFFICIENT_POSITION;
         }
-        lifecycle.amend(request, account, order, 0, extraLots, 0);
+        lifecycle.amendOrder(request, account, order, 0, extraLots, 0);
         return Reason.NONE;
     }
 
@@ -215,7 +215,7 @@ final class Admission {
         Contract contract = contracts.getContract(order.contract);
         Reason outcome = credit.acquireCredit(request, account, contract, order.isBuy, extraLots, extraCents);
         if (outcome == Reason.NONE) {
-            lifecycle.amend(request, account, order, lotMargin, extraLots, extraCents);
+            lifecycle.amendOrder(request, account, order, lotMargin, extraLots, extraCents);
         }
         return outcome;
     }
@@ -227,10 +227,10 @@ final class Admission {
     private void passReducingReplace(
             Request request, AccountState account, Order order, long lotMargin, long extraCents) {
         if (extraCents == 0 || credit.tryAcquireFunds(account, extraCents)) {
-            lifecycle.amend(request, account, order, lotMargin, 0, extraCents);
+            lifecycle.amendOrder(request, account, order, lotMargin, 0, extraCents);
         } else {
             request.freezePrice = exposure.getLatestFreezePrice();
-            lifecycle.amend(request, account, order, exposure.getLatestLotMargin(), 0, 0);
+            lifecycle.amendOrder(request, account, order, exposure.getLatestLotMargin(), 0, 0);
         }
     }
 }

@@ -40,14 +40,14 @@ final class Cancellations {
 
     void cancelOrder(AccountState account, long orderId, long requestId) {
         parkedRequests.rejectOrder(account, orderId, Reason.CANCEL_REQUESTED);
-        Order order = orders.find(account.index, orderId);
+        Order order = orders.findOrder(account.index, orderId);
         if (order == null) {
             events.emitCancelRejected(account, orderId, null, requestId, Reason.UNKNOWN_ORDER);
         } else if (!order.isBeingCancelled()) {
             order.cancelRequestId = requestId;
             lifecycle.requestRemoval(order, Reason.CANCEL_REQUESTED);
         } else if (pendingRequests.hasCapacity(order)) {
-            pendingRequests.append(order, PendingRequest.Kind.LATE_CANCEL, requestId, 0, Messages.NO_PRICE);
+            pendingRequests.appendRequest(order, PendingRequest.Kind.LATE_CANCEL, requestId, 0, Messages.NO_PRICE);
         } else {
             events.emitCancelRejected(account, orderId, order, requestId, Reason.OVERLOADED);
         }
@@ -55,15 +55,16 @@ final class Cancellations {
 
     /** {@code filter} selects orders of {@code member} only. */
     void cancelSelection(MemberState member, OrderFilter filter) {
-        cancelAll(orders.listOrders(member), filter, Reason.CANCEL_REQUESTED);
+        cancelMatchingOrders(orders.listOrders(member), filter, Reason.CANCEL_REQUESTED);
     }
 
     void cancelBlockedAccounts() {
-        cancelAll(orders.listOrders(), (account, contract, isBuy) -> account.isBlocked, Reason.KILL_SWITCH);
+        cancelMatchingOrders(orders.listOrders(), (account, contract, isBuy) -> account.isBlocked, Reason.KILL_SWITCH);
     }
 
     void rejectParkedRequests(long disconnectedClientId) {
-        parkedRequests.rejectAll((account, request) -> request.clientId == disconnectedClientId, Reason.DISCONNECTED);
+        parkedRequests.rejectMatchingRequests(
+                (account, request) -> request.clientId == disconnectedClientId, Reason.DISCONNECTED);
     }
 
     /** Cancels the orders that each client entered, if their keys are below that client's bound. */
@@ -98,13 +99,13 @@ final class Cancellations {
     }
 
     /** Live orders go first, so that a parked replace that resumes meanwhile takes no credit for one of them. */
-    private void cancelAll(List<Order> candidates, OrderFilter filter, Reason reason) {
+    private void cancelMatchingOrders(List<Order> candidates, OrderFilter filter, Reason reason) {
         for (Order order : candidates) {
             if (matchesOrder(filter, order)) {
                 lifecycle.requestRemoval(order, reason);
             }
         }
-        parkedRequests.rejectAll((account, request) -> matchesRequest(filter, account, request), reason);
+        parkedRequests.rejectMatchingRequests((account, request) -> matchesRequest(filter, account, request), reason);
     }
 
     private boolean matchesOrder(OrderFilter filter, Order order) {
@@ -115,7 +116,7 @@ final class Cancellations {
         if (!request.isReplace) {
             return filter.matches(account, request.contract, request.isBuy);
         }
-        Order order = orders.find(account.index, request.orderId);
+        Order order = orders.findOrder(account.index, request.orderId);
         return order != null && matchesOrder(filter, order);
     }
 }

@@ -3,8 +3,8 @@ package io.tidemark.gateway;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ExchangeSettings;
-import io.tidemark.margin.MarginMath;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -58,9 +58,7 @@ final class Contracts {
     }
 
     long selectFreezePrice(int contract, long price) {
-        return price == Messages.NO_PRICE
-                ? getContract(contract).getMarketFreezePrice()
-                : MarginMath.selectFreezePrice(price, marks[contract]);
+        return getContract(contract).selectFreezePrice(price, marks[contract]);
     }
 
     long computeLotMargin(int contract, long price) {
@@ -68,14 +66,10 @@ final class Contracts {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        for (long mark : marks) {
-            output.writeLong(mark);
-        }
+        Snapshots.writeLongs(output, marks);
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        for (int contract = 0; contract < marks.length; contract++) {
-            marks[contract] = input.readLong();
-        }
+        Snapshots.readLongs(input, marks);
     }
 }

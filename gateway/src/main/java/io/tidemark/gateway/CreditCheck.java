@@ -69,7 +69,7 @@ final class CreditCheck {
         request.pins.isLong = isLong;
         request.pins.epoch = holder.getEpoch();
         Reason outcome = leases.areHeld(account)
-                ? pinAll(request, account, (long) lots * contract.weight(), cents)
+                ? pinResources(request, account, (long) lots * contract.weight(), cents)
                 : waitForLeases(request, account);
         if (outcome == Reason.NONE) {
             Arrays.fill(request.pins.amounts, 0);
@@ -86,11 +86,11 @@ final class CreditCheck {
 
     /** Announces the credit that a queued order will claim, so that its slices are refilled while it waits. */
     void announceClaims(Request request, AccountState account, Contract contract) {
-        visitAnticipatedClaims(request, account, contract, holder::announceClaim);
+        visitAnnouncedClaims(request, account, contract, holder::announceClaim);
     }
 
-    void endAnticipation(Request request, AccountState account, Contract contract) {
-        visitAnticipatedClaims(request, account, contract, holder::endAnnouncement);
+    void endAnnouncement(Request request, AccountState account, Contract contract) {
+        visitAnnouncedClaims(request, account, contract, holder::endAnnouncement);
     }
 
     /** Takes {@code cents} if that is possible without waiting. */
@@ -143,7 +143,7 @@ final class CreditCheck {
                 : Reason.CREDIT_UNAVAILABLE;
     }
 
-    private Reason pinAll(Request request, AccountState account, long weightedLots, long cents) {
+    private Reason pinResources(Request request, AccountState account, long weightedLots, long cents) {
         Reason outcome = pinCredit(request, account, MEMBER_LIMIT, weightedLots);
         if (outcome == Reason.NONE && account.groupLimits != null) {
             outcome = pinCredit(request, account, GROUP_LIMIT, weightedLots);
@@ -183,14 +183,14 @@ final class CreditCheck {
         }
     }
 
-    private static void visitAnticipatedClaims(
+    private static void visitAnnouncedClaims(
             Request request, AccountState account, Contract contract, ObjLongConsumer<Slice> visitor) {
         long weightedLots = request.quantity * contract.weight();
         visitor.accept(account.member.limits.getSlice(contract.product(), request.isBuy), weightedLots);
         if (account.groupLimits != null) {
             visitor.accept(account.groupLimits.getSlice(contract.product(), request.isBuy), weightedLots);
         }
-        visitor.accept(account.member.getFundsSlice(), request.anticipatedCents);
+        visitor.accept(account.member.getFundsSlice(), request.announcedCents);
     }
 
     private static Slice getSlice(Pins pins, AccountState account, int stage) {

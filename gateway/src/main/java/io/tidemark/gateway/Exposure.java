@@ -22,7 +22,7 @@ final class Exposure {
     private int lots;
 
     /** Computes the figures of {@code order}, which replace those of the previous call. */
-    Exposure compute(Order order) {
+    Exposure computeFigures(Order order) {
         filledQuantity = order.filledQuantity;
         maxLotMargin = 0;
         cents = 0;

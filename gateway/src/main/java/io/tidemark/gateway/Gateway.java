@@ -344,7 +344,7 @@ public final class Gateway implements StateMachine {
 
     /** Each engine expires the orders that precede {@code DayClosed} in its channel. */
     private void closeDay(CloseDayDecoder message) {
-        parkedRequests.rejectAll((account, request) -> true, Reason.EXPIRED);
+        parkedRequests.rejectMatchingRequests((account, request) -> true, Reason.EXPIRED);
         fixAcceptor.onDayClosed();
         DayClosedEncoder dayClosed = writer.begin(new DayClosedEncoder()).tradingDay(message.tradingDay());
         for (int engine = 0; engine < layout.engineCount(); engine++) {
@@ -370,7 +370,7 @@ public final class Gateway implements StateMachine {
 
         @Override
         public @Nullable OrderState findOrder(int account, long orderId) {
-            return orders.find(account, orderId);
+            return orders.findOrder(account, orderId);
         }
 
         @Override

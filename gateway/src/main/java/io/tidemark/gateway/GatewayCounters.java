@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -52,9 +53,7 @@ final class GatewayCounters {
         output.writeLong(sliceHitCount);
         output.writeLong(sliceMissCount);
         output.writeLong(correctionDelayUs);
-        for (long count : rejectCountsByReason) {
-            output.writeLong(count);
-        }
+        Snapshots.writeLongs(output, rejectCountsByReason);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -64,8 +63,6 @@ final class GatewayCounters {
         sliceHitCount = input.readLong();
         sliceMissCount = input.readLong();
         correctionDelayUs = input.readLong();
-        for (int reason = 0; reason < REASON_COUNT; reason++) {
-            rejectCountsByReason[reason] = input.readLong();
-        }
+        Snapshots.readLongs(input, rejectCountsByReason);
     }
 }

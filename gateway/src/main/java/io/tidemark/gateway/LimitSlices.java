@@ -46,10 +46,7 @@ final class LimitSlices {
             slices = new Slice[2 * productCount];
         }
         if (slices[index] == null) {
-            slices[index] = holder.getSlice(
-                    scope == LimitScope.MEMBER
-                            ? ResourceIds.getMemberLimit(owner, product, isLong)
-                            : ResourceIds.getGroupLimit(owner, product, isLong));
+            slices[index] = holder.getSlice(ResourceIds.getLimit(scope, owner, product, isLong));
         }
         return slices[index];
     }

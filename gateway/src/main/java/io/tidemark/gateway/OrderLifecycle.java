@@ -42,7 +42,7 @@ final class OrderLifecycle {
 
     /** Starts an order. For an opening order the caller has taken the credit. */
     void acceptOrder(Request request, AccountState account, long lotMargin) {
-        Order order = orders.add(account, request.orderId);
+        Order order = orders.addOrder(account, request.orderId);
         order.clientId = request.clientId;
         order.contract = request.contract;
         order.epoch = holder.getEpoch();
@@ -64,8 +64,9 @@ final class OrderLifecycle {
     }
 
     /** Adds an unconfirmed version. For an opening order the caller has taken the extra credit. */
-    void amend(Request request, AccountState account, Order order, long lotMargin, int extraLots, long extraCents) {
-        PendingRequest version = pendingRequests.append(
+    void amendOrder(
+            Request request, AccountState account, Order order, long lotMargin, int extraLots, long extraCents) {
+        PendingRequest version = pendingRequests.appendRequest(
                 order, PendingRequest.Kind.AMENDMENT, request.requestId, (int) request.quantity, request.price);
         version.freezePrice = request.freezePrice;
         version.lotMargin = lotMargin;
@@ -134,7 +135,7 @@ final class OrderLifecycle {
 
     /** Releases all that the order holds, and answers the requests that the engine will ignore. */
     private void endOrder(Order order, AccountState account) {
-        release(order, account, order.heldLots, order.frozen);
+        releaseExposure(order, account, order.heldLots, order.frozen);
         // In order of arrival: the amendments precede the first cancel, and the late requests follow it.
         while (order.firstPending != null && order.firstPending.kind == PendingRequest.Kind.AMENDMENT) {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
@@ -145,7 +146,7 @@ final class OrderLifecycle {
         while (order.firstPending != null) {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
-        orders.remove(order, account.member);
+        orders.removeOrder(order, account.member);
     }
 
     private void holdExposure(Order order, AccountState account, int lots, long cents) {
@@ -158,11 +159,11 @@ final class OrderLifecycle {
     }
 
     private void releaseExcess(Order order, AccountState account) {
-        exposure.compute(order);
-        release(order, account, order.heldLots - exposure.getLots(), order.frozen - exposure.getCents());
+        exposure.computeFigures(order);
+        releaseExposure(order, account, order.heldLots - exposure.getLots(), order.frozen - exposure.getCents());
     }
 
-    private void release(Order order, AccountState account, int lots, long cents) {
+    private void releaseExposure(Order order, AccountState account, int lots, long cents) {
         Invariant.check(lots >= 0 && cents >= 0, "an order holds at least its exposure", lots, cents);
         order.heldLots -= lots;
         if (order.isOpening) {

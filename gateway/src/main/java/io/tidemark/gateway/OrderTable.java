@@ -81,14 +81,14 @@ final class OrderTable {
     }
 
     /** Adds an order with a new key. The caller sets the fields other than the key, the account and the order id. */
-    Order add(AccountState account, long orderId) {
+    Order addOrder(AccountState account, long orderId) {
         reserveBuckets(orderCount);
         int slot = takeSlot();
         Order order = getBySlot(slot);
         order.key = ++lastOrderNumber << SLOT_BITS | slot;
         order.account = account.index;
         order.orderId = orderId;
-        link(order, account.member);
+        linkOrder(order, account.member);
         return order;
     }
 
@@ -100,7 +100,7 @@ final class OrderTable {
     }
 
     @Nullable
-    Order find(int account, long orderId) {
+    Order findOrder(int account, long orderId) {
         for (int slot = buckets[toBucket(account, orderId)]; slot != NO_SLOT; ) {
             Order order = getBySlot(slot);
             if (order.orderId == orderId && order.account == account) {
@@ -112,7 +112,7 @@ final class OrderTable {
     }
 
     /** Returns the order to the pool. */
-    void remove(Order order, MemberState member) {
+    void removeOrder(Order order, MemberState member) {
         int slot = toSlot(order.key);
         unlinkFromBucket(order, slot);
         members[slot] = NO_MEMBER;
@@ -200,7 +200,7 @@ final class OrderTable {
             Order order = getBySlot(toSlot(key));
             order.key = key;
             order.readSnapshot(input);
-            link(order, accounts.getAccount(order.account).member);
+            linkOrder(order, accounts.getAccount(order.account).member);
         }
     }
 
@@ -242,7 +242,7 @@ final class OrderTable {
         }
     }
 
-    private void link(Order order, MemberState member) {
+    private void linkOrder(Order order, MemberState member) {
         linkToBucket(order);
         members[toSlot(order.key)] = (short) member.index;
         member.orderCount++;

@@ -106,7 +106,7 @@ final class ParkedRequests {
     }
 
     /** Rejects the parked requests that {@code filter} selects. */
-    void rejectAll(BiPredicate<AccountState, Request> filter, Reason reason) {
+    void rejectMatchingRequests(BiPredicate<AccountState, Request> filter, Reason reason) {
         for (AccountState account : List.copyOf(parkedAccounts)) {
             List<Request> requests = getQueue(account).listRequests().stream()
                     .filter(request -> filter.test(account, request))
@@ -129,25 +129,22 @@ final class ParkedRequests {
         output.writeLong(leaseDeadlineNs);
         Snapshots.writeEach(output, parkedAccounts, account -> {
             output.writeInt(account.index);
-            output.writeInt(getQueue(account).getLength());
-            for (Request request : getQueue(account).listRequests()) {
-                request.writeSnapshot(output);
-            }
+            Snapshots.writeEach(output, getQueue(account).listRequests(), request -> request.writeSnapshot(output));
             output.writeLong(getQueue(account).progressTimeNs);
         });
     }
 
     void readSnapshot(DataInput input, AccountTable accounts) throws IOException {
         leaseDeadlineNs = input.readLong();
-        for (int remainingAccounts = input.readInt(); remainingAccounts > 0; remainingAccounts--) {
+        Snapshots.readEach(input, () -> {
             AccountState account = accounts.getAccount(input.readInt());
-            for (int remainingRequests = input.readInt(); remainingRequests > 0; remainingRequests--) {
+            Snapshots.readEach(input, () -> {
                 Request request = new Request();
                 request.readSnapshot(input);
                 enqueueRequest(request, account);
-            }
+            });
             getQueue(account).progressTimeNs = input.readLong();
-        }
+        });
     }
 
     private void enqueueRequest(Request request, AccountState account) {
@@ -166,7 +163,7 @@ final class ParkedRequests {
 
     private void rejectRequest(Request request, AccountState account, Reason reason) {
         dequeueRequest(request, account);
-        admission.endAnticipation(request, account);
+        admission.endAnnouncement(request, account);
         admission.rejectRequest(request, account, reason);
     }
 
@@ -187,7 +184,7 @@ final class ParkedRequests {
         RequestQueue queue = getQueue(account);
         while (queue.getLength() > 0) {
             Request request = queue.getFirst();
-            admission.endAnticipation(request, account);
+            admission.endAnnouncement(request, account);
             request.creditDeadlineNs = computeCreditDeadlineNs(request, queue);
             if (!admission.tryDecide(request, account)) {
                 scheduleLeaseTimeout(account);

@@ -25,7 +25,7 @@ final class PendingRequests {
     }
 
     /** Appends a request that freezes nothing. */
-    PendingRequest append(Order order, PendingRequest.Kind kind, long requestId, int quantity, long price) {
+    PendingRequest appendRequest(Order order, PendingRequest.Kind kind, long requestId, int quantity, long price) {
         PendingRequest pending = firstFree != null ? firstFree : new PendingRequest();
         firstFree = pending.next;
         count++;
@@ -49,7 +49,7 @@ final class PendingRequests {
         return pending;
     }
 
-    /** Removes the order's oldest request, which stays readable until the next {@link #append}. */
+    /** Removes the order's oldest request, which stays readable until the next {@link #appendRequest}. */
     PendingRequest removeFirst(Order order) {
         PendingRequest pending = order.firstPending;
         if (pending == null) {
@@ -81,7 +81,7 @@ final class PendingRequests {
         Snapshots.readEach(input, () -> {
             Order order = orders.getByKey(input.readLong());
             PendingRequest.Kind kind = PendingRequest.Kind.valueOf(input.readUTF());
-            PendingRequest pending = append(order, kind, input.readLong(), input.readInt(), input.readLong());
+            PendingRequest pending = appendRequest(order, kind, input.readLong(), input.readInt(), input.readLong());
             pending.freezePrice = input.readLong();
             pending.lotMargin = input.readLong();
         });

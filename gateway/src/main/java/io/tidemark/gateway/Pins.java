@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -31,9 +32,7 @@ final class Pins {
             output.writeInt(product);
             output.writeBoolean(isLong);
             output.writeInt(epoch);
-            for (long amount : amounts) {
-                output.writeLong(amount);
-            }
+            Snapshots.writeLongs(output, amounts);
         }
     }
 
@@ -44,9 +43,7 @@ final class Pins {
             product = input.readInt();
             isLong = input.readBoolean();
             epoch = input.readInt();
-            for (int stage = 0; stage < STAGE_COUNT; stage++) {
-                amounts[stage] = input.readLong();
-            }
+            Snapshots.readLongs(input, amounts);
         }
     }
 }

@@ -16,7 +16,7 @@ final class Request {
     /** The outcome of a request that has to wait. Otherwise {@code NONE} means passed, and the rest are rejections. */
     static final Reason PARKED = Reason.NULL_VAL;
 
-    static final long NOT_ANTICIPATED = -1;
+    static final long NOT_ANNOUNCED = -1;
 
     boolean isReplace;
     long clientId;
@@ -41,8 +41,8 @@ final class Request {
     /** The log time until which the current evaluation may wait for credit. */
     long creditDeadlineNs;
 
-    /** The cents announced to the holder while the request is queued, or {@link #NOT_ANTICIPATED}. */
-    long anticipatedCents = NOT_ANTICIPATED;
+    /** The cents announced to the holder while the request is queued, or {@link #NOT_ANNOUNCED}. */
+    long announcedCents = NOT_ANNOUNCED;
 
     boolean hasWaitedForLedger;
     final Pins pins = new Pins();
@@ -76,7 +76,7 @@ final class Request {
         output.writeLong(price);
         output.writeLong(arrivalNs);
         output.writeLong(freezePrice);
-        output.writeLong(anticipatedCents);
+        output.writeLong(announcedCents);
         output.writeBoolean(hasWaitedForLedger);
         pins.writeSnapshot(output);
         if (!isReplace) {
@@ -97,7 +97,7 @@ final class Request {
         price = input.readLong();
         arrivalNs = input.readLong();
         freezePrice = input.readLong();
-        anticipatedCents = input.readLong();
+        announcedCents = input.readLong();
         hasWaitedForLedger = input.readBoolean();
         pins.readSnapshot(input);
         if (!isReplace) {

@@ -23,15 +23,15 @@ class OrderTableTest {
             if (expected.isEmpty() || random.nextInt(3) > 0) {
                 int account = random.nextInt(GatewayFixture.REMOTE_ACCOUNT);
                 orderId += random.nextBoolean() ? 1 : 1L << random.nextInt(12);
-                expected.add(new Entry(account, orderId, orders.add(accounts.getAccount(account), orderId).key));
+                expected.add(new Entry(account, orderId, orders.addOrder(accounts.getAccount(account), orderId).key));
             } else {
                 Entry entry = expected.remove(random.nextInt(expected.size()));
-                orders.remove(orders.getByKey(entry.key()), accounts.getAccount(entry.account()).member);
-                assertThat(orders.find(entry.account(), entry.orderId())).isNull();
+                orders.removeOrder(orders.getByKey(entry.key()), accounts.getAccount(entry.account()).member);
+                assertThat(orders.findOrder(entry.account(), entry.orderId())).isNull();
             }
         }
 
-        assertThat(expected).allMatch(entry -> orders.find(entry.account(), entry.orderId()).key == entry.key());
+        assertThat(expected).allMatch(entry -> orders.findOrder(entry.account(), entry.orderId()).key == entry.key());
         assertThat(orders.listOrders().stream().map(order -> order.key).sorted().toList())
                 .isEqualTo(expected.stream().map(Entry::key).toList());
     }
@@ -42,7 +42,7 @@ class OrderTableTest {
         OrderTable orders = new OrderTable(accounts);
         AccountState account = accounts.getAccount(GatewayFixture.ACCOUNT);
         while (orders.hasCapacity(account.member)) {
-            orders.add(account, orders.getOrderCount() + 1L);
+            orders.addOrder(account, orders.getOrderCount() + 1L);
         }
 
         assertThat(orders.getOrderCount()).isEqualTo(917_504);

@@ -69,8 +69,8 @@ final class LimitReport {
     private void rankLimits(LimitScope scope, int owner) {
         if (shard.isOwnerOf(owner)) {
             for (int product = 0; product < shard.getReferenceData().getProductCount(); product++) {
-                rankLimit(PositionLimits.getResource(scope, owner, product, /* isLong= */ true));
-                rankLimit(PositionLimits.getResource(scope, owner, product, /* isLong= */ false));
+                rankLimit(ResourceIds.getLimit(scope, owner, product, /* isLong= */ true));
+                rankLimit(ResourceIds.getLimit(scope, owner, product, /* isLong= */ false));
             }
         }
     }

@@ -59,7 +59,8 @@ final class PositionLimits {
         if (shard.isOwnerOf(owner)) {
             ReferenceData referenceData = shard.getReferenceData();
             Contract contract = referenceData.getContract(fill.contract());
-            Pool pool = shard.lender.getPool(getResource(scope, owner, contract.product(), Members.isLongSide(fill)));
+            Pool pool = shard.lender.getPool(
+                    ResourceIds.getLimit(scope, owner, contract.product(), Members.isLongSide(fill)));
             shard.lender.settleFill(
                     pool,
                     referenceData.getAccountGateway(fill.account()),
@@ -90,13 +91,7 @@ final class PositionLimits {
 
     private static LongStream listSides(LimitScope scope, int owner, int product) {
         return LongStream.of(
-                getResource(scope, owner, product, /* isLong= */ true),
-                getResource(scope, owner, product, /* isLong= */ false));
-    }
-
-    static long getResource(LimitScope scope, int owner, int product, boolean isLong) {
-        return scope == LimitScope.MEMBER
-                ? ResourceIds.getMemberLimit(owner, product, isLong)
-                : ResourceIds.getGroupLimit(owner, product, isLong);
+                ResourceIds.getLimit(scope, owner, product, /* isLong= */ true),
+                ResourceIds.getLimit(scope, owner, product, /* isLong= */ false));
     }
 }

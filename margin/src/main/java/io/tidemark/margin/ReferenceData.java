@@ -92,10 +92,6 @@ public final class ReferenceData {
         return products;
     }
 
-    public int findProduct(CharSequence name) {
-        return productNames.findIndex(name);
-    }
-
     public int requireProduct(CharSequence name) {
         return productNames.requireIndex(name);
     }
@@ -146,10 +142,6 @@ public final class ReferenceData {
 
     public String getGroupName(int group) {
         return accounts.groupNames.getName(group);
-    }
-
-    public int findGroup(CharSequence name) {
-        return accounts.groupNames.findIndex(name);
     }
 
     public int requireGroup(CharSequence name) {

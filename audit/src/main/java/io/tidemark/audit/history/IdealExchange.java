@@ -93,7 +93,7 @@ final class IdealExchange {
 
     /** Makes the available funds of the account's member current. */
     void refreshFunds(int account) {
-        getFunds(account).refresh(calculator, positions, markVersion, nowUs);
+        getFunds(account).refreshAvailable(calculator, positions, markVersion, nowUs);
     }
 
     /**
@@ -180,7 +180,7 @@ final class IdealExchange {
 
     private void refreshIfWatched(IdealFunds memberFunds) {
         if (memberFunds.available.isWatched()) {
-            memberFunds.refresh(calculator, positions, markVersion, nowUs);
+            memberFunds.refreshAvailable(calculator, positions, markVersion, nowUs);
         }
     }
 

@@ -50,13 +50,13 @@ final class IdealFunds {
         staleAccounts.add(account);
     }
 
-    /** Makes the next {@link #refresh} use the current marks, however recent the last valuation is. */
+    /** Makes the next {@link #refreshAvailable} use the current marks, however recent the last valuation is. */
     void expireValuation() {
         valuationTimeUs = Long.MIN_VALUE;
     }
 
     /** Brings {@link #available} up to date with the cash, the positions and the marks. */
-    void refresh(PortfolioCalculator calculator, PositionStore positions, long markVersion, long nowUs) {
+    void refreshAvailable(PortfolioCalculator calculator, PositionStore positions, long markVersion, long nowUs) {
         if (markVersion != valuationMarkVersion && nowUs >= valuationTimeUs + MAX_VALUATION_AGE_US) {
             staleAccounts.addAll(figuresByAccount.keySet());
             valuationMarkVersion = markVersion;

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Finds the last events that the answered requests cause. An accepted order may still be in the channel to its engine,
@@ -65,10 +64,7 @@ final class Quiescence {
     }
 
     private void awaitEmptyChannels(Role role) throws IOException {
-        Set<Integer> busyGroups = IntStream.range(0, layout.getGroupCount())
-                .filter(group -> layout.getRole(group) == role)
-                .boxed()
-                .collect(Collectors.toCollection(HashSet::new));
+        Set<Integer> busyGroups = layout.listGroups(role).boxed().collect(Collectors.toCollection(HashSet::new));
         while (!busyGroups.isEmpty() && !hasTimedOut()) {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             probe.queryLeaders(STATUS_TIMEOUT).forEach((group, leader) -> {
