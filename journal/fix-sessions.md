@@ -47,6 +47,10 @@ one copy of each pool, but not the code's readers. A leader at 25,000 orders/s n
 44 ms on a busy machine, while the pools grow. A gateway also spends a third of its warm-up on FIX. The two changes were
 not timed apart.
 
+FIX now keeps up at 25,000 orders/s, and its p99 at 6,250/s is 11.5 ms. It still costs its neighbours: with 9,400 of 25,000
+orders/s on FIX, the binary clients' p99 rose from 8.4 to 20 ms in both runs. The cause is not isolated. The candidates are that
+collection, the page faults of the growing pools, and three replicas parsing and formatting text on their event loops.
+
 Pooling brought one trap. A cancel that loses to the order's end retires its id after the order's current id, so the current
 id can be evicted while the order is still reachable. A status report would then have shown the text of whichever session
 took that instance next. The current id now returns to the pool with its order (`SessionOrdersTest`).
