@@ -157,16 +157,18 @@ All rows use the state machines alone, full size, 3 s, seed 1. Waits are in ms.
 | Also request the whole queue once it is overdue | 655 / 820 | 3,900 | 0 | |
 | Leave holders with a recent grant out of the bound | 147 / 179 | 0 | 0 | 10,768 |
 | Overdue after 50 ms + 8 refills, not + 4 | 181 / 231 | 0 | 1,189 | 1,297 |
-| Overdue after 100 ms + 8 refills (kept) | 233 / 292 | 0 | 0 | 0 |
+| Overdue after 100 ms + 8 refills | 233 / 292 | 0 | 0 | 0 |
+| The same, counting every holder again (kept) | 664 / 843 | 3,451 | | |
 
 - Requesting the whole queue at once empties the pool, so everyone is swept. At 90% and 20 ms a hop, p99 rose from 109 to
   180 ms and requests doubled. Grants of half of the pool instead of a third had the same effect at 130%.
-- The full bound is too loose: 48 queues together exceed it while each one alone does not. Credit granted to another holder
-  after a claim arrived is contention, so it need not count.
-- The last three rows trade quick true rejects against false ones just under the limit. False rejects have a target, so they won.
+- The full bound is too loose: 48 queues together exceed it while each one alone does not. Leaving out recent grants
+  fixed that, but was wrong: it denied racers below their limit ([shortage-bound.md](shortage-bound.md)). An exact and tight
+  bound needs the ledger to sum the queues of all gateways, which has not been built.
+- The overdue times trade quick true rejects against false ones just under the limit. False rejects have a target, so they won.
 - Wrong guess: that the 1,189 rejects came from one ordinary denial emptying a queue. Asking twice changed nothing.
 - A sweep takes two refills, which at 20 ms a hop is too near the 100 ms timeout. Extending the timeout to four refill times by
-  itself cut `credit_unavailable` from 98 to 27 (`small`, 130%). The final version has 17 there, beside 385 true rejects.
+  itself cut `credit_unavailable` from 98 to 27 (`small`, 130%).
 
 ## Opening slices under tight limits
 
