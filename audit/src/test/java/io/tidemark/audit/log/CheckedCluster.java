@@ -13,11 +13,17 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -51,7 +57,7 @@ final class CheckedCluster {
     private final Queue<Message> messages = new ArrayDeque<>();
     private final List<GroupChecker> groups = IntStream.rangeClosed(0, LEDGER)
             .mapToObj(group -> checker.createStateMachine(group, createOutbox(group)))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     private final long[] requestCounts = new long[2];
     private long nowNs;
 
@@ -93,6 +99,31 @@ final class CheckedCluster {
         applyEntry(
                 target, () -> target.getStateMachine().onMessage(source, new UnsafeBuffer(message), 0, message.length));
         deliverMessages();
+    }
+
+    /** Replaces {@code group} with one that starts from its snapshot, as the audit of a trimmed log does. */
+    void restoreFromSnapshot(int group) throws IOException {
+        var snapshot = new ByteArrayOutputStream();
+        groups.get(group).writeSnapshot(new DataOutputStream(snapshot));
+        groups.set(group, checker.createStateMachine(group, createOutbox(group)));
+        groups.get(group).readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+    }
+
+    /** Delays all messages to {@code group}, and returns the action that delivers them and ends the delay. */
+    Runnable delayMessagesTo(int group) {
+        List<Message> delayedMessages = new ArrayList<>();
+        channel = message -> {
+            if (message.destination() != group) {
+                return List.of(message);
+            }
+            delayedMessages.add(message);
+            return List.of();
+        };
+        return () -> {
+            channel = List::of;
+            messages.addAll(delayedMessages);
+            deliverMessages();
+        };
     }
 
     private void deliverMessages() {

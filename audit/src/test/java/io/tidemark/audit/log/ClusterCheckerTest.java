@@ -19,6 +19,7 @@ import io.tidemark.protocol.wire.FillReportEncoder;
 import io.tidemark.protocol.wire.LoggedTransferEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,34 @@ class ClusterCheckerTest {
     @Test
     void detectsAWithdrawalThatIsAcknowledgedWhileAHolderIsUnreachable() {
         cluster.channel = message -> message.destination() == 1 ? List.of() : List.of(message);
+        sendTransfer(TransferType.WITHDRAW, 1, "1");
+
+        assertViolation(
+                Promise.WITHDRAWAL_AFTER_RECALL,
+                "before gateway-1 answered",
+                () -> cluster.injectHiddenMessage(1, LEDGER, encodeReturn(FUNDS, 0)));
+    }
+
+    @Test
+    void retryOfAWithdrawalThatPrecedesTheSnapshotNeedsNoSecondRecall() throws IOException {
+        cluster.sendOrder(0, Side.BUY, 1);
+        Runnable deliverRecall = cluster.delayMessagesTo(1);
+        sendTransfer(TransferType.WITHDRAW, 1, "1");
+        cluster.restoreFromSnapshot(LEDGER);
+        CashBook cashBook = ((LedgerChecker) cluster.getGroup(LEDGER)).cashBook;
+        sendTransfer(TransferType.WITHDRAW, 1, "1");
+        assertThat(cashBook.getCash(0)).isEqualTo(Money.parse("1000"));
+
+        deliverRecall.run();
+
+        assertThat(cashBook.getCash(0)).isEqualTo(Money.parse("999"));
+    }
+
+    @Test
+    void detectsAnUnansweredRecallOfARetriedWithdrawalThatFollowsTheSnapshot() throws IOException {
+        cluster.restoreFromSnapshot(LEDGER);
+        cluster.channel = message -> message.destination() == 1 ? List.of() : List.of(message);
+        sendTransfer(TransferType.WITHDRAW, 1, "1");
         sendTransfer(TransferType.WITHDRAW, 1, "1");
 
         assertViolation(
