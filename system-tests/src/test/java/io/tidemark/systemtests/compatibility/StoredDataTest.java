@@ -1,0 +1,124 @@
+package io.tidemark.systemtests.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.client.MemberClient;
+import io.tidemark.client.OperatorClient;
+import io.tidemark.client.Order;
+import io.tidemark.client.OrderEvent;
+import io.tidemark.client.desk.LimitUsage;
+import io.tidemark.client.desk.MemberFigures;
+import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.server.config.ClusterFiles;
+import io.tidemark.systemtests.FixClient;
+import io.tidemark.systemtests.ForkPorts;
+import io.tidemark.systemtests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quickfix.field.MsgType;
+
+/** Starts this build on the directories that {@link FixtureRecorder} recorded with each release. */
+class StoredDataTest {
+    static List<Path> listFixtures() throws IOException {
+        try (Stream<Path> files = Files.list(Fixtures.DIRECTORY)) {
+            return files.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFixtures")
+    void clusterContinuesFromTheDataOfARelease(Path fixture, @TempDir Path workDirectory) throws Exception {
+        try (var cluster = new TestCluster(restoreDirectory(fixture, workDirectory.resolve("data")))) {
+            assertThat(cluster.runCommand("audit").assertSuccess()).contains("3 groups have trimmed their logs");
+            cluster.startMissingNodes();
+
+            checkLedger(cluster);
+            checkOrders(cluster);
+            checkFixSession(cluster);
+            cluster.runCommand("cluster", "stop").assertSuccess();
+            cluster.runCommand("audit").assertSuccess();
+        }
+    }
+
+    private static ClusterDirectory restoreDirectory(Path fixture, Path path) throws IOException {
+        Fixtures.unpackFixture(fixture, path);
+        for (String name : List.of(ClusterFiles.USER_CREDENTIALS_FILE, ClusterFiles.NODE_CREDENTIALS_FILE)) {
+            Files.setPosixFilePermissions(path.resolve(name), PosixFilePermissions.fromString("rw-------"));
+        }
+        ClusterDirectory recorded = ClusterDirectory.open(path);
+        int portOffset = ForkPorts.findFreeRange(recorded.topology().layout())
+                - recorded.topology().nodes().get(0).address().port();
+        String topology = Pattern.compile("(?<=port = )[0-9]+")
+                .matcher(Files.readString(recorded.getTopologyFile()))
+                .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + portOffset));
+        Files.writeString(recorded.getTopologyFile(), topology);
+        return ClusterDirectory.open(path);
+    }
+
+    private static void checkLedger(TestCluster cluster) throws IOException {
+        try (var operator = OperatorClient.connect(cluster.createOperatorConfig())) {
+            RiskDesk desk = new RiskDesk(operator);
+            assertThat(desk.transferFunds(TransferType.DEPOSIT, "BUYER", 1, 1_00))
+                    .isEqualTo(Reason.DUPLICATE_TRANSFER_ID);
+            assertThat(desk.awaitCurrentFigures()).isTrue();
+            assertThat(desk.listMembers())
+                    .extracting(
+                            MemberFigures::member,
+                            MemberFigures::cash,
+                            MemberFigures::markedEquity,
+                            MemberFigures::frozen,
+                            MemberFigures::collected)
+                    .containsExactly(
+                            tuple("BUYER", 10_500_00L, 10_100_00L, 200_00L, 360_00L),
+                            tuple("SELLER", 9_700_00L, 10_100_00L, 240_00L, 360_00L));
+            assertThat(desk.listLimits(Scope.GROUP, "GROUP", 1))
+                    .containsExactly(new LimitUsage(Scope.GROUP, "GROUP", "X", true, 20, 4, 2));
+            assertThat(desk.getExchange().tradingDay()).isEqualTo(2);
+            assertThat(desk.getStatement("BUYER", 1).closingCash()).isEqualTo(10_000_00);
+            assertThat(desk.getChange("limit").status()).isEqualTo(Change.Status.COMPLETED);
+        }
+    }
+
+    private static void checkOrders(TestCluster cluster) throws Exception {
+        try (var buyer = MemberClient.connect(cluster.createMemberConfig("BUYER"), event -> {});
+                var seller = MemberClient.connect(cluster.createMemberConfig("SELLER"), event -> {})) {
+            assertThat(sellOneLot(seller, "FILLER", 1_000_000)).isEqualTo(Reason.KILL_SWITCH);
+            assertThat(sellOneLot(seller, "S", 2)).isEqualTo(Reason.DUPLICATE_ORDER_ID);
+            assertThat(sellOneLot(seller, "S", 3)).isEqualTo(Reason.NONE);
+
+            assertThat(buyer.cancelOrder("B", 1).get())
+                    .as("the resting order of 5 lots, after two recorded fills and a new one")
+                    .extracting(OrderEvent::type, OrderEvent::sequence, OrderEvent::quantity)
+                    .containsExactly(EventType.CANCELLED, 5L, 1L);
+        }
+    }
+
+    private static void checkFixSession(TestCluster cluster) throws Exception {
+        try (var seller = FixClient.logOn(cluster, 0, "SELLER", "RECORDED", "141=Y")) {
+            seller.sendMessage(MsgType.ORDER_CANCEL_REQUEST, "11=third|41=second|55=X1|54=2|38=2");
+            seller.expectMessage("150=4|41=second|38=2|44=120");
+        }
+    }
+
+    private static Reason sellOneLot(MemberClient client, String account, long orderId) {
+        return client.placeOrder(Order.createMarket(account, orderId, "X1", Side.SELL, 1))
+                .join()
+                .reason();
+    }
+}
