@@ -38,8 +38,8 @@ import java.util.Map;
  * @param lostReplica the replica of its group that an operator has declared lost, or {@link LogConfig#NO_REPLICA}
  */
 public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) {
-    private static final long GATEWAY_INTERVAL_US_PER_NODE = 50;
-    private static final long OTHER_INTERVAL_US_PER_NODE = 70;
+    private static final long GATEWAY_INTERVAL_US_PER_NODE = 62;
+    private static final long OTHER_INTERVAL_US_PER_NODE = 85;
     private static final int MAX_UNPACED_NODE_COUNT = 18;
     private static final int MAX_ZERO_FILLING_NODE_COUNT = 48;
 

@@ -20,6 +20,10 @@ final class SegmentFiles {
     private static final long INITIAL_SEGMENT_SIZE = 256 << 10;
     private static final long MIN_SEGMENT_SIZE = 2 << 10;
     private static final long MAX_SEGMENT_SIZE = 16 << 20;
+
+    /** Syncs of appended files slow down as the files grow (journal/shared-disk.md). */
+    private static final long MAX_APPENDED_SEGMENT_SIZE = 1 << 20;
+
     private static final int SEGMENTS_PER_BUDGET = 64;
     private static final double FILL_SPEED_RATIO = 1.1;
 
@@ -38,7 +42,8 @@ final class SegmentFiles {
         this.disk = disk;
         this.snapshots = snapshots;
         retentionBytes = config.retentionBytes();
-        fullSegmentSize = Math.max(MIN_SEGMENT_SIZE, Math.min(MAX_SEGMENT_SIZE, retentionBytes / SEGMENTS_PER_BUDGET));
+        long maxSegmentSize = config.fillsSegments() ? MAX_SEGMENT_SIZE : MAX_APPENDED_SEGMENT_SIZE;
+        fullSegmentSize = Math.max(MIN_SEGMENT_SIZE, Math.min(maxSegmentSize, retentionBytes / SEGMENTS_PER_BUDGET));
         nextSegmentSize = Math.min(INITIAL_SEGMENT_SIZE, fullSegmentSize);
         segments = new ArrayList<>(existingSegments);
         List<String> usedNames = segments.stream().map(Segment::getName).toList();
