@@ -46,5 +46,4 @@ generates its key shares in `beginHandshake`, which is not a delegated task, and
 loop. `beginHandshake` now runs on the background thread too, and a node shakes hands with itself in memory before its loop
 starts. That also reports an invalid certificate at start-up.
 
-The cost of TLS in latency and CPU has not been measured. To do so, replay one tape alternately on `cluster start` and
-`cluster start --tls`.
+docs/security.md has the cost of TLS in latency and CPU.

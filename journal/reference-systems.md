@@ -91,3 +91,9 @@ Sending every 1,000 µs was no different from 500 µs. Six later runs that start
 
 An MTU above 8 KiB at first kept the cluster from starting, so it now applies to the data channels only. The stalls of 50 to
 200 ms were not explained. Without them the peer's p99 of a typical second is 11 to 16 ms, about the same as Tidemark's.
+
+## On a quiet machine
+
+The 68-group floor had a p99 of 18.1 ms at an interval of 10 ms, 16.6 to 18.0 at 12 ms and 20.4 at 14 ms, after a warm-up of
+1 or 2 s. Late in a longer tape it reached 14.3 at 12 ms. On 16 cores the peer had 3.0, 4.6 and 5.5 ms, with a p99.9 of 14 to
+17 ms. Segments of 1 GB with pre-touched client buffers gave 4.0 and 20.5, so neither suspect causes its stall.
