@@ -91,3 +91,11 @@ meet the backlog with cold code. That was not measured.
 
 Resident memory in the soak was not quite flat. The live heap stayed under 43 MB, so the growth is probably garbage that reached
 the old generation, which is large enough not to have been collected. A longer run would settle it.
+
+## A gap in a new session's request ids
+
+`check-promises 120 7` ended a client with `malformed_frame` after its whole gateway had been paused. The leader's log and the
+code point to this sequence: on waking, the leader opened the client's new session and also applied two requests left in the old
+connection. The client received their answers before it had sent them again, and skipped them, which the new session saw as a
+gap. The client now sends every request from the session's `nextRequestId` on, answered or not. Relaxing the leader's check
+instead would not have covered an answer from a follower that is ahead of the leader.

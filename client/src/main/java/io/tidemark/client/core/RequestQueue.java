@@ -34,6 +34,12 @@ final class RequestQueue {
     private long sendId;
     private long tailId;
 
+    /**
+     * The next id that the session's leader accepts without a gap. A request from here on is sent even if it is already
+     * answered, which happens when the previous connection delivers it after this session has opened.
+     */
+    private long expectedId = Long.MAX_VALUE;
+
     RequestQueue(long clientId, int maxCapacity) {
         this.clientId = clientId;
         this.maxCapacity = maxCapacity;
@@ -61,10 +67,10 @@ final class RequestQueue {
 
     /** Returns the id of the next request, or {@link ClientCore#QUEUE_FULL}. {@link #append} must follow an id. */
     long reserveId() {
-        if (tailId - headId == capacity) {
+        if (tailId - Math.min(headId, expectedId) == capacity) {
             if (capacity < maxCapacity) {
                 growSlots();
-            } else if (headId < appliedId) {
+            } else if (headId < Math.min(appliedId, expectedId)) {
                 headId++;
             } else {
                 return ClientCore.QUEUE_FULL;
@@ -101,13 +107,14 @@ final class RequestQueue {
                     + nextRequestId + ", but has applied those below " + appliedId + "; connect a new client");
         }
         appliedId = nextRequestId;
+        expectedId = nextRequestId;
         sendId = headId;
     }
 
-    /** Encodes the next run of unsent, unanswered requests and returns its length, or 0 if there is none. */
+    /** Encodes the next run of requests to send and returns its length, or 0 if there is none. */
     int encodeBatch(UnsafeBuffer frame) {
-        sendId = Math.max(sendId, headId);
-        while (sendId < tailId && isAnswered(sendId)) {
+        sendId = Math.max(sendId, Math.min(headId, expectedId));
+        while (canSkip(sendId)) {
             sendId++;
         }
         if (sendId == tailId) {
@@ -115,12 +122,17 @@ final class RequestQueue {
         }
         Messages.wrapEncoder(batch, frame, 0).clientId(clientId).firstRequestId(sendId);
         int length = Messages.getFixedLength(frame, 0);
-        for (; sendId < tailId && !isAnswered(sendId) && length + SLOT_LENGTH <= frame.capacity(); sendId++) {
+        for (; sendId < tailId && !canSkip(sendId) && length + SLOT_LENGTH <= frame.capacity(); sendId++) {
             int requestLength = Messages.getFixedLength(slots, getSlotOffset(sendId));
             System.arraycopy(slots.byteArray(), getSlotOffset(sendId), frame.byteArray(), length, requestLength);
             length += requestLength;
         }
+        expectedId = Math.max(expectedId, sendId);
         return length;
+    }
+
+    private boolean canSkip(long requestId) {
+        return requestId < expectedId && isAnswered(requestId);
     }
 
     /** Two copies of the ring put every request at its index under the doubled capacity. */

@@ -63,6 +63,24 @@ class RequestQueueTest {
     }
 
     @Test
+    void requestAnsweredAfterItsSessionOpenedLeavesNoGap() {
+        var queue = new RequestQueue(CLIENT_ID, 2);
+        var frame = new UnsafeBuffer(new byte[2_000]);
+        tryAppend(queue, 1);
+        tryAppend(queue, 2);
+        queue.rewindTo(CLIENT_ID);
+
+        queue.markAnswered(CLIENT_ID);
+
+        assertThat(tryAppend(queue, 3)).as("its slot is still needed").isFalse();
+        List<Long> sentIds = new ArrayList<>();
+        new RequestDeduplicator()
+                .applyBatch(frame, 0, queue.encodeBatch(frame), (requestId, buffer, offset) -> sentIds.add(requestId));
+        assertThat(sentIds).containsExactly(CLIENT_ID, CLIENT_ID + 1);
+        assertThat(tryAppend(queue, 3)).isTrue();
+    }
+
+    @Test
     void groupThatHasEvictedTheClientIsDetected() {
         var queue = new RequestQueue(CLIENT_ID, 2);
         tryAppend(queue, 1);
