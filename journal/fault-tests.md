@@ -30,7 +30,8 @@ compressed rows of 90,000 accounts. It reported no false alarm, from its first h
 
 A tape has a fixed length, but a fault takes ten times as long on two cores. The tests therefore trade until every route has
 made progress, and record the history themselves. Partitions need no root: the topology advertises `127.0.0.2`, where a proxy
-reads the first frame to learn who is calling. It delays one gateway's replicas by 2 ms, so that their followers answer clients.
+reads the first frame to learn who is calling. It delays one gateway's replicas by 2 ms, so that their followers answer clients
+if a sync takes less than that. No test asserts that they did.
 
 Every scripted test passed at once, which says little about the tests. So ten of the simulator's planted bugs were run through them:
 
@@ -66,8 +67,8 @@ Seed 7 failed in the same way, again with the request before the snapshot and a 
 ## Failover times
 
 Of four runs of `benchmarks/run failover`, one ended early because a restarted follower was not ready after 8 s. Its logs were
-not kept. In the next two runs the five cold JVMs needed 5 to 6 s on the loaded machine, nearly all of it before they listened,
-so the benchmark now allows 16 s.
+not kept. In the next two runs the five cold JVMs needed 5 to 6 s on the loaded machine, nearly all of it before they listened.
+The allowance was then raised to 16 s, which could have hidden a stalled recovery, so it is 8 s again.
 
 In the gateway's logs a handover's election took 3 to 16 ms, and the new leader was ready 12 to 77 ms after the handover began:
 it first applies an entry and asks for its leases again. Carrying the leases over a planned handover is the next thing to try.

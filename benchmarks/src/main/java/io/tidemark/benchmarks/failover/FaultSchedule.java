@@ -61,9 +61,9 @@ final class FaultSchedule {
         layout = run.getCluster().topology().layout();
     }
 
-    /** Includes one phase for the warm-up, and two for the restart of the dead followers. */
+    /** Includes one phase for the warm-up, and one for the restart of the dead followers. */
     static Duration computeDuration(int repeatCount) {
-        return Duration.ofSeconds((FollowerState.values().length + 3L) * FOLLOWER_PHASE_SECONDS
+        return Duration.ofSeconds((FollowerState.values().length + 2L) * FOLLOWER_PHASE_SECONDS
                 + (long) repeatCount * LeaderFault.values().length * Role.values().length * TRIAL_SECONDS);
     }
 
@@ -73,7 +73,7 @@ final class FaultSchedule {
         for (FollowerState state : FollowerState.values()) {
             runFollowerPhase(state);
         }
-        second += 2L * FOLLOWER_PHASE_SECONDS;
+        second += FOLLOWER_PHASE_SECONDS;
         for (int repeat = 0; repeat < repeatCount; repeat++) {
             for (LeaderFault fault : LeaderFault.values()) {
                 runLeaderTrial(fault, 0);
