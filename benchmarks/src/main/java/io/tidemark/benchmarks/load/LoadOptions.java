@@ -2,6 +2,9 @@ package io.tidemark.benchmarks.load;
 
 import io.tidemark.cli.NewClusterOptions;
 import io.tidemark.cli.ReplaySchedule;
+import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.workload.replay.ReplayOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,6 +43,14 @@ public final class LoadOptions {
 
     public ReplayOptions createReplayOptions() {
         return schedule.createOptions();
+    }
+
+    public GroupLayout selectLayout(Exchange exchange) {
+        return createPlan(exchange, ClusterPlan.LOOPBACK_HOST).layout();
+    }
+
+    ClusterPlan createPlan(Exchange exchange, String host) {
+        return cluster.createPlan(exchange, List.of(host), usesTls);
     }
 
     public boolean isAuditSkipped() {

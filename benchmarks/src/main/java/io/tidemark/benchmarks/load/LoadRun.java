@@ -6,6 +6,7 @@ import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.cli.cluster.PartitionProxy;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.workload.generate.Workload;
@@ -18,9 +19,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
+import org.jspecify.annotations.Nullable;
 
 /** A new local cluster for one workload. Closing it, or the end of this process, kills the nodes. */
 public final class LoadRun implements AutoCloseable {
@@ -32,12 +35,12 @@ public final class LoadRun implements AutoCloseable {
     private final LocalCluster nodes;
     private final Thread shutdownHook;
     private Duration startDuration = Duration.ZERO;
+    private @Nullable PartitionProxy proxy;
 
-    private LoadRun(Workload workload, LoadOptions options) throws IOException {
+    private LoadRun(Workload workload, LoadOptions options, String host) throws IOException {
         this.workload = workload;
         this.options = options;
-        ClusterPlan plan =
-                options.cluster.createPlan(workload.exchange(), List.of(ClusterPlan.LOOPBACK_HOST), options.usesTls);
+        ClusterPlan plan = options.createPlan(workload.exchange(), host);
         Path directory = Files.createTempDirectory(Files.createDirectories(options.parentDirectory), "load-");
         cluster = ClusterDirectory.create(directory, plan, workload.exchange());
         nodes = new LocalCluster(cluster);
@@ -49,10 +52,33 @@ public final class LoadRun implements AutoCloseable {
     public static LoadRun startCluster(Workload workload, LoadOptions options)
             throws IOException, InterruptedException {
         long startNs = System.nanoTime();
-        LoadRun run = new LoadRun(workload, options);
+        LoadRun run = new LoadRun(workload, options, ClusterPlan.LOOPBACK_HOST);
         run.startMissingNodes();
         run.startDuration = Duration.ofNanos(System.nanoTime() - startNs);
         return run;
+    }
+
+    /** Starts a cluster in which {@link #setPartition} can cut off {@code group}. Its nodes cannot be restarted. */
+    public static LoadRun startClusterWithProxy(Workload workload, LoadOptions options, int group)
+            throws IOException, InterruptedException {
+        if (options.usesTls) {
+            throw new InvalidInputException(
+                    "--tls is not available with a partition, whose proxy reads each connection's first frame");
+        }
+        long startNs = System.nanoTime();
+        LoadRun run = new LoadRun(workload, options, ProxiedGroup.HOST_NAME);
+        var proxiedGroup = new ProxiedGroup(run.cluster, group);
+        run.proxy = proxiedGroup.startProxy();
+        proxiedGroup.startNodes(options.javaOptions);
+        run.startMissingNodes();
+        run.nodes.awaitAllNodes(START_TIMEOUT);
+        run.startDuration = Duration.ofNanos(System.nanoTime() - startNs);
+        return run;
+    }
+
+    /** Applies to the connections between the group of {@link #startClusterWithProxy} and everything else. */
+    public void setPartition(PartitionProxy.Partition partition) {
+        Objects.requireNonNull(proxy, "the cluster was started without a proxy").setPartition(partition);
     }
 
     public void startMissingNodes() throws IOException, InterruptedException {
@@ -111,6 +137,7 @@ public final class LoadRun implements AutoCloseable {
     @Override
     public void close() throws IOException {
         nodes.killNodes();
+        CloseHelper.close(proxy);
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
         if (!options.keepsFiles) {
             IoUtil.delete(cluster.path().toFile(), /* ignoreFailures= */ false);

@@ -1,5 +1,8 @@
 package io.tidemark.benchmarks.scenario;
 
+import io.tidemark.cli.cluster.PartitionProxy.Partition;
+import io.tidemark.cli.cluster.Signals;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -9,62 +12,110 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
-/** Stops and resumes all replicas of gateway 0 while a tape plays, and watches the ledger in between. */
+/** Injects and repairs a fault of gateway 0 while a tape plays, and watches the ledger in between. Times are Unix times. */
 final class GatewayOutage implements Replay.ProgressListener {
     static final int GATEWAY = 0;
-    static final int STOP_SECOND = 3;
-    static final int RESUME_SECOND = 16;
+    static final int FAULT_SECOND = 3;
+    static final int REPAIR_SECOND = 16;
 
     /** After the lease has expired, and before the earliest fence. */
-    private static final int WATCH_SECOND = 10;
-
-    enum Fault {
-        KILL,
-        PAUSE,
-        EXTERNAL
-    }
+    static final int WATCH_SECOND = 10;
 
     private final ScenarioRun run;
-    private final Fault fault;
-    private final List<String> pids;
-    private List<LedgerFunds.Loan> loans = List.of();
+    private final GatewayFault fault;
+    private final GroupLayout layout;
+    private final Set<Integer> cutGroups;
+    private final List<ProcessHandle> processes;
+    private CompletableFuture<List<LedgerFunds>> watchedFunds = CompletableFuture.completedFuture(List.of());
+    private long faultTimeUs;
     private long lastUnfencedTimeUs;
+    private long repairTimeUs;
 
-    GatewayOutage(ScenarioRun run, Fault fault) throws IOException {
+    /** A partition from one shard selects the shard of {@code member}. */
+    GatewayOutage(ScenarioRun run, GatewayFault fault, String member) throws IOException {
         this.run = run;
         this.fault = fault;
-        String group = run.getOperator().getLayout().getGroupName(GATEWAY);
-        pids = fault == Fault.EXTERNAL
+        layout = run.getOperator().getLayout();
+        cutGroups = fault.selectCutGroups(
+                layout, layout.getOwnerShard(run.getReferenceData().requireMember(member)));
+        String groupName = layout.getGroupName(GATEWAY);
+        processes = fault == GatewayFault.EXTERNAL
                 ? List.of()
                 : run.requireLocalRun().getNodes().listNodes().stream()
-                        .filter(node -> node.group().equals(group))
-                        .map(node -> String.valueOf(node.pid()))
+                        .filter(node -> node.group().equals(groupName))
+                        .map(node -> Optional.ofNullable(node.pid())
+                                .flatMap(ProcessHandle::of)
+                                .orElseThrow())
                         .toList();
     }
 
-    /** Returns each member's loan to the gateway before the fence. */
-    List<LedgerFunds.Loan> getLoans() {
-        return loans;
+    boolean expectsFence() {
+        return fault.causesFence();
     }
 
-    /** Returns the Unix time of the last query that found no fence at any shard. The fence is later. */
+    boolean isShardCut(int member) {
+        return cutGroups.contains(layout.getShardGroup(layout.getOwnerShard(member)));
+    }
+
+    boolean isEngineCut(int engine) {
+        return cutGroups.contains(layout.getEngineGroup(engine));
+    }
+
+    long countCutGroups(Role role) {
+        return layout.listGroups(role).filter(cutGroups::contains).count();
+    }
+
+    long countConnectedGroups(Role role) {
+        return layout.listGroups(role).count() - countCutGroups(role);
+    }
+
+    /** Returns the loans to the gateway at {@link #WATCH_SECOND}, of the shards that are cut off or of the others. */
+    List<LedgerFunds.Loan> listLoans(boolean isShardCut) {
+        return watchedFunds.join().stream()
+                .filter(funds -> isShardCut(funds.memberIndex()) == isShardCut)
+                .flatMap(funds -> funds.loans().stream())
+                .filter(loan -> loan.group() == GATEWAY)
+                .toList();
+    }
+
+    /** Returns a time at which the fault was already in force. */
+    long getFaultTimeUs() {
+        return faultTimeUs;
+    }
+
+    /** Returns the time of the last query that found no fence at any shard. A fence is later. */
     long getLastUnfencedTimeUs() {
         return lastUnfencedTimeUs;
+    }
+
+    /** Returns a time at which the fault was still in force. */
+    long getRepairTimeUs() {
+        return repairTimeUs;
+    }
+
+    long countFences() {
+        return run.queryCounter(Role.LEDGER, "fences_total").getSum();
     }
 
     @Override
     public void onProgress(long second, long answeredCount) throws IOException {
         try {
-            if (second == STOP_SECOND && fault != Fault.EXTERNAL) {
-                sendSignal(fault == Fault.KILL ? "KILL" : "STOP");
+            if (second == FAULT_SECOND) {
+                injectFault();
+                faultTimeUs = readClockUs();
+            } else if (second > FAULT_SECOND && second < WATCH_SECOND) {
+                pollFence();
             } else if (second == WATCH_SECOND) {
-                loans = queryLoans();
+                // On another thread, because the fence may come a second later.
+                watchedFunds = CompletableFuture.supplyAsync(this::queryFunds);
                 awaitFence();
-            } else if (second == RESUME_SECOND && fault == Fault.PAUSE) {
-                sendSignal("CONT");
-            } else if (second == RESUME_SECOND && fault == Fault.KILL) {
-                run.requireLocalRun().startMissingNodes();
+            } else if (second == REPAIR_SECOND) {
+                repairTimeUs = readClockUs();
+                repairFault();
             }
         } catch (InterruptedException interruption) {
             Thread.currentThread().interrupt();
@@ -72,29 +123,49 @@ final class GatewayOutage implements Replay.ProgressListener {
         }
     }
 
-    private List<LedgerFunds.Loan> queryLoans() {
+    private void injectFault() throws IOException, InterruptedException {
+        switch (fault) {
+            case KILL -> Signals.sendSignal("KILL", processes);
+            case PAUSE -> Signals.sendSignal("STOP", processes);
+            case EXTERNAL -> {}
+            default -> run.requireLocalRun().setPartition(fault.createPartition(cutGroups));
+        }
+    }
+
+    private void repairFault() throws IOException, InterruptedException {
+        switch (fault) {
+            case KILL -> run.requireLocalRun().startMissingNodes();
+            case PAUSE -> Signals.sendSignal("CONT", processes);
+            case EXTERNAL -> {}
+            default -> run.requireLocalRun().setPartition(Partition.NONE);
+        }
+    }
+
+    private List<LedgerFunds> queryFunds() {
         return run.queryGroups(Role.LEDGER, new LedgerRequest.ListFunds(null, Page.Cursor.START)).stream()
                 .flatMap(page -> page.rows().stream())
-                .flatMap(funds -> funds.loans().stream())
-                .filter(loan -> loan.group() == GATEWAY)
                 .toList();
     }
 
+    /** Returns at the first fence, or when the repair is due. */
     private void awaitFence() throws InterruptedException {
-        Instant deadline = Instant.now().plusSeconds(RESUME_SECOND - WATCH_SECOND);
-        for (Instant now = Instant.now();
-                now.isBefore(deadline)
-                        && run.queryCounter(Role.LEDGER, "fences_total").getMax() == 0;
-                now = Instant.now()) {
-            lastUnfencedTimeUs = ChronoUnit.MICROS.between(Instant.EPOCH, now);
+        long deadlineUs = faultTimeUs + TimeUnit.SECONDS.toMicros(REPAIR_SECOND - FAULT_SECOND);
+        while (readClockUs() < deadlineUs && !pollFence()) {
             Thread.sleep(10);
         }
     }
 
-    private void sendSignal(String signal) throws IOException, InterruptedException {
-        String command = "kill -" + signal + " " + String.join(" ", pids);
-        if (new ProcessBuilder("sh", "-c", command).inheritIO().start().waitFor() != 0) {
-            throw new IOException("'" + command + "' failed");
+    /** Returns whether a shard has sent a fence, and otherwise records the time. */
+    private boolean pollFence() {
+        long nowUs = readClockUs();
+        if (countFences() > 0) {
+            return true;
         }
+        lastUnfencedTimeUs = nowUs;
+        return false;
+    }
+
+    private static long readClockUs() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.benchmarks.scenario;
 
 import io.tidemark.benchmarks.load.LoadOptions;
+import io.tidemark.benchmarks.load.LoadRun;
 import io.tidemark.cli.TrafficArguments;
 import io.tidemark.margin.csv.ExchangeWriter;
 import io.tidemark.protocol.base.InvalidInputException;
@@ -54,6 +55,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
         return WorkloadGenerator.generate(options);
     }
 
+    LoadRun startCluster(Workload workload) throws IOException, InterruptedException {
+        return LoadRun.startCluster(workload, loadOptions);
+    }
+
     @Override
     public final Integer call() throws IOException, InterruptedException {
         List<WorkloadOptions> runOptions = listWorkloadOptions();
@@ -77,7 +82,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
                             options.duration().toSeconds(),
                             options.utilizationPercent(),
                             options.seed()));
-            try (var run = new ScenarioRun(createWorkload(options), loadOptions, clusterDirectory, table)) {
+            try (var run = new ScenarioRun(
+                    createWorkload(options), loadOptions, clusterDirectory, this::startCluster, table)) {
                 measureFigures(options, run, table);
             }
         }

@@ -56,6 +56,11 @@ final class ScenarioRun implements AutoCloseable {
     private final Path historyFile;
     private final OperatorClient operator;
 
+    @FunctionalInterface
+    interface ClusterStarter {
+        LoadRun startCluster(Workload workload) throws IOException, InterruptedException;
+    }
+
     /** {@code falseRejects} is empty if the history does not explain the cluster's state. */
     record Outcome(ReplayReport report, Optional<FalseRejectReport> falseRejects) {
         double getRequestsPerThousandOrders() {
@@ -70,7 +75,12 @@ final class ScenarioRun implements AutoCloseable {
         }
     }
 
-    ScenarioRun(Workload workload, LoadOptions options, @Nullable Path clusterDirectory, FigureTable table)
+    ScenarioRun(
+            Workload workload,
+            LoadOptions options,
+            @Nullable Path clusterDirectory,
+            ClusterStarter starter,
+            FigureTable table)
             throws IOException, InterruptedException {
         if (options.isAuditSkipped()) {
             throw new InvalidInputException("--skip-audit is not available, because the figures come from the history");
@@ -79,7 +89,7 @@ final class ScenarioRun implements AutoCloseable {
         this.options = options;
         this.table = table;
         if (clusterDirectory == null) {
-            localRun = LoadRun.startCluster(workload, options);
+            localRun = starter.startCluster(workload);
             cluster = localRun.getCluster();
             historyFile = localRun.getHistoryFile();
         } else {

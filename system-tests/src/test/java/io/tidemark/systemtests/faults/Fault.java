@@ -1,7 +1,8 @@
 package io.tidemark.systemtests.faults;
 
+import io.tidemark.cli.cluster.PartitionProxy;
+import io.tidemark.cli.cluster.PartitionProxy.Partition;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.systemtests.faults.PartitionProxy.Partition;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -2,6 +2,8 @@ package io.tidemark.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cli.cluster.PartitionProxy;
+import io.tidemark.cli.cluster.PartitionProxy.Partition;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.client.Order;
@@ -12,7 +14,6 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.systemtests.TestCluster;
-import io.tidemark.systemtests.faults.PartitionProxy.Partition;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,17 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.NodeProcess;
+import io.tidemark.cli.cluster.PartitionProxy;
+import io.tidemark.cli.cluster.PartitionProxy.Partition;
 import io.tidemark.cli.cluster.Signals;
 import io.tidemark.client.core.NodeProbe;
 import io.tidemark.client.core.NodeStatus;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.replication.NodeIds;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.systemtests.ForkPorts;
 import io.tidemark.systemtests.TestCluster;
-import io.tidemark.systemtests.faults.PartitionProxy.Partition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,11 @@ import org.agrona.CloseHelper;
 final class FaultyCluster implements AutoCloseable {
     private static final String PROXY_HOST = "127.0.0.2";
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+    /** The replicas of this group are further apart than a sync takes, so that its followers answer clients too. */
+    static final int DISTANT_GROUP = 0;
+
+    private static final long DISTANT_DELAY_MS = 2;
 
     /** Small, so that snapshots and log trimming overlap the faults. */
     static final int LOG_RETENTION_KIB = 2_048;
@@ -51,7 +58,11 @@ final class FaultyCluster implements AutoCloseable {
                 Files.readString(topologyFile)
                         .replace("[[nodes]]", "[[nodes]]\nbind_host = \"" + ClusterPlan.LOOPBACK_HOST + "\""));
         commands = new TestCluster(ClusterDirectory.open(dataDirectory));
-        proxy = new PartitionProxy(listNodes());
+        proxy = new PartitionProxy(
+                listNodes().stream()
+                        .map(node -> new PartitionProxy.Route(node, PROXY_HOST, node.bindHost()))
+                        .toList(),
+                (source, target) -> isDistant(source) && isDistant(target) ? DISTANT_DELAY_MS : 0);
         probe = new NodeProbe(
                 commands.createOperatorConfig(),
                 listNodes().stream()
@@ -148,6 +159,10 @@ final class FaultyCluster implements AutoCloseable {
     @Override
     public void close() {
         CloseHelper.closeAll(probe, commands, proxy);
+    }
+
+    private static boolean isDistant(int node) {
+        return node != PartitionProxy.CLIENT && NodeIds.getGroup(node) == DISTANT_GROUP;
     }
 
     private NodeProcess getProcess(NodeConfig node) {

@@ -1,13 +1,13 @@
-package io.tidemark.systemtests.faults;
+package io.tidemark.cli.cluster;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.PeerHelloDecoder;
-import io.tidemark.replication.NodeIds;
 import io.tidemark.server.config.NodeConfig;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
@@ -19,21 +19,28 @@ import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A TCP proxy in front of every node's port, which partitions the network without root. The topology advertises the
- * proxy's loopback address, and the nodes bind another. A cut direction delivers nothing, not even a close, until it is
- * healed, just as TCP behaves when its packets are dropped.
+ * A TCP proxy in front of the nodes' ports, with which tests and benchmarks partition a local cluster without root. A
+ * cut direction delivers nothing, not even a close, until it is healed, just as TCP behaves when its packets are dropped.
+ * The proxy reads the source of a connection from its first frame, so the cluster must not use TLS.
  */
-final class PartitionProxy implements AutoCloseable {
+public final class PartitionProxy implements AutoCloseable {
     /** The node id of every client. */
-    static final int CLIENT = -1;
+    public static final int CLIENT = -1;
 
-    /** The replicas of this group are further apart than a sync takes, so that its followers answer clients too. */
-    private static final int DISTANT_GROUP = 0;
+    /** Relays the connections to the port of {@code node} on {@code listenHost} to the same port on {@code targetHost}. */
+    public record Route(NodeConfig node, String listenHost, String targetHost) {}
 
-    private static final long DISTANT_DELAY_MS = 2;
-
+    /** The one-way latency that the proxy adds between two node ids. */
     @FunctionalInterface
-    interface Partition {
+    public interface Delay {
+        Delay NONE = (source, target) -> 0;
+
+        long getDelayMs(int source, int target);
+    }
+
+    /** The directions between two node ids that deliver nothing. */
+    @FunctionalInterface
+    public interface Partition {
         Partition NONE = (source, target) -> false;
 
         boolean isCut(int source, int target);
@@ -41,25 +48,33 @@ final class PartitionProxy implements AutoCloseable {
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Set<AutoCloseable> sockets = ConcurrentHashMap.newKeySet();
+    private final Delay delay;
     private Partition partition = Partition.NONE;
     private int discardCount;
 
-    PartitionProxy(List<NodeConfig> nodes) throws IOException {
-        for (NodeConfig node : nodes) {
-            var listener = new ServerSocket();
-            sockets.add(listener);
-            listener.bind(node.address().resolveAddress());
-            threads.execute(() -> acceptConnections(listener, node));
+    public PartitionProxy(List<Route> routes, Delay delay) throws IOException {
+        this.delay = delay;
+        try {
+            for (Route route : routes) {
+                var listener = new ServerSocket();
+                sockets.add(listener);
+                listener.bind(new InetSocketAddress(
+                        route.listenHost(), route.node().address().port()));
+                threads.execute(() -> acceptConnections(listener, route));
+            }
+        } catch (IOException error) {
+            close();
+            throw error;
         }
     }
 
-    synchronized void setPartition(Partition newPartition) {
+    public synchronized void setPartition(Partition newPartition) {
         partition = newPartition;
         notifyAll();
     }
 
     /** Closes the connections that the partition stalls, so that their bytes never arrive. */
-    synchronized void discardStalledBytes() {
+    public synchronized void discardStalledBytes() {
         discardCount++;
         notifyAll();
     }
@@ -70,11 +85,11 @@ final class PartitionProxy implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private void acceptConnections(ServerSocket listener, NodeConfig node) {
+    private void acceptConnections(ServerSocket listener, Route route) {
         try {
             while (true) {
                 Socket inbound = listener.accept();
-                threads.execute(() -> relayConnection(inbound, node));
+                threads.execute(() -> relayConnection(inbound, route));
             }
         } catch (IOException error) {
             if (!listener.isClosed()) {
@@ -83,11 +98,13 @@ final class PartitionProxy implements AutoCloseable {
         }
     }
 
-    private void relayConnection(Socket inbound, NodeConfig node) {
+    private void relayConnection(Socket inbound, Route route) {
+        NodeConfig node = route.node();
         sockets.add(inbound);
         try (inbound;
                 var outbound = new Socket()) {
-            outbound.connect(node.getBindAddress(node.address()).resolveAddress());
+            outbound.connect(
+                    new InetSocketAddress(route.targetHost(), node.address().port()));
             var input = new DataInputStream(inbound.getInputStream());
             int encodedLength = input.readInt();
             byte[] firstFrame = new byte[Integer.reverseBytes(encodedLength)];
@@ -110,13 +127,13 @@ final class PartitionProxy implements AutoCloseable {
         try (input;
                 output) {
             output.setTcpNoDelay(true);
+            long delayMs = delay.getDelayMs(source, target);
             byte[] buffer = new byte[16 << 10];
             while (true) {
                 int length = readOrEnd(input, buffer);
-                if (isDistant(source) && isDistant(target)) {
-                    Thread.sleep(DISTANT_DELAY_MS);
+                if (delayMs > 0) {
+                    Thread.sleep(delayMs);
                 }
-
                 awaitOpenPath(source, target);
                 if (length < 0) {
                     return;
@@ -126,10 +143,6 @@ final class PartitionProxy implements AutoCloseable {
         } catch (IOException | InterruptedException closed) {
             // Closing both sockets ends the opposite direction too.
         }
-    }
-
-    private static boolean isDistant(int node) {
-        return node != CLIENT && NodeIds.getGroup(node) == DISTANT_GROUP;
     }
 
     private static int readOrEnd(Socket input, byte[] buffer) {

@@ -1,0 +1,50 @@
+package io.tidemark.benchmarks.load;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.NodeProcess;
+import io.tidemark.cli.cluster.PartitionProxy;
+import io.tidemark.cli.cluster.PartitionProxy.Route;
+import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Puts a {@link PartitionProxy} between one group and everything else, and on no other connection.
+ *
+ * <p>The topology names every node's host {@link #HOST_NAME}. The group's processes resolve that name to another
+ * loopback address than all other processes do. So each side listens on and connects to its own address, where the
+ * proxy stands in for the nodes of the other side.
+ */
+record ProxiedGroup(ClusterDirectory cluster, int group) {
+    static final String HOST_NAME = "localhost";
+
+    private static final String INSIDE_HOST = "127.0.0.2";
+    private static final String OUTSIDE_HOST = ClusterPlan.LOOPBACK_HOST;
+
+    PartitionProxy startProxy() throws IOException {
+        return new PartitionProxy(
+                cluster.topology().nodes().stream().map(this::createRoute).toList(), PartitionProxy.Delay.NONE);
+    }
+
+    /** Starts the group's nodes without waiting for them. */
+    void startNodes(List<String> javaOptions) throws IOException {
+        Path hostsFile = Files.writeString(cluster.path().resolve("hosts"), INSIDE_HOST + " " + HOST_NAME + "\n");
+        List<String> allOptions = new ArrayList<>(javaOptions);
+        allOptions.add("-Djdk.net.hosts.file=" + hostsFile);
+        for (NodeConfig node : cluster.topology().nodes()) {
+            if (node.getGroup() == group) {
+                new NodeProcess(cluster, node).start(allOptions, List.of());
+            }
+        }
+    }
+
+    private Route createRoute(NodeConfig node) {
+        return node.getGroup() == group
+                ? new Route(node, OUTSIDE_HOST, INSIDE_HOST)
+                : new Route(node, INSIDE_HOST, OUTSIDE_HOST);
+    }
+}
