@@ -4,6 +4,8 @@ import static org.agrona.BufferUtil.NATIVE_BYTE_ORDER;
 
 import java.nio.ByteOrder;
 import java.util.Objects;
+import org.agrona.BufferUtil;
+import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -60,6 +62,21 @@ public final class HeapBuffer extends UnsafeBuffer {
     @Override
     public void putByte(int index, byte value) {
         UnsafeApi.putByte(getArray(), toOffset(index, Byte.BYTES), value);
+    }
+
+    /** The superclass calls {@code Unsafe.copyMemory}, which takes three native calls in code from the quick compiler. */
+    @Override
+    public void putBytes(int index, DirectBuffer source, int sourceIndex, int length) {
+        if (source instanceof HeapBuffer heapSource) {
+            int sourceArrayIndex = heapSource.toArrayIndex(sourceIndex, length);
+            System.arraycopy(heapSource.byteArray, sourceArrayIndex, byteArray, toArrayIndex(index, length), length);
+        } else {
+            super.putBytes(index, source, sourceIndex, length);
+        }
+    }
+
+    private int toArrayIndex(int index, int length) {
+        return (int) (toOffset(index, length) - BufferUtil.ARRAY_BASE_OFFSET);
     }
 
     /** An access with a base that may be null may alias any memory, so the compiler would reload every field after it. */
