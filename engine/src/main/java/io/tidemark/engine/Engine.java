@@ -93,7 +93,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         holder = new Holder(layout.getEngineGroup(index), layout, opening, policy, outbox, this::onClaimResolved);
         orders = new OrderTable(layout.gatewayCount());
         prefetcher = new OrderPrefetcher(orders);
-        reporter = new Reporter(layout, writer);
+        reporter = new Reporter(layout, outbox);
         marks = new MarkPublisher(layout, exchange.referenceData().getContractCount(), outbox, writer);
         matcher = new Matcher(index, exchange.referenceData(), orders, holder, reporter, marks);
         dayCloser = new DayCloser(index, layout.gatewayCount(), orders, matcher, marks, reporter);

@@ -1,9 +1,11 @@
 package io.tidemark.engine;
 
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.BarrierEncoder;
 import io.tidemark.protocol.wire.DayClosedEncoder;
@@ -25,16 +27,20 @@ final class Reporter {
     private final GroupLayout layout;
     private final MessageWriter writer;
     private final long[] fillCountsByShard;
-    private final OrderFilledEncoder filled = new OrderFilledEncoder();
-    private final OrderRemovedEncoder removed = new OrderRemovedEncoder();
-    private final OrderAmendedEncoder amended = new OrderAmendedEncoder();
-    private final FillReportEncoder fillReport = new FillReportEncoder();
+    private final FixedMessage<OrderFilledEncoder> filled;
+    private final FixedMessage<OrderRemovedEncoder> removed;
+    private final FixedMessage<OrderAmendedEncoder> amended;
+    private final FixedMessage<FillReportEncoder> fillReport;
     private final EpochFencedEncoder epochFenced = new EpochFencedEncoder();
     private final BarrierEncoder barrier = new BarrierEncoder();
 
-    Reporter(GroupLayout layout, MessageWriter writer) {
+    Reporter(GroupLayout layout, MessageSink sink) {
         this.layout = layout;
-        this.writer = writer;
+        writer = new MessageWriter(sink);
+        filled = new FixedMessage<>(new OrderFilledEncoder(), sink);
+        removed = new FixedMessage<>(new OrderRemovedEncoder(), sink);
+        amended = new FixedMessage<>(new OrderAmendedEncoder(), sink);
+        fillReport = new FixedMessage<>(new FillReportEncoder(), sink);
         fillCountsByShard = new long[layout.shardCount()];
     }
 
@@ -42,16 +48,17 @@ final class Reporter {
     void reportFill(ReferenceData referenceData, Order order, long tradeId, long price, int quantity, long lotMargin) {
         long collected = order.isOpening ? Math.multiplyExact(lotMargin, quantity) : 0;
         long frozenAmount = Math.min(collected, Math.multiplyExact(order.lotMargin, quantity));
-        writer.begin(filled)
+        filled.getEncoder()
                 .orderKey(order.key)
                 .tradeId(tradeId)
                 .price(price)
                 .frozenAmount(frozenAmount)
                 .topUpAmount(collected - frozenAmount)
                 .quantity(quantity);
-        writer.send(order.gateway, filled);
+        filled.sendTo(order.gateway);
 
-        writer.begin(fillReport)
+        fillReport
+                .getEncoder()
                 .tradeId(tradeId)
                 .price(price)
                 .frozenAmount(frozenAmount)
@@ -71,11 +78,13 @@ final class Reporter {
     }
 
     void reportRemoval(Order order, Reason reason) {
-        writer.send(order.gateway, writer.begin(removed).orderKey(order.key).reason(reason));
+        removed.getEncoder().orderKey(order.key).reason(reason);
+        removed.sendTo(order.gateway);
     }
 
     void reportAmendment(Order order, Reason reason) {
-        writer.send(order.gateway, writer.begin(amended).orderKey(order.key).reason(reason));
+        amended.getEncoder().orderKey(order.key).reason(reason);
+        amended.sendTo(order.gateway);
     }
 
     void reportFence(int gateway, int epoch) {
@@ -104,7 +113,7 @@ final class Reporter {
 
     private void sendFillReport(int shard) {
         fillCountsByShard[shard]++;
-        writer.send(layout.getShardGroup(shard), fillReport);
+        fillReport.sendTo(layout.getShardGroup(shard));
     }
 
     private void sendToShards(MessageEncoderFlyweight message) {

@@ -11,7 +11,7 @@ public final class Slice {
     static final long NO_REQUEST = -1;
     static final long NO_SHORTAGE = -1;
 
-    // The order path touches only the first six fields, which the JVM lays out in this order.
+    // The order path touches only the first eight fields, which the JVM lays out in this order.
     long idle;
 
     /** An early request needs less idle than this. It falls with each short grant, which bounds their number. */
@@ -27,6 +27,11 @@ public final class Slice {
 
     long demandWindow;
 
+    /** A claim of at least this amount is denied without asking the ledger. */
+    long denialThreshold = NO_DENIAL;
+
+    long requestTimeNs = NO_REQUEST;
+
     /** Set once, at the first use. */
     long resource;
 
@@ -34,11 +39,6 @@ public final class Slice {
     long returning;
 
     long returnedTotal;
-
-    /** A claim of at least this amount is denied without asking the ledger. */
-    long denialThreshold = NO_DENIAL;
-
-    long requestTimeNs = NO_REQUEST;
 
     /** The smallest parked claim in the request in flight, or {@code Long.MAX_VALUE} for an early refill. */
     long requestedClaim;
@@ -65,6 +65,11 @@ public final class Slice {
 
     public long getIdle() {
         return idle;
+    }
+
+    /** For prefetching: reads the first and the last field of the order path, and returns a meaningless sum. */
+    public long loadFields() {
+        return idle + requestTimeNs;
     }
 
     /** Returns the number of requests sent to the ledger, in all epochs. */

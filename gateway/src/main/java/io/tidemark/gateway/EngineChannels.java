@@ -1,8 +1,8 @@
 package io.tidemark.gateway;
 
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
 import io.tidemark.protocol.wire.PlaceOrderEncoder;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
@@ -11,15 +11,16 @@ import io.tidemark.replication.Outbox;
 /** Sends orders to the engines that own their contracts. */
 final class EngineChannels {
     private final Outbox outbox;
-    private final MessageWriter writer;
     private final int[] groupsByContract;
-    private final PlaceOrderEncoder place = new PlaceOrderEncoder();
-    private final AmendOrderEncoder amend = new AmendOrderEncoder();
-    private final RemoveOrderEncoder remove = new RemoveOrderEncoder();
+    private final FixedMessage<PlaceOrderEncoder> place;
+    private final FixedMessage<AmendOrderEncoder> amend;
+    private final FixedMessage<RemoveOrderEncoder> remove;
 
-    EngineChannels(GroupLayout layout, ReferenceData referenceData, Outbox outbox, MessageWriter writer) {
+    EngineChannels(GroupLayout layout, ReferenceData referenceData, Outbox outbox) {
         this.outbox = outbox;
-        this.writer = writer;
+        place = new FixedMessage<>(new PlaceOrderEncoder(), outbox);
+        amend = new FixedMessage<>(new AmendOrderEncoder(), outbox);
+        remove = new FixedMessage<>(new RemoveOrderEncoder(), outbox);
         groupsByContract = referenceData.getContracts().stream()
                 .mapToInt(contract -> layout.getEngineGroup(contract.engine()))
                 .toArray();
@@ -30,7 +31,7 @@ final class EngineChannels {
     }
 
     void sendPlace(Order order) {
-        writer.begin(place)
+        place.getEncoder()
                 .orderKey(order.key)
                 .price(order.price)
                 .lotMargin(order.lotMargin)
@@ -41,19 +42,20 @@ final class EngineChannels {
                 .side(order.getSide())
                 .effect(order.getEffect())
                 .timeInForce(order.getTimeInForce());
-        writer.send(groupsByContract[order.contract], place);
+        place.sendTo(groupsByContract[order.contract]);
     }
 
     void sendAmend(Order order, PendingRequest version) {
-        writer.begin(amend)
+        amend.getEncoder()
                 .orderKey(order.key)
                 .price(version.price)
                 .lotMargin(version.lotMargin)
                 .quantity(version.quantity);
-        writer.send(groupsByContract[order.contract], amend);
+        amend.sendTo(groupsByContract[order.contract]);
     }
 
     void sendRemove(Order order) {
-        writer.send(groupsByContract[order.contract], writer.begin(remove).orderKey(order.key));
+        remove.getEncoder().orderKey(order.key);
+        remove.sendTo(groupsByContract[order.contract]);
     }
 }

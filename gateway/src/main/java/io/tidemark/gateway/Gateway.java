@@ -112,7 +112,7 @@ public final class Gateway implements StateMachine {
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
         credit = new CreditCheck(holder, leases, counters);
-        var engines = new EngineChannels(layout, exchange.referenceData(), outbox, writer);
+        var engines = new EngineChannels(layout, exchange.referenceData(), outbox);
         fixAcceptor = new FixAcceptor(index, new FixOrderEntry(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
         lifecycle =

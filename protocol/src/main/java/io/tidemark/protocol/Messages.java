@@ -33,8 +33,7 @@ public final class Messages {
 
     /** Points {@code decoder} at the message whose header starts at {@code offset}. */
     public static <D extends MessageDecoderFlyweight> D wrapDecoder(D decoder, DirectBuffer buffer, int offset) {
-        int version = getUnsignedShort(buffer, offset + MessageHeaderDecoder.versionEncodingOffset());
-        decoder.wrap(buffer, offset + HEADER_LENGTH, getUnsignedShort(buffer, offset), version);
+        decoder.wrap(buffer, offset + HEADER_LENGTH, getUnsignedShort(buffer, offset), getVersion(buffer, offset));
         return decoder;
     }
 
@@ -62,6 +61,10 @@ public final class Messages {
 
     public static Flag toFlag(boolean value) {
         return value ? Flag.TRUE : Flag.FALSE;
+    }
+
+    private static int getVersion(DirectBuffer buffer, int offset) {
+        return getUnsignedShort(buffer, offset + MessageHeaderDecoder.versionEncodingOffset());
     }
 
     private static int getUnsignedShort(DirectBuffer buffer, int offset) {
