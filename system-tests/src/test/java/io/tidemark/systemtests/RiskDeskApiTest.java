@@ -207,6 +207,28 @@ class RiskDeskApiTest {
         assertThat(operator.readJson("/overview/nodes").get("rows")).hasSize(nodes.size());
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            Total,,,         | accounts.csv:3: member
+            Total,,0,        | accounts.csv:3: member
+            Total            | accounts.csv:3: member
+            Grand Total,,0,  | accounts.csv:3: account
+            ,Total,0,        | accounts.csv:3: account
+            Total,1,0,       | unknown member '1'
+            """)
+    void uploadWithATotalRowAddsNoAccount(String totalRow, String expectedError, @TempDir Path directory)
+            throws Exception {
+        Path accounts = Files.writeString(
+                directory.resolve("accounts.csv"),
+                "Account,Member,Gateway,Group\r\nUPLOADED,FIRST,0,\r\n" + totalRow + "\r\n");
+
+        assertThat(cluster.runCommand("desk", "add-accounts", accounts).errorOutput())
+                .contains(expectedError);
+        assertThat(cluster.runCommand("desk", "accounts", "FIRST").assertSuccess())
+                .contains("FIRST1")
+                .doesNotContain("UPLOADED");
+    }
+
     @Test
     void spreadsheetPricesAreSettledOnceAndNamesStayTextInStatements(@TempDir Path directory) throws Exception {
         String header = "\uFEFFClosing prices\r\nContract;Settlement Price;Lower Limit;Upper Limit\r\n";

@@ -32,7 +32,7 @@ final class DeskFiles {
                 List.of("account", "member", "gateway", "group"),
                 csv -> new Command.NewAccount(
                         csv.getColumn("account").getString(),
-                        csv.getColumn("member").getString(),
+                        readIdentifier(csv, "member"),
                         csv.getColumn("gateway").getInt(),
                         csv.getColumn("group").getString()));
     }
@@ -45,8 +45,7 @@ final class DeskFiles {
                 file,
                 columns,
                 csv -> csv.forEachRow(() -> {
-                    String name = csv.getColumn(keyColumn).getString();
-                    Bounds.checkIdentifier(keyColumn, name);
+                    String name = readIdentifier(csv, keyColumn);
                     if (rowsByName.put(name, rowParser.apply(csv)) != null) {
                         throw new InvalidInputException("duplicate " + keyColumn + " " + Decimals.quote(name));
                     }
@@ -55,5 +54,11 @@ final class DeskFiles {
             throw new InvalidInputException(file + ": the file has no data row");
         }
         return List.copyOf(rowsByName.values());
+    }
+
+    private static String readIdentifier(CsvReader csv, String column) {
+        String name = csv.getColumn(column).getString();
+        Bounds.checkIdentifier(column, name);
+        return name;
     }
 }
