@@ -35,6 +35,7 @@ import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
+import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
@@ -133,7 +134,13 @@ public final class Engine implements StateMachine, GroupView.EngineView {
 
     @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
-        requests.applyBatch(buffer, offset, length, this::onSetMark);
+        long clientId =
+                Messages.wrapDecoder(new RequestBatchDecoder(), buffer, offset).clientId();
+        requests.applyBatch(
+                buffer,
+                offset,
+                length,
+                (requestId, batch, requestOffset) -> onSetMark(clientId, requestId, batch, requestOffset));
     }
 
     @Override
@@ -324,13 +331,13 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         reporter.sendBarriers(gateway, epoch);
     }
 
-    private void onSetMark(long requestId, DirectBuffer buffer, int offset) {
+    private void onSetMark(long clientId, long requestId, DirectBuffer buffer, int offset) {
         SetMarkDecoder request = Messages.wrapDecoder(setMarkDecoder, buffer, offset);
         Reason reason = validateMark(request.contract(), request.price());
         if (reason == Reason.NONE) {
             marks.recordOperatorMark(request.contract(), request.price());
         }
-        listener.onRequestResult(requestId, reason);
+        listener.onRequestResult(clientId, requestId, reason);
     }
 
     private Reason validateMark(int contract, long price) {

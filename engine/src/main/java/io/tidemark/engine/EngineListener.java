@@ -5,5 +5,5 @@ import io.tidemark.protocol.wire.Reason;
 /** Receives an engine's answers to its clients. It is called on every replica. */
 @FunctionalInterface
 public interface EngineListener {
-    void onRequestResult(long requestId, Reason reason);
+    void onRequestResult(long clientId, long requestId, Reason reason);
 }

@@ -167,6 +167,6 @@ final class EngineFixture implements Outbox {
                 new OpeningAllocation(EXCHANGE, LAYOUT, policy),
                 policy,
                 this,
-                (requestId, reason) -> {});
+                (clientId, requestId, reason) -> {});
     }
 }

@@ -167,6 +167,11 @@ public final class Gateway implements StateMachine {
         return deduplicator.canUseClientId(clientId, member);
     }
 
+    /** Returns the member that owns {@code clientId}, or -1 if it is unused. */
+    public int getClientOwner(long clientId) {
+        return deduplicator.getOwner(clientId);
+    }
+
     @Override
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         this.nowNs = logTimeNs;

@@ -74,7 +74,7 @@ final class RequestDispatcher {
             }
             case CancelOrderDecoder.TEMPLATE_ID -> {
                 AccountState account = resolveAccount(
-                        Messages.wrapDecoder(cancel, buffer, offset).account(), requestId);
+                        Messages.wrapDecoder(cancel, buffer, offset).account(), clientId, requestId);
                 if (account != null) {
                     cancellations.cancelOrder(account, cancel.orderId(), requestId);
                 }
@@ -83,7 +83,7 @@ final class RequestDispatcher {
                 if (Messages.wrapDecoder(massCancel, buffer, offset).member() != SessionProtocol.SKIPPED_OWNER) {
                     Reason reason = massCancels.cancelOrders(
                             massCancel.member(), massCancel.account(), massCancel.contract(), massCancel.side());
-                    listener.onRequestResult(requestId, reason);
+                    listener.onRequestResult(clientId, requestId, reason);
                 }
             }
             default -> throw Invariant.createViolation("a gateway cannot handle request template " + templateId);
@@ -98,7 +98,7 @@ final class RequestDispatcher {
     }
 
     private void submitRequest(long clientId, long requestId, int accountIndex) {
-        AccountState account = resolveAccount(accountIndex, requestId);
+        AccountState account = resolveAccount(accountIndex, clientId, requestId);
         request.clientId = clientId;
         request.requestId = requestId;
         if (account != null && !parkedRequests.decideOrPark(request, account)) {
@@ -107,10 +107,10 @@ final class RequestDispatcher {
     }
 
     /** Returns the account, or null after answering the request. */
-    private @Nullable AccountState resolveAccount(int accountIndex, long requestId) {
+    private @Nullable AccountState resolveAccount(int accountIndex, long clientId, long requestId) {
         AccountState account = accounts.findAccount(accountIndex);
         if (account == null && accountIndex != SessionProtocol.SKIPPED_OWNER) {
-            listener.onRequestResult(requestId, Reason.UNKNOWN_ACCOUNT);
+            listener.onRequestResult(clientId, requestId, Reason.UNKNOWN_ACCOUNT);
         }
         return account;
     }

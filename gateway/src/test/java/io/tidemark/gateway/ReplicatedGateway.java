@@ -133,7 +133,7 @@ final class ReplicatedGateway {
         }
 
         @Override
-        public void onRequestResult(long requestId, Reason reason) {
+        public void onRequestResult(long clientId, long requestId, Reason reason) {
             output.results().put(requestId, reason);
         }
     }

@@ -88,7 +88,8 @@ final class TestCluster {
                                     opening,
                                     policy,
                                     outbox,
-                                    (requestId, reason) -> assertThat(reason).isEqualTo(Reason.NONE));
+                                    (clientId, requestId, reason) ->
+                                            assertThat(reason).isEqualTo(Reason.NONE));
                         case LEDGER -> new Ledger(index, layout, exchange, opening, policy, outbox, ledgerListener);
                     });
         }

@@ -71,6 +71,12 @@ public final class RequestDeduplicator {
         return client == null ? clientId : client.nextRequestId;
     }
 
+    /** Returns the member that owns {@code clientId}, or -1 if it is unused or an operator's. */
+    public int getOwner(long clientId) {
+        Client client = clients.get(clientId);
+        return client == null ? -1 : client.member;
+    }
+
     /** Returns whether {@code clientId} is unused or belongs to {@code member}. */
     public boolean canUseClientId(long clientId, int member) {
         Client client = clients.get(clientId);

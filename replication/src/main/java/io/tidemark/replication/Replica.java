@@ -143,6 +143,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return log.isRecovering();
     }
 
+    /** Returns true from a restart until this replica has recovered and then applied every committed entry once. */
+    public boolean isReplaying() {
+        return log.isReplaying();
+    }
+
     /** Returns whether this replica is a follower that learns of commits before its leader. */
     public boolean commitsEarly() {
         return log.commitsEarly();

@@ -45,10 +45,10 @@ final class OutputDigest implements OutputListener, MessageSink {
     }
 
     @Override
-    public void onRequestResult(long requestId, Reason reason) {
+    public void onRequestResult(long clientId, long requestId, Reason reason) {
         hash = (hash + requestId) * MULTIPLIER + reason.value();
         if (listener != null) {
-            listener.onRequestResult(requestId, reason);
+            listener.onRequestResult(clientId, requestId, reason);
         }
     }
 

@@ -8,5 +8,5 @@ import io.tidemark.protocol.wire.Reason;
 /** Receives the output for clients of a state machine of any role. */
 interface OutputListener extends GatewayListener, EngineListener, LedgerListener {
     @Override
-    void onRequestResult(long requestId, Reason reason);
+    void onRequestResult(long clientId, long requestId, Reason reason);
 }

@@ -103,12 +103,13 @@ final class SimulatedSession implements OutputListener {
         AccountEvent event = AccountEvent.decode(decoder);
         cluster.getScheduler().schedule(latencyNs, () -> eventListener.accept(event));
         if (decoder.requestId() != 0) {
-            onRequestResult(decoder.requestId(), event.type() == EventType.CANCELLED ? Reason.NONE : event.reason());
+            onRequestResult(
+                    clientId, decoder.requestId(), event.type() == EventType.CANCELLED ? Reason.NONE : event.reason());
         }
     }
 
     @Override
-    public void onRequestResult(long requestId, Reason reason) {
+    public void onRequestResult(long clientId, long requestId, Reason reason) {
         Call call = calls.get(Math.toIntExact(requestId - clientId));
         cluster.getScheduler().schedule(latencyNs, () -> answerCall(call, reason));
     }

@@ -49,7 +49,7 @@ public final class ClusterChecker {
                 group,
                 outbox,
                 (position, member, buffer, offset, length) -> {},
-                (requestId, reason) -> {},
+                (clientId, requestId, reason) -> {},
                 (buffer, offset, length) -> {});
     }
 

@@ -63,8 +63,8 @@ final class GatewayChecker extends GroupChecker {
                     }
 
                     @Override
-                    public void onRequestResult(long requestId, Reason reason) {
-                        listener.onRequestResult(requestId, reason);
+                    public void onRequestResult(long clientId, long requestId, Reason reason) {
+                        listener.onRequestResult(clientId, requestId, reason);
                     }
                 });
         credit = new GatewayCredit(cluster, group, gateway);

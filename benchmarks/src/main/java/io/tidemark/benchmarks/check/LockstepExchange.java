@@ -48,7 +48,8 @@ final class LockstepExchange {
                             policy,
                             outbox,
                             (position, member, buffer, offset, length) -> {});
-                case ENGINE -> new Engine(index, layout, exchange, opening, policy, outbox, (requestId, reason) -> {});
+                case ENGINE ->
+                    new Engine(index, layout, exchange, opening, policy, outbox, (clientId, requestId, reason) -> {});
                 case LEDGER ->
                     new Ledger(index, layout, exchange, opening, policy, outbox, (buffer, offset, length) -> {});
             };

@@ -49,6 +49,9 @@ public interface ReplicatedLog extends Network.Listener {
     /** Returns true from a restart until this replica has caught up and counts toward majorities again. */
     boolean isRecovering();
 
+    /** Returns true from a restart until this replica has recovered and then applied every committed entry once. */
+    boolean isReplaying();
+
     /** Returns whether this replica is a follower that learns of commits before its leader. */
     boolean commitsEarly();
 

@@ -123,9 +123,9 @@ final class BatchIntake {
         return rateLimiter.getDeadlineNs(nowNs);
     }
 
-    /** Sends the result of the request that is being applied, if this client's counter has just passed it. */
-    void offerResult(long requestId, Reason reason) {
-        if (requestId >= firstUnappliedId && nextRequestIdSource.getAsLong() == requestId + 1) {
+    /** Sends the result of the request that is being applied, if it is this client's. */
+    void offerResult(long senderClientId, long requestId, Reason reason) {
+        if (senderClientId == clientId) {
             sendResult(requestId, reason);
         }
     }
@@ -136,7 +136,7 @@ final class BatchIntake {
     }
 
     private @Nullable Reason findEarlierResult(long requestId) {
-        return requestId < firstUnappliedId ? service.getRecentResults().findResult(requestId) : null;
+        return requestId < firstUnappliedId ? service.getRecentResults().findResult(member, clientId, requestId) : null;
     }
 
     private void sendResult(long requestId, Reason reason) {

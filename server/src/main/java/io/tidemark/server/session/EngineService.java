@@ -24,7 +24,7 @@ final class EngineService extends RoleService {
                 context.opening(),
                 context.policy(),
                 outbox,
-                this::routeRequestResult));
+                (clientId, requestId, reason) -> routeRequestResult(Identity.NO_MEMBER, clientId, requestId, reason)));
     }
 
     @Override

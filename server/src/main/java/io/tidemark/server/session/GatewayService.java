@@ -179,8 +179,8 @@ public final class GatewayService extends RoleService {
         }
 
         @Override
-        public void onRequestResult(long requestId, Reason reason) {
-            routeRequestResult(requestId, reason);
+        public void onRequestResult(long clientId, long requestId, Reason reason) {
+            routeRequestResult(getGateway().getClientOwner(clientId), clientId, requestId, reason);
         }
 
         @Override

@@ -12,9 +12,11 @@ import java.util.List;
  *
  * @param tokenHashes in the order of {@code principals}
  * @param members the indexes of the members
- * @param primaryMember the member of the first token, which owns the connection's client ids, or -1 for another role
+ * @param primaryMember the member of the first token, which owns the connection's client ids, or {@link #NO_MEMBER} for another role
  */
 record Identity(List<Principal> principals, List<String> tokenHashes, BitSet members, int primaryMember) {
+    static final int NO_MEMBER = -1;
+
     /** Returns the principal of the first token, to which the connection's limits are charged. */
     Principal getPrimaryPrincipal() {
         return principals.get(0);

@@ -46,7 +46,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     /** Returns whether the replica has caught up with a leader and its group can accept requests. */
     public boolean isReady() {
         Replica<?> replica = getReplica();
-        return !replica.isRecovering()
+        return !replica.isReplaying()
                 && replica.getLeaderReplica() != ReplicatedLog.NO_LEADER
                 && replica.getAppliedIndex() > 0;
     }
@@ -80,10 +80,10 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     }
 
     /** Sends the result of the request that is being applied to its client, if that has a session here. */
-    final void routeRequestResult(long requestId, Reason reason) {
-        recentResults.addResult(requestId, reason);
+    final void routeRequestResult(int member, long clientId, long requestId, Reason reason) {
+        recentResults.addResult(member, clientId, requestId, reason);
         for (int i = 0; i < intakes.size(); i++) {
-            intakes.get(i).offerResult(requestId, reason);
+            intakes.get(i).offerResult(clientId, requestId, reason);
         }
     }
 

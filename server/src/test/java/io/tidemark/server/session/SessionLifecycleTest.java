@@ -27,13 +27,17 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.replication.simulated.SimulatedCluster;
+import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.server.session.TestClient.Event;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -62,6 +66,33 @@ class SessionLifecycleTest {
         assertThat(redirect.isLeader()).isEqualTo(Flag.FALSE);
         assertThat(redirect.leaderReplica()).isEqualTo(leader);
         assertThat(client.connection.isClosing()).isFalse();
+    }
+
+    @Test
+    void restartedFollowerIsReadyOnlyOnceItHasAppliedItsLog() {
+        TestClient trader = servers.openSession(GATEWAY, "ALPHA");
+        for (int batchCount = 1; batchCount <= 40; batchCount++) {
+            trader.sendOrders(ALPHA_ACCOUNT, 500);
+            trader.awaitEvents(batchCount * 500);
+        }
+        servers.runFor(Duration.ofMillis(200));
+        SimulatedCluster<?> cluster = servers.getCluster();
+
+        SimulatedNode<?> follower = cluster.getNodes().get((leader + 1) % 3);
+        follower.crashProcess();
+        follower.startProcess();
+        RoleService restarted = servers.getServer(follower.getId()).service();
+
+        // A simulated replay takes no time, so the follower gets only about one iteration in 10 ms.
+        for (int iteration = 0; iteration < 1_000 && !restarted.isReady(); iteration++) {
+            follower.pauseProcess();
+            cluster.getScheduler().runFor(TimeUnit.MILLISECONDS.toNanos(10));
+            follower.resumeProcess();
+            cluster.getScheduler().runFor(TimeUnit.MICROSECONDS.toNanos(3));
+        }
+
+        assertThat(restarted.isReady()).isTrue();
+        assertThat(restarted.getEventPosition()).isEqualTo(trader.events.size());
     }
 
     @Test
@@ -197,6 +228,38 @@ class SessionLifecycleTest {
         assertThat(retransmitAfterFailover(
                         GATEWAY, "ALPHA", encodeMassCancel(0, BETA_ACCOUNT), encodeMassCancel(0, -1)))
                 .containsExactly(Reason.UNKNOWN_ACCOUNT, Reason.NONE);
+    }
+
+    @Test
+    void memberWithOverlappingRequestIdsDoesNotReplaceAnothersResult() {
+        TestClient owner = servers.openSession(GATEWAY, "ALPHA");
+        owner.sendRequests(encodeOrder(ALPHA_ACCOUNT, 1), encodeMassCancel(0, -1));
+        assertThat(owner.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.NONE);
+        long sharedId = owner.clientId + 1;
+        TestClient other = servers.logOn(leader, "BETA").openSession(session -> session.clientId(sharedId));
+        other.send(encodeBatch(sharedId, sharedId, encodeMassCancel(1, ALPHA_ACCOUNT)));
+        assertThat(other.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.UNKNOWN_ACCOUNT);
+
+        owner.send(encodeBatch(owner.clientId, sharedId, encodeMassCancel(0, -1)));
+
+        assertThat(owner.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    void floodOfMassCancelsDoesNotEvictAnotherMembersResult() {
+        TestClient owner = servers.openSession(GATEWAY, "ALPHA");
+        owner.sendRequests(encodeMassCancel(0, -1));
+        owner.awaitFrame(new RequestResultDecoder());
+        TestClient flooder = servers.openSession(GATEWAY, "BETA");
+        byte[][] batch = Collections.nCopies(512, encodeMassCancel(1, -1)).toArray(byte[][]::new);
+        for (int sentCount = 0; sentCount <= RecentResults.MAX_RESULT_COUNT; sentCount += batch.length) {
+            flooder.sendRequests(batch);
+            Stream.of(batch).forEach(request -> flooder.awaitFrame(new RequestResultDecoder()));
+        }
+
+        owner.send(encodeBatch(owner.clientId, owner.clientId, encodeMassCancel(0, -1)));
+
+        assertThat(owner.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.NONE);
     }
 
     /** Returns the next leader's results of requests that the previous one has applied. */

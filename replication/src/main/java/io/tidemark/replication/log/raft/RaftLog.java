@@ -50,6 +50,7 @@ public final class RaftLog implements ReplicatedLog {
     private @Nullable Follower follower;
     private int reportedLeader = NO_LEADER;
     private long reportedTerm;
+    private boolean isReplaying = true;
 
     /** Recovers the log from the environment's disk, which may be empty. Blocks, and does not call {@code host}. */
     public RaftLog(int node, LogConfig config, NodeEnvironment environment, Host host) {
@@ -103,6 +104,9 @@ public final class RaftLog implements ReplicatedLog {
         if (applier.poll()) {
             deadlineNs = nowNs;
         }
+        if (isReplaying) {
+            isReplaying = !recovery.isComplete() || applier.getAppliedIndex() < context.getCommitIndex();
+        }
         if (leader != null && tryResign(leader, nowNs)) {
             reportLeader();
             deadlineNs = nowNs;
@@ -121,6 +125,11 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public boolean isRecovering() {
         return !recovery.isComplete();
+    }
+
+    @Override
+    public boolean isReplaying() {
+        return isReplaying;
     }
 
     @Override
