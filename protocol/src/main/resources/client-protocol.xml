@@ -256,6 +256,11 @@
     <data name="actor" id="5" type="Text"/>
   </sbe:message>
 
+  <!-- In an engine's log only: who sent the RequestBatch that follows. -->
+  <sbe:message name="LoggedActor" id="44">
+    <data name="actor" id="1" type="Text"/>
+  </sbe:message>
+
   <!-- A request to a gateway: cancels the member's selected orders there. Answered by a RequestResult. -->
   <sbe:message name="MassCancel" id="60">
     <field name="member" id="1" type="int32"/>

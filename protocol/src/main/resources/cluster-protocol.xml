@@ -202,6 +202,13 @@
     <field name="tradingDay" id="1" type="int32"/>
   </sbe:message>
 
+  <!-- Engine to shard 0, for the change history: a mark that an operator has set at the engine itself. -->
+  <sbe:message name="MarkChange" id="150">
+    <field name="price" id="1" type="int64"/>
+    <field name="contract" id="2" type="int32"/>
+    <data name="actor" id="3" type="Text"/>
+  </sbe:message>
+
   <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
   <sbe:message name="PeerHello" id="200">
     <field name="protocolVersion" id="1" type="int32"/>

@@ -5,7 +5,6 @@ import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.ResourceIds;
-import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceData;
@@ -13,7 +12,6 @@ import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.FeedPosition;
@@ -35,7 +33,6 @@ import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
-import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
@@ -54,12 +51,10 @@ import org.jspecify.annotations.Nullable;
 public final class Engine implements StateMachine, GroupView.EngineView {
     private static final int SNAPSHOT_VERSION = 1;
 
-    private final int index;
     private final long parkTimeoutNs;
     private final GroupLayout layout;
     private final ExchangeSettings settings;
     private final MessageWriter writer;
-    private final EngineListener listener;
     private final Holder holder;
     private final OrderTable orders;
     private final OrderPrefetcher prefetcher;
@@ -67,7 +62,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     private final MarkPublisher marks;
     private final Matcher matcher;
     private final DayCloser dayCloser;
-    private final RequestDeduplicator requests = new RequestDeduplicator();
+    private final MarkRequests requests;
     private final int[] firstUnfencedEpoch;
 
     private final PlaceOrderDecoder placeDecoder = new PlaceOrderDecoder();
@@ -85,10 +80,8 @@ public final class Engine implements StateMachine, GroupView.EngineView {
             AllocationPolicy policy,
             Outbox outbox,
             EngineListener listener) {
-        this.index = index;
         this.parkTimeoutNs = policy.parkTimeoutNs();
         this.layout = layout;
-        this.listener = listener;
         settings = new ExchangeSettings(exchange.referenceData());
         writer = new MessageWriter(outbox);
         holder = new Holder(layout.getEngineGroup(index), layout, opening, policy, outbox, this::onClaimResolved);
@@ -96,6 +89,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         prefetcher = new OrderPrefetcher(orders);
         reporter = new Reporter(layout, outbox);
         marks = new MarkPublisher(layout, exchange.referenceData().getContractCount(), outbox, writer);
+        this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
         matcher = new Matcher(index, exchange.referenceData(), orders, holder, reporter, marks);
         dayCloser = new DayCloser(index, layout.gatewayCount(), orders, matcher, marks, reporter);
         firstUnfencedEpoch = new int[layout.gatewayCount()];
@@ -134,13 +128,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
 
     @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
-        long clientId =
-                Messages.wrapDecoder(new RequestBatchDecoder(), buffer, offset).clientId();
-        requests.applyBatch(
-                buffer,
-                offset,
-                length,
-                (requestId, batch, requestOffset) -> onSetMark(clientId, requestId, batch, requestOffset));
+        requests.onCommand(buffer, offset, length);
     }
 
     @Override
@@ -329,25 +317,6 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         List<Order> fencedOrders = orders.selectOrders(order -> order.gateway == gateway && order.epoch <= epoch);
         matcher.cancelOrders(fencedOrders, Reason.GATEWAY_FENCED);
         reporter.sendBarriers(gateway, epoch);
-    }
-
-    private void onSetMark(long clientId, long requestId, DirectBuffer buffer, int offset) {
-        SetMarkDecoder request = Messages.wrapDecoder(setMarkDecoder, buffer, offset);
-        Reason reason = validateMark(request.contract(), request.price());
-        if (reason == Reason.NONE) {
-            marks.recordOperatorMark(request.contract(), request.price());
-        }
-        listener.onRequestResult(clientId, requestId, reason);
-    }
-
-    private Reason validateMark(int contract, long price) {
-        List<Contract> contracts = getReferenceData().getContracts();
-        if (contract < 0
-                || contract >= contracts.size()
-                || contracts.get(contract).engine() != index) {
-            return Reason.UNKNOWN_CONTRACT;
-        }
-        return contracts.get(contract).isValidMark(price) ? Reason.NONE : Reason.INVALID_PRICE;
     }
 
     private void onClaimResolved(long account, ClaimResult result) {

@@ -13,6 +13,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -26,18 +27,23 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The readable record of a shard's latest commands and transfers. The two are bounded separately, so that frequent
- * transfers do not evict the commands' idempotency keys.
+ * The readable record of a shard's latest commands, transfers and marks that were set at an engine. The three are
+ * bounded separately, so that frequent transfers or marks do not evict the commands' idempotency keys.
  */
 final class ChangeLog {
     static final int MAX_RECORD_COUNT = 20_000;
 
     private record CommandRecord(long timeUs, int checksum) {}
 
+    /** Is described only when it is read, because a price move sends many at once, ahead of the correction. */
+    private record MarkRecord(String actor, int contract, long price) {}
+
     private final Shard shard;
     private final NavigableMap<Long, Change> changesByTime = new TreeMap<>();
     private final Map<String, CommandRecord> commandsByKey = new LinkedHashMap<>();
     private final Deque<Long> transferTimes = new ArrayDeque<>();
+    private final NavigableMap<Long, MarkRecord> marksByTime = new TreeMap<>();
+    private long lastTimeUs = -1;
 
     ChangeLog(Shard shard) {
         this.shard = shard;
@@ -54,6 +60,13 @@ final class ChangeLog {
                 addChange(actor, Long.toString(request.transferId()), description, status, Codes.getCode(reason)));
         if (transferTimes.size() > MAX_RECORD_COUNT) {
             changesByTime.remove(transferTimes.removeFirst());
+        }
+    }
+
+    void addMark(String actor, int contract, long price) {
+        marksByTime.put(allocateTimeUs(), new MarkRecord(actor, contract, price));
+        if (marksByTime.size() > MAX_RECORD_COUNT) {
+            marksByTime.pollFirstEntry();
         }
     }
 
@@ -88,12 +101,15 @@ final class ChangeLog {
 
     /** Returns the records before {@code beforeTimeUs}, newest first. */
     List<Change> listChanges(long beforeTimeUs, int maxCount) {
-        return Stream.iterate(
-                        changesByTime.lowerEntry(beforeTimeUs),
-                        Objects::nonNull,
-                        entry -> changesByTime.lowerEntry(entry.getKey()))
+        return Stream.concat(
+                        streamBefore(changesByTime, beforeTimeUs)
+                                .limit(maxCount)
+                                .map(Map.Entry::getValue),
+                        streamBefore(marksByTime, beforeTimeUs)
+                                .limit(maxCount)
+                                .map(entry -> describeMark(entry.getKey(), entry.getValue())))
+                .sorted(Comparator.comparingLong(Change::timeUs).reversed())
                 .limit(maxCount)
-                .map(Map.Entry::getValue)
                 .toList();
     }
 
@@ -112,6 +128,13 @@ final class ChangeLog {
             output.writeInt(entry.getValue().checksum());
         });
         Snapshots.writeEach(output, transferTimes, output::writeLong);
+        Snapshots.writeEach(output, marksByTime.entrySet(), entry -> {
+            output.writeLong(entry.getKey());
+            output.writeUTF(entry.getValue().actor());
+            output.writeInt(entry.getValue().contract());
+            output.writeLong(entry.getValue().price());
+        });
+        output.writeLong(lastTimeUs);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -130,16 +153,38 @@ final class ChangeLog {
         Snapshots.readEach(
                 input, () -> commandsByKey.put(input.readUTF(), new CommandRecord(input.readLong(), input.readInt())));
         Snapshots.readEach(input, () -> transferTimes.addLast(input.readLong()));
+        Snapshots.readEach(
+                input,
+                () -> marksByTime.put(
+                        input.readLong(), new MarkRecord(input.readUTF(), input.readInt(), input.readLong())));
+        lastTimeUs = input.readLong();
     }
 
-    /** Returns the record's time. Times increase and differ between shards, so that a time is a paging cursor. */
+    /** Returns the record's time. */
     private long addChange(String actor, String key, String description, Change.Status status, String detail) {
-        long earliestUs = changesByTime.isEmpty()
-                ? shard.getWallTimeUs()
-                : Math.max(shard.getWallTimeUs(), changesByTime.lastKey() + 1);
-        long timeUs = earliestUs + Math.floorMod(shard.index - earliestUs, shard.layout.shardCount());
+        long timeUs = allocateTimeUs();
         changesByTime.put(timeUs, new Change(timeUs, actor, key, description, status, detail));
         return timeUs;
+    }
+
+    /** Times increase and differ between shards, so that a time is a paging cursor. */
+    private long allocateTimeUs() {
+        long earliestUs = Math.max(shard.getWallTimeUs(), lastTimeUs + 1);
+        lastTimeUs = earliestUs + Math.floorMod(shard.index - earliestUs, shard.layout.shardCount());
+        return lastTimeUs;
+    }
+
+    private Change describeMark(long timeUs, MarkRecord mark) {
+        var command = new Command.SetMark(
+                shard.getReferenceData().getContract(mark.contract()).name(), mark.price());
+        return new Change(
+                timeUs, mark.actor(), "", CommandDescriptions.describeCommand(command), Change.Status.COMPLETED, "");
+    }
+
+    /** Returns the entries before {@code timeUs}, newest first. */
+    private static <V> Stream<Map.Entry<Long, V>> streamBefore(NavigableMap<Long, V> records, long timeUs) {
+        return Stream.iterate(
+                records.lowerEntry(timeUs), Objects::nonNull, entry -> records.lowerEntry(entry.getKey()));
     }
 
     private static int computeChecksum(Command command) {

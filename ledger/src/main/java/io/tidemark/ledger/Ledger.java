@@ -31,6 +31,7 @@ import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
+import io.tidemark.protocol.wire.MarkChangeDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
@@ -154,6 +155,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 settlement.onDayClosed(Messages.wrapDecoder(new DayClosedDecoder(), buffer, offset));
             case ChangeAckDecoder.TEMPLATE_ID ->
                 authority.onAck(sourceGroup, Messages.wrapDecoder(new ChangeAckDecoder(), buffer, offset));
+            case MarkChangeDecoder.TEMPLATE_ID -> {
+                MarkChangeDecoder mark = Messages.wrapDecoder(new MarkChangeDecoder(), buffer, offset);
+                changeLog.addMark(mark.actor(), mark.contract(), mark.price());
+            }
             default -> receiver.onMessage(buffer, offset);
         }
     }

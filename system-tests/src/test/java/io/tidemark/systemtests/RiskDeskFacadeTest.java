@@ -83,7 +83,8 @@ class RiskDeskFacadeTest {
                     .isEqualTo(Reason.NONE);
             assertThat(desk.listChanges(Long.MAX_VALUE, 10))
                     .extracting(Change::key)
-                    .containsExactly("1", "day-1");
+                    .as("the withdrawal, the settlement and the mark")
+                    .containsExactly("1", "day-1", "");
         }
     }
 

@@ -54,7 +54,7 @@ public final class Authenticator {
             principals.add(principal);
         }
         int primaryMember = members.isEmpty()
-                ? ReferenceData.NOT_FOUND
+                ? Identity.NO_MEMBER
                 : service.getReferenceData().requireMember(principals.get(0).name());
         return new Identity(List.copyOf(principals), hashes, members, primaryMember);
     }

@@ -4,6 +4,7 @@ import static io.tidemark.server.session.ProtocolViolationException.createUnexpe
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
@@ -37,6 +38,7 @@ final class BatchIntake {
     private final RoleService service;
     private final long clientId;
     private final int member;
+    private final Principal sender;
     private final LongSupplier nextRequestIdSource;
     private final RequestChecker checker;
     private final ClientOutput output;
@@ -60,8 +62,9 @@ final class BatchIntake {
         this.checker = checker;
         clientId = client.options().clientId();
         member = client.identity().primaryMember();
+        sender = client.identity().getPrimaryPrincipal();
         output = client.output();
-        window = service.getAdmissionControl().getWindow(client.identity().getPrimaryPrincipal());
+        window = service.getAdmissionControl().getWindow(sender);
         rateLimiter = new RateLimiter(service.getTuning().getLong(Setting.MAX_REQUESTS_PER_SECOND));
         firstUnappliedId = nextRequestIdSource.getAsLong();
         firstUnsubmittedId = firstUnappliedId;
@@ -168,7 +171,7 @@ final class BatchIntake {
     private boolean submitRequests(UnsafeBuffer buffer, int offset, int firstNewOffset, int frameEnd) {
         if (firstNewOffset == offset + HEADER_LENGTH) {
             Messages.wrapEncoder(loggedBatch, buffer, offset).member(member);
-            return service.getReplica().submit(buffer, offset, frameEnd - offset);
+            return service.submitBatch(sender, buffer, offset, frameEnd - offset);
         }
         var trimmed = new UnsafeBuffer(new byte[HEADER_LENGTH + frameEnd - firstNewOffset]);
         Messages.wrapEncoder(loggedBatch, trimmed, 0)
@@ -176,6 +179,6 @@ final class BatchIntake {
                 .firstRequestId(firstUnsubmittedId)
                 .member(member);
         trimmed.putBytes(HEADER_LENGTH, buffer, firstNewOffset, frameEnd - firstNewOffset);
-        return service.getReplica().submit(trimmed, 0, trimmed.capacity());
+        return service.submitBatch(sender, trimmed, 0, trimmed.capacity());
     }
 }

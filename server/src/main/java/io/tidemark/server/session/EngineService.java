@@ -2,11 +2,15 @@ package io.tidemark.server.session;
 
 import io.tidemark.engine.Engine;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.wire.LoggedActorEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.Replica;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** An engine, whose sessions carry operators' marks. */
@@ -48,6 +52,12 @@ final class EngineService extends RoleService {
 
         client.output().sendSessionOpened(session.getNextRequestId(), 0);
         return session;
+    }
+
+    @Override
+    boolean submitBatch(Principal sender, DirectBuffer buffer, int offset, int length) {
+        byte[] actor = Messages.encode(new LoggedActorEncoder(), command -> command.actor(sender.name()));
+        return replica.submit(new UnsafeBuffer(actor), 0, actor.length) && replica.submit(buffer, offset, length);
     }
 
     private Reason checkMark(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException {

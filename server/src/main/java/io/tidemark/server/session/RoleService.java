@@ -4,6 +4,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.log.ReplicatedLog;
@@ -11,6 +12,7 @@ import io.tidemark.server.config.Tuning;
 import io.tidemark.server.loop.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.DirectBuffer;
 
 /** A node's replica of a gateway, an engine or a ledger shard, as its clients see it. Event-loop thread only. */
 public abstract sealed class RoleService permits GatewayService, EngineService, LedgerService {
@@ -65,6 +67,11 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
 
     public final Tuning getTuning() {
         return tuning;
+    }
+
+    /** Submits a validated {@code RequestBatch}, and returns false if the log has no room for it. */
+    boolean submitBatch(Principal sender, DirectBuffer buffer, int offset, int length) {
+        return getReplica().submit(buffer, offset, length);
     }
 
     final RecentResults getRecentResults() {

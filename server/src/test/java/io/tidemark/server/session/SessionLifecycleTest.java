@@ -13,10 +13,14 @@ import static io.tidemark.server.session.TestFrames.encodeMassCancel;
 import static io.tidemark.server.session.TestFrames.encodeOpenSession;
 import static io.tidemark.server.session.TestFrames.encodeOrder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.ErrorCode;
@@ -194,6 +198,18 @@ class SessionLifecycleTest {
         assertThat(sender.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.NONE);
         assertThat(sender.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.UNKNOWN_CONTRACT);
         assertThat(other.receivedFrames).isEmpty();
+    }
+
+    @Test
+    void markEntersTheChangeHistoryOnceWithItsSender() {
+        retransmitAfterFailover(ENGINE, "admin", encodeMark(0), encodeMark(9));
+        servers.runFor(Duration.ofMillis(200));
+
+        var ledger = (GroupView.LedgerView)
+                servers.getServer(servers.awaitLeader(LEDGER)).service().getView();
+        assertThat(ledger.listChanges(new LedgerRequest.ListChanges(Long.MAX_VALUE, 10)))
+                .extracting(Change::actor, Change::description)
+                .containsExactly(tuple("admin", "Set the mark of ESH7 to 100"));
     }
 
     @Test

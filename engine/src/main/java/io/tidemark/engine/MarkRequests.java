@@ -1,0 +1,98 @@
+package io.tidemark.engine;
+
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.wire.LoggedActorDecoder;
+import io.tidemark.protocol.wire.MarkChangeEncoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.protocol.wire.SetMarkDecoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+
+/** Applies the marks that operators send to the engine, once each, and reports them to the change history. */
+final class MarkRequests {
+    private final RequestDeduplicator deduplicator = new RequestDeduplicator();
+    private final int engineIndex;
+    private final int historyGroup;
+    private final Supplier<ReferenceData> referenceData;
+    private final MarkPublisher marks;
+    private final MessageWriter writer;
+    private final EngineListener listener;
+
+    /** The sender of the next batch. */
+    private String actor = "";
+
+    MarkRequests(
+            int engineIndex,
+            GroupLayout layout,
+            Supplier<ReferenceData> referenceData,
+            MarkPublisher marks,
+            MessageWriter writer,
+            EngineListener listener) {
+        this.engineIndex = engineIndex;
+        this.referenceData = referenceData;
+        this.marks = marks;
+        this.writer = writer;
+        this.listener = listener;
+        historyGroup = layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD);
+    }
+
+    long getNextRequestId(long clientId) {
+        return deduplicator.getNextRequestId(clientId);
+    }
+
+    /** Applies a {@code LoggedActor} or a {@code RequestBatch}. */
+    void onCommand(DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == LoggedActorDecoder.TEMPLATE_ID) {
+            actor = Messages.wrapDecoder(new LoggedActorDecoder(), buffer, offset)
+                    .actor();
+            return;
+        }
+        long clientId =
+                Messages.wrapDecoder(new RequestBatchDecoder(), buffer, offset).clientId();
+        deduplicator.applyBatch(buffer, offset, length, (requestId, batch, requestOffset) -> {
+            SetMarkDecoder request = Messages.wrapDecoder(new SetMarkDecoder(), batch, requestOffset);
+            listener.onRequestResult(clientId, requestId, setMark(request.contract(), request.price()));
+        });
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        deduplicator.writeSnapshot(output);
+        output.writeUTF(actor);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        deduplicator.readSnapshot(input);
+        actor = input.readUTF();
+    }
+
+    private Reason setMark(int contract, long price) {
+        List<Contract> contracts = referenceData.get().getContracts();
+        if (contract < 0
+                || contract >= contracts.size()
+                || contracts.get(contract).engine() != engineIndex) {
+            return Reason.UNKNOWN_CONTRACT;
+        }
+        if (!contracts.get(contract).isValidMark(price)) {
+            return Reason.INVALID_PRICE;
+        }
+        marks.recordOperatorMark(contract, price);
+        writer.send(
+                historyGroup,
+                writer.begin(new MarkChangeEncoder())
+                        .price(price)
+                        .contract(contract)
+                        .actor(actor));
+        return Reason.NONE;
+    }
+}
