@@ -17,11 +17,12 @@ final class DepositCheck {
     private static final long USABLE_AFTER_US = 1_000_000;
     private static final Set<String> FUNDS_REASONS = Set.of("insufficient_funds", "margin_call", "credit_unavailable");
 
-    private record Rejection(long sentUs, CsvRow event) {}
+    /** An acceptance, or a rejection for lack of funds. */
+    private record Decision(long sentUs, CsvRow event) {}
 
     private static final class MemberState {
         final Headroom minAvailable;
-        final List<Rejection> rejections = new ArrayList<>();
+        final List<Decision> decisions = new ArrayList<>();
         boolean hasDeposit;
 
         MemberState(long equity) {
@@ -53,7 +54,11 @@ final class DepositCheck {
                 member.hasDeposit = true;
                 member.minAvailable.addChange(sentUs + USABLE_AFTER_US, row.getCents("amount"));
             }
-            case "withdrawn", "accepted" -> member.minAvailable.addChange(sentUs, -row.getCents("amount"));
+            case "withdrawn" -> member.minAvailable.addChange(sentUs, -row.getCents("amount"));
+            case "accepted" -> {
+                member.minAvailable.addChange(sentUs, -row.getCents("amount"));
+                member.decisions.add(new Decision(sentUs, row));
+            }
             case "withdraw_rejected" ->
                 member.minAvailable.addUse(sentUs, releasedUs, Math.abs(row.getCents("amount")));
             case "cancelled" -> member.minAvailable.addChange(releasedUs, row.getCents("amount"));
@@ -62,18 +67,21 @@ final class DepositCheck {
         }
     }
 
-    void checkRejections(Findings findings) {
+    /** Only an order that certainly fitted counts as a check. */
+    void checkDecisions(Findings findings) {
         for (MemberState member : members.values()) {
             Headroom.Steps steps = member.minAvailable.computeSteps();
-            for (Rejection rejection : member.rejections) {
+            for (Decision decision : member.decisions) {
                 boolean mayHaveLackedFunds = steps.streamAmounts(
-                                rejection.sentUs(), rejection.event().getLong("time_us"))
+                                decision.sentUs(), decision.event().getLong("time_us"))
                         .anyMatch(free -> free < 0);
-                findings.checkRule(
-                        Promise.DEPOSIT_USABLE,
-                        mayHaveLackedFunds || !member.hasDeposit,
-                        "an order that deposits older than 1 s cover is accepted",
-                        rejection.event());
+                if (member.hasDeposit && !mayHaveLackedFunds) {
+                    findings.checkRule(
+                            Promise.DEPOSIT_USABLE,
+                            decision.event().hasText("type", "accepted"),
+                            "an order that deposits older than 1 s cover is accepted",
+                            decision.event());
+                }
             }
         }
     }
@@ -84,7 +92,7 @@ final class DepositCheck {
             long lotMargin = event.resolveName("contract", exchange.contracts).computeLotMargin(freezePrice.get());
             member.minAvailable.addUse(
                     sentUs, event.getLong("time_us"), Math.multiplyExact(event.getLong("quantity"), lotMargin));
-            member.rejections.add(new Rejection(sentUs, event));
+            member.decisions.add(new Decision(sentUs, event));
         }
     }
 }

@@ -30,6 +30,13 @@ public final class Findings {
                 .toList();
     }
 
+    /** Returns the promises that the input gave no opportunity to violate. */
+    public List<Promise> listUncheckedPromises() {
+        return tallies.keySet().stream()
+                .filter(promise -> getTally(promise).checkCount == 0)
+                .toList();
+    }
+
     /** Returns what could not be checked. */
     public List<String> getNotes() {
         return List.copyOf(notes);
@@ -40,10 +47,11 @@ public final class Findings {
         tallies.forEach((promise, tally) -> {
             report.append(String.format(
                     Locale.ROOT,
-                    "%-24s %,13d checks %,9d violations%n",
+                    "%-24s %,13d checks %,9d violations%s%n",
                     promise.name().toLowerCase(Locale.ROOT),
                     tally.checkCount,
-                    tally.violationCount));
+                    tally.violationCount,
+                    tally.checkCount == 0 ? "  NOT CHECKED" : ""));
             tally.examples.forEach(
                     example -> report.append("    ").append(example).append('\n'));
         });

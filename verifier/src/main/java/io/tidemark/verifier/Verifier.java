@@ -49,7 +49,7 @@ public final class Verifier {
 
     /** Checks the one promise about time. It does not hold while a gateway is cut off or a group has no majority. */
     public void checkDepositTime() {
-        deposits.checkRejections(findings);
+        deposits.checkDecisions(findings);
     }
 
     /** Runs the checks that need the whole history. Must be the last call. */

@@ -178,6 +178,20 @@ class VerifierTest {
                 () -> script.receiveRow(script.sendOrder("P1", 1, ""), rejection), Promise.DEPOSIT_USABLE);
     }
 
+    @Test
+    void depositIsUncheckedUntilItCertainlyCoversAnOrder() throws IOException {
+        script.transferFunds("P", 1, 10);
+        script.advanceTimeMs(1_000);
+        script.receiveRow(script.sendOrder("P1", 2, ""), "type=rejected reason=insufficient_funds freeze_price=100");
+        assertThat(verifyScript(Verifier::checkDepositTime).formatReport())
+                .containsPattern("deposit_usable.*NOT CHECKED");
+
+        script.placeOrder("P1", 1, "");
+        assertThat(verifyScript(Verifier::checkDepositTime).listUncheckedPromises())
+                .contains(Promise.CREDIT_RECLAIMED)
+                .doesNotContain(Promise.DEPOSIT_USABLE);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "accepted, amount, 19.99, MARGIN_FORMULA",
@@ -248,8 +262,12 @@ class VerifierTest {
     }
 
     private List<Promise> listViolations(Consumer<Verifier> optionalCheck) throws IOException {
+        return verifyScript(optionalCheck).listViolatedPromises();
+    }
+
+    private Findings verifyScript(Consumer<Verifier> optionalCheck) throws IOException {
         Verifier verifier = script.createVerifier(directory, Duration.ZERO);
         optionalCheck.accept(verifier);
-        return verifier.finishVerification().listViolatedPromises();
+        return verifier.finishVerification();
     }
 }

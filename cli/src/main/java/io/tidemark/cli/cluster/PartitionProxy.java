@@ -127,10 +127,10 @@ public final class PartitionProxy implements AutoCloseable {
         try (input;
                 output) {
             output.setTcpNoDelay(true);
-            long delayMs = delay.getDelayMs(source, target);
             byte[] buffer = new byte[16 << 10];
             while (true) {
                 int length = readOrEnd(input, buffer);
+                long delayMs = delay.getDelayMs(source, target);
                 if (delayMs > 0) {
                     Thread.sleep(delayMs);
                 }

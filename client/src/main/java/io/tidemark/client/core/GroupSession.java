@@ -50,6 +50,7 @@ final class GroupSession implements LeaderTracker.Listener {
     private long eventCount;
 
     private long leaderEventCount;
+    private long followerEventCount;
 
     /** Becomes {@code eventPosition} after the last snapshot of a gap, so that a failover repeats them all. */
     private long positionAfterGap;
@@ -83,6 +84,10 @@ final class GroupSession implements LeaderTracker.Listener {
 
     boolean isOpen() {
         return state == State.OPEN;
+    }
+
+    long getFollowerEventCount() {
+        return followerEventCount;
     }
 
     RequestQueue getRequests() {
@@ -174,7 +179,9 @@ final class GroupSession implements LeaderTracker.Listener {
     public void onFollowerBatch(UnsafeBuffer buffer, int offset, int length) {
         long eventIndex = Messages.wrapDecoder(followerBatch, buffer, offset).eventIndex();
         if (state == State.OPEN && eventIndex <= eventCount) {
+            long previousEventCount = eventCount;
             deliverEvents(eventIndex, followerBatch.nextPosition(), buffer, offset, length);
+            followerEventCount += eventCount - previousEventCount;
         }
     }
 

@@ -19,6 +19,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.systemtests.TestCluster;
 import io.tidemark.systemtests.faults.TightExchange.Trader;
 import io.tidemark.verifier.Findings;
+import io.tidemark.verifier.Promise;
 import io.tidemark.verifier.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,7 @@ import org.agrona.CloseHelper;
 final class FaultRun implements AutoCloseable {
     final FaultyCluster cluster;
     final RecordingClient client;
+    final Depositor depositor;
     final SplittableRandom random;
     private final Path directory;
     private final Path exchangeDirectory;
@@ -57,10 +59,11 @@ final class FaultRun implements AutoCloseable {
         ClientConfig config = cluster.commands.createOperatorConfig();
         client = new RecordingClient(
                 config,
-                Stream.of(Trader.values())
-                        .map(trader -> tokens.get(trader.name()))
+                Stream.concat(Stream.of(Trader.values()).map(Trader::name), Stream.of(TightExchange.DEPOSITOR))
+                        .map(tokens::get)
                         .toList(),
                 historyFile);
+        depositor = new Depositor(client);
         trading = new RandomTrading(client, random.nextLong(), loadFactor);
         operator = OperatorClient.connect(config);
     }
@@ -138,11 +141,17 @@ final class FaultRun implements AutoCloseable {
         var verifier = new Verifier(exchangeDirectory, Duration.ZERO);
         verifier.readHistory(historyFile);
         verifier.checkFigures(figures);
+        if (depositor.hasSentRequests()) {
+            verifier.checkDepositTime();
+        }
         Findings findings = verifier.finishVerification();
         assertThat(findings.listViolatedPromises())
                 .as("%s%n%s", historyFile, findings.formatReport())
                 .isEmpty();
         assertThat(findings.getNotes()).isEmpty();
+        assertThat(findings.listUncheckedPromises())
+                .as("promises without a check")
+                .isEqualTo(depositor.hasSentRequests() ? List.of() : List.of(Promise.DEPOSIT_USABLE));
         cluster.commands.runCommand("audit", "--history", historyFile).assertSuccess();
 
         trading.cancelAllOrders();

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class FaultTest {
     private static final int GATEWAY = 0;
     private static final int FLOOD_BATCH_SIZE = 10_000;
+
+    /** Longer than the fastest sync of a slow disk. */
+    private static final long SLOW_HOP_MS = 20;
 
     /** An order takes more than 32 bytes of log, so this many push every earlier entry out of the retention budget. */
     private static final int FLOOD_ORDER_COUNT = FaultyCluster.LOG_RETENTION_KIB * 1_024 / 32;
@@ -98,6 +102,42 @@ class FaultTest {
 
         run.awaitProgress();
         Fault.PAUSE.repairFault(run, leaders);
+    }
+
+    /** The client holds events of entries that the leader has not committed, and the leader then loses its copy. */
+    @Test
+    void eventsThatFollowersDeliveredSurviveTheLossOfTheLeadersDisk() throws Exception {
+        int gateway = FaultyCluster.DISTANT_GROUP;
+        List<NodeConfig> leader;
+        run.cluster.setDistantDelayMs(SLOW_HOP_MS);
+        try {
+            // Only a new term measures the network again.
+            run.tradeThroughFault(
+                    Fault.PAUSE, run.cluster.awaitLeaderAndFollowers(gateway).subList(0, 1));
+            leader = run.cluster.awaitLeaderAndFollowers(gateway).subList(0, 1);
+            long expectedCount = run.client.getFollowerEventCount(gateway) + 100;
+            TestCluster.waitUntil(
+                    "followers have delivered 100 events before the leader",
+                    () -> run.client.getFollowerEventCount(gateway) >= expectedCount);
+            Fault.DELETED_DISK.injectFault(run, leader);
+        } finally {
+            run.cluster.setDistantDelayMs(FaultyCluster.DISTANT_DELAY_MS);
+        }
+        run.awaitProgress();
+        Fault.DELETED_DISK.repairFault(run, leader);
+    }
+
+    /** Depends on the speed of the machine, so only {@code check-promises} runs it. */
+    @Test
+    @EnabledIfSystemProperty(named = "faultSeconds", matches = "[0-9]+")
+    void depositIsUsableAfterOneSecondAcrossALedgerFailover() throws Exception {
+        run.depositor.sendUnfundedOrders();
+        List<NodeConfig> leader = run.cluster
+                .awaitLeaderAndFollowers(run.cluster.layout.getShardGroup(0))
+                .subList(0, 1);
+        Fault.KILL.injectFault(run, leader);
+        run.depositor.useDeposit();
+        Fault.KILL.repairFault(run, leader);
     }
 
     /** Each group gets another fault, because starting a process is the slowest step. */

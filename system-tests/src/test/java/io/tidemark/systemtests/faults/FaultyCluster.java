@@ -35,7 +35,7 @@ final class FaultyCluster implements AutoCloseable {
     /** The replicas of this group are further apart than a sync takes, so that its followers answer clients too. */
     static final int DISTANT_GROUP = 0;
 
-    private static final long DISTANT_DELAY_MS = 2;
+    static final long DISTANT_DELAY_MS = 2;
 
     /** Small, so that snapshots and log trimming overlap the faults. */
     static final int LOG_RETENTION_KIB = 2_048;
@@ -44,6 +44,7 @@ final class FaultyCluster implements AutoCloseable {
     final GroupLayout layout;
     private final PartitionProxy proxy;
     private final NodeProbe probe;
+    private volatile long distantDelayMs = DISTANT_DELAY_MS;
 
     FaultyCluster(Path dataDirectory, Exchange exchange, int shardCount) throws IOException {
         layout = ClusterDirectory.selectLayout(exchange, shardCount);
@@ -62,7 +63,7 @@ final class FaultyCluster implements AutoCloseable {
                 listNodes().stream()
                         .map(node -> new PartitionProxy.Route(node, PROXY_HOST, node.bindHost()))
                         .toList(),
-                (source, target) -> isDistant(source) && isDistant(target) ? DISTANT_DELAY_MS : 0);
+                (source, target) -> isDistant(source) && isDistant(target) ? distantDelayMs : 0);
         probe = new NodeProbe(
                 commands.createOperatorConfig(),
                 listNodes().stream()
@@ -101,6 +102,10 @@ final class FaultyCluster implements AutoCloseable {
 
     void setPartition(Partition partition) {
         proxy.setPartition(partition);
+    }
+
+    void setDistantDelayMs(long delayMs) {
+        distantDelayMs = delayMs;
     }
 
     void discardStalledBytes() {

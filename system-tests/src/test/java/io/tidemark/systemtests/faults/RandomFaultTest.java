@@ -32,6 +32,9 @@ class RandomFaultTest {
                     run.awaitProgress();
                     runRandomFault(run);
                 }
+                run.awaitProgress();
+                run.depositor.sendUnfundedOrders();
+                run.depositor.useDeposit();
                 findings = run.checkPromises();
             } while (System.nanoTime() - deadlineNs < 0);
             System.out.print(findings.formatReport());

@@ -17,9 +17,13 @@ final class TightExchange {
     static final int POSITION_LIMIT = 40;
     static final int SETTLEMENT_PRICE = 100;
     static final int LOWEST_PRICE = 50;
+    static final long FIXED_LOT_MARGIN_CENTS = 100_00;
 
     /** A member without funds, which is no {@link Trader}. */
     static final String FLOODER = "FLOODER";
+
+    /** The member of the {@link Depositor}. */
+    static final String DEPOSITOR = "DEPOSITOR";
 
     /** A member with one account on each gateway. Without an opening side it trades both sides of {@code FLOATING}. */
     enum Trader {
@@ -66,9 +70,11 @@ final class TightExchange {
                 builder.addAccount(trader.getAccountName(gateway), trader.name(), gateway, trader.group);
             }
         }
-        return new Exchange(builder.addMember(FLOODER, "0")
-                .addAccount(FLOODER, FLOODER, 0, "")
-                .setLimit(LimitScope.MEMBER, Trader.MEMBER_LIMIT.name(), "FIXED", POSITION_LIMIT)
+        builder.addMember(FLOODER, "0").addAccount(FLOODER, FLOODER, 0, "").addMember(DEPOSITOR, "0");
+        for (int gateway = 0; gateway < GATEWAY_COUNT; gateway++) {
+            builder.addAccount(DEPOSITOR + "-" + gateway, DEPOSITOR, gateway, "");
+        }
+        return new Exchange(builder.setLimit(LimitScope.MEMBER, Trader.MEMBER_LIMIT.name(), "FIXED", POSITION_LIMIT)
                 .build());
     }
 }
