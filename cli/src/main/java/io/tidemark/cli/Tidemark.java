@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import io.tidemark.cli.desk.DeskCommand;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,8 +18,9 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         sortOptions = false,
         usageHelpWidth = 100,
-        versionProvider = Tidemark.ManifestVersion.class,
-        subcommands = {
+        versionProvider = Tidemark.ManifestVersion.class)
+public final class Tidemark {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             GenerateCommand.class,
             SimulateCommand.class,
@@ -29,25 +31,39 @@ import picocli.CommandLine.ScopeType;
             DeskCommand.class,
             MergeCommand.class,
             AuditCommand.class,
-            HelpCommand.class,
-        })
-public final class Tidemark {
+            HelpCommand.class);
+
     private Tidemark() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Building the options of every subcommand is a large part of a node's start, so only the named one is built.
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0])
+                        && type != HelpCommand.class)
+                .toList();
+        System.exit(createRootCommand(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
     }
 
     /** Creates the parser. Commands print to its {@code getOut()} and {@code getErr()}, which tests replace. */
     public static CommandLine createCommandLine() {
-        return createCommandLine(new Tidemark());
+        return createRootCommand(SUBCOMMANDS);
     }
 
     /** Creates a parser for {@code command} that reports errors as the tidemark command does. */
     public static CommandLine createCommandLine(Object command) {
+        return configureParser(new CommandLine(command));
+    }
+
+    private static CommandLine createRootCommand(List<Class<?>> subcommands) {
+        var root = new CommandLine(new Tidemark());
+        subcommands.forEach(root::addSubcommand);
+        return configureParser(root);
+    }
+
+    private static CommandLine configureParser(CommandLine parser) {
         ErrorReporter errorReporter = new ErrorReporter();
-        return new CommandLine(command)
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        return parser.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
