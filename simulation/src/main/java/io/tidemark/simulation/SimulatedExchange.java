@@ -2,6 +2,7 @@ package io.tidemark.simulation;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.engine.Engine;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
@@ -54,7 +55,7 @@ public final class SimulatedExchange {
     private final List<SimulatedSession> sessions = new ArrayList<>();
     private final List<GroupMonitor> monitors = new ArrayList<>();
     private final List<CommitListener> commitListeners = new ArrayList<>();
-    private final List<AccountEvent> events = new ArrayList<>();
+    private final List<OrderEvent> events = new ArrayList<>();
 
     /** Creates the exchange with all nodes stopped. */
     public SimulatedExchange(Exchange exchange, SimulationConfig config) {
@@ -141,7 +142,7 @@ public final class SimulatedExchange {
     }
 
     /** Returns all received events in order of arrival. The list grows as the exchange runs. */
-    public List<AccountEvent> getEvents() {
+    public List<OrderEvent> getEvents() {
         return Collections.unmodifiableList(events);
     }
 

@@ -2,17 +2,18 @@ package io.tidemark.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AccountEventDecoder;
-import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +35,7 @@ final class SimulatedSession implements OutputListener {
     private final long clientId;
     private final SimulatedCluster<StateMachine> cluster;
     private final long latencyNs;
-    private final Consumer<AccountEvent> eventListener;
+    private final Consumer<OrderEvent> eventListener;
     private final List<Call> calls = new ArrayList<>();
     private int arrivedCount;
     private int submittedCount;
@@ -47,7 +48,7 @@ final class SimulatedSession implements OutputListener {
             Role role,
             SimulatedCluster<StateMachine> cluster,
             long latencyNs,
-            Consumer<AccountEvent> eventListener) {
+            Consumer<OrderEvent> eventListener) {
         this.group = group;
         this.cluster = cluster;
         this.latencyNs = latencyNs;
@@ -100,11 +101,13 @@ final class SimulatedSession implements OutputListener {
     @Override
     public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
         AccountEventDecoder decoder = Messages.wrapDecoder(new AccountEventDecoder(), buffer, offset);
-        AccountEvent event = AccountEvent.decode(decoder);
+        OrderEvent event = OrderEvent.fromMessage(decoder);
         cluster.getScheduler().schedule(latencyNs, () -> eventListener.accept(event));
         if (decoder.requestId() != 0) {
             onRequestResult(
-                    clientId, decoder.requestId(), event.type() == EventType.CANCELLED ? Reason.NONE : event.reason());
+                    clientId,
+                    decoder.requestId(),
+                    event.type() == HistoryType.CANCELLED ? Reason.NONE : event.reason());
         }
     }
 

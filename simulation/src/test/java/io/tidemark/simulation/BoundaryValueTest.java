@@ -2,6 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
@@ -12,10 +13,10 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.wire.Effect;
-import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.workload.history.HistoryType;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -69,7 +70,7 @@ class BoundaryValueTest {
         exchange.runFor(Duration.ofSeconds(1));
         exchange.waitUntilQuiescent();
 
-        assertThat(exchange.getEvents()).map(AccountEvent::type).contains(EventType.FILLED, EventType.REJECTED);
+        assertThat(exchange.getEvents()).map(OrderEvent::type).contains(HistoryType.FILLED, HistoryType.REJECTED);
         for (int member = 0; member < MEMBER_COUNT; member++) {
             LedgerFunds funds = exchange.getLedgerFunds(member);
             assertThat(exchange.getAvailableFunds(member)).isNotNegative();

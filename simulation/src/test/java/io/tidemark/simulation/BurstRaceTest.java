@@ -2,6 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
@@ -36,7 +37,7 @@ class BurstRaceTest {
         exchange.waitUntilQuiescent();
 
         assertThat(exchange.getEvents())
-                .map(AccountEvent::reason)
+                .map(OrderEvent::reason)
                 .filteredOn(reason -> reason != Reason.NONE)
                 .hasSize(GROUP_LIMIT)
                 .containsOnly(Reason.GROUP_POSITION_LIMIT);

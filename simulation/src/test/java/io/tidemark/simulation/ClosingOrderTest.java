@@ -2,9 +2,10 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.wire.EventType;
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.workload.history.HistoryType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,10 +35,10 @@ class ClosingOrderTest extends ScriptedTest {
     void selfTradeAppliesBothSides() {
         assertSucceeds(createBuy(0, 3, "100"), createSell(0, 3, "100"));
 
-        List<AccountEvent> fills = exchange.getEvents().stream()
-                .filter(event -> event.type() == EventType.FILLED)
+        List<OrderEvent> fills = exchange.getEvents().stream()
+                .filter(event -> event.type() == HistoryType.FILLED)
                 .toList();
-        assertThat(fills).extracting(AccountEvent::side).containsExactly(Side.BUY, Side.SELL);
+        assertThat(fills).extracting(OrderEvent::side).containsExactly(Side.BUY, Side.SELL);
         assertThat(fills.get(0).tradeId()).isEqualTo(fills.get(1).tradeId());
         assertThat(exchange.getLedger(0).getLots(0, 0, true)).isEqualTo(3);
         assertThat(exchange.getLedger(0).getLots(0, 0, false)).isEqualTo(3);

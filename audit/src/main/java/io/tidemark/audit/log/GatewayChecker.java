@@ -16,6 +16,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
 import io.tidemark.workload.history.HistoryType;
 import java.util.List;
@@ -140,7 +141,9 @@ final class GatewayChecker extends GroupChecker {
                     live.quantity(),
                     live.price(),
                     live.frozen(),
-                    Reason.NONE);
+                    Reason.NONE,
+                    TimeInForce.NULL_VAL,
+                    /* freezePrice= */ Messages.NO_PRICE);
             getEventStream(live.account()).restoreOrder(acceptance, live.filledQuantity());
         }
         credit = null;

@@ -1,9 +1,12 @@
 package io.tidemark.audit.promise;
 
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 
@@ -20,7 +23,9 @@ public record OrderEvent(
         long quantity,
         long price,
         long amount,
-        Reason reason) {
+        Reason reason,
+        TimeInForce timeInForce,
+        long freezePrice) {
 
     public static OrderEvent fromMessage(AccountEventDecoder event) {
         return new OrderEvent(
@@ -35,7 +40,9 @@ public record OrderEvent(
                 event.quantity(),
                 event.price(),
                 event.amount(),
-                event.reason());
+                event.reason(),
+                event.timeInForce(),
+                event.freezePrice());
     }
 
     public static OrderEvent fromRow(HistoryRow row, int account, int contract) {
@@ -51,7 +58,20 @@ public record OrderEvent(
                 row.quantity(),
                 row.price(),
                 replaceAbsent(row.amount()),
-                row.reason());
+                row.reason(),
+                row.timeInForce(),
+                row.freezePrice());
+    }
+
+    /** Adds this event, which must be a fill, to {@code positions}. */
+    public void applyFill(PositionStore positions, ReferenceData data) {
+        positions.applyFill(
+                account,
+                contract,
+                side == Side.BUY,
+                effect == Effect.OPEN,
+                quantity,
+                data.computeLotValue(contract, price));
     }
 
     /** Hashes the fields that a history must reproduce. A rejection's other fields only repeat the request. */

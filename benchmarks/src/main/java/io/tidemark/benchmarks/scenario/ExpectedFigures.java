@@ -1,13 +1,12 @@
 package io.tidemark.benchmarks.scenario;
 
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.client.desk.MemberFigures;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.wire.Effect;
-import io.tidemark.protocol.wire.Side;
 import io.tidemark.workload.history.HistoryRow;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,13 +25,8 @@ final class ExpectedFigures {
 
     void addFill(HistoryRow fill) {
         int contract = referenceData.requireContract(fill.contract());
-        positions.applyFill(
-                referenceData.requireAccount(fill.account()),
-                contract,
-                fill.side() == Side.BUY,
-                fill.effect() == Effect.OPEN,
-                fill.quantity(),
-                referenceData.computeLotValue(contract, fill.price()));
+        OrderEvent.fromRow(fill, referenceData.requireAccount(fill.account()), contract)
+                .applyFill(positions, referenceData);
     }
 
     void setMark(int contract, long price) {

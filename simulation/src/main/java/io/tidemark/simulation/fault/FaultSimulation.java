@@ -2,6 +2,7 @@ package io.tidemark.simulation.fault;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.LogFactory;
@@ -10,7 +11,6 @@ import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.Fault;
 import io.tidemark.replication.simulated.FaultInjector;
 import io.tidemark.replication.simulated.Scheduler;
-import io.tidemark.simulation.AccountEvent;
 import io.tidemark.simulation.Call;
 import io.tidemark.simulation.PromiseCheck;
 import io.tidemark.simulation.Request;
@@ -159,7 +159,7 @@ public final class FaultSimulation {
                 "simulated seconds",
                 TimeUnit.NANOSECONDS.toSeconds(
                         exchange.getCluster().getScheduler().nanoTime()));
-        for (AccountEvent event : exchange.getEvents()) {
+        for (OrderEvent event : exchange.getEvents()) {
             addCount(describeOutcome(event.type(), event.reason()), 1);
         }
         for (Call call : calls) {

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.fault;
 
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
@@ -11,7 +12,6 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Effect;
-import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
@@ -19,10 +19,10 @@ import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.simulated.SimulatedNode;
-import io.tidemark.simulation.AccountEvent;
 import io.tidemark.simulation.Call;
 import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.workload.history.HistoryType;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -66,10 +66,10 @@ final class RecoveryCheck {
 
     private void cancelLiveOrders() {
         Set<Request> cancels = new LinkedHashSet<>();
-        for (AccountEvent event : exchange.getEvents()) {
-            if (event.type() == EventType.ACCEPTED) {
+        for (OrderEvent event : exchange.getEvents()) {
+            if (event.type() == HistoryType.ACCEPTED) {
                 cancels.add(new Request.Cancel(event.account(), event.orderId()));
-            } else if (event.type() == EventType.CANCELLED) {
+            } else if (event.type() == HistoryType.CANCELLED) {
                 cancels.remove(new Request.Cancel(event.account(), event.orderId()));
             }
         }
@@ -93,7 +93,7 @@ final class RecoveryCheck {
         ReferenceData data = exchange.getReferenceData();
         PositionStore positions = openingBooks.createPositionStore(account -> true);
         exchange.getEvents().stream()
-                .filter(event -> event.type() == EventType.FILLED)
+                .filter(event -> event.type() == HistoryType.FILLED)
                 .forEach(fill -> fill.applyFill(positions, data));
         for (int account = 0; account < data.getAccountCount(); account++) {
             PositionStore atGateway = exchange.getGateway(data.getAccountGateway(account))

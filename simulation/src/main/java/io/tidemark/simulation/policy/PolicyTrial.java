@@ -2,12 +2,12 @@ package io.tidemark.simulation.policy;
 
 import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.log.LogConfig;
-import io.tidemark.simulation.AccountEvent;
 import io.tidemark.simulation.Call;
 import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
@@ -119,12 +119,12 @@ public final class PolicyTrial {
     }
 
     private void recordNewEvents(long timeUs) {
-        List<AccountEvent> events = exchange.getEvents();
+        List<OrderEvent> events = exchange.getEvents();
         for (; recordedEventCount < events.size(); recordedEventCount++) {
-            AccountEvent event = events.get(recordedEventCount);
+            OrderEvent event = events.get(recordedEventCount);
             falseRejectCounter.accept(new HistoryRow(
                     timeUs,
-                    HistoryType.fromEvent(event.type()),
+                    event.type(),
                     referenceData.getAccountName(event.account()),
                     getMemberName(event.account()),
                     event.sequence(),

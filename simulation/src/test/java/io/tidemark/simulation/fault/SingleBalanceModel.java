@@ -1,5 +1,6 @@
 package io.tidemark.simulation.fault;
 
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.MarginMath;
@@ -12,7 +13,6 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
-import io.tidemark.simulation.AccountEvent;
 import io.tidemark.simulation.Request;
 import java.util.HashMap;
 import java.util.Map;
@@ -76,7 +76,7 @@ final class SingleBalanceModel {
         }
     }
 
-    void applyEvent(AccountEvent event) {
+    void applyEvent(OrderEvent event) {
         Order order = orderById.get(event.orderId());
         switch (event.type()) {
             case ACCEPTED -> putOrder(event, event.quantity(), 0, getFreezePrice(event.contract(), event.price()));
@@ -225,7 +225,7 @@ final class SingleBalanceModel {
                 : MarginMath.selectFreezePrice(price, calculator.getMark(contract));
     }
 
-    private void putOrder(AccountEvent event, long quantity, long filledLots, long freezePrice) {
+    private void putOrder(OrderEvent event, long quantity, long filledLots, long freezePrice) {
         boolean isOpening = event.effect() == Effect.OPEN;
         long lotMargin = isOpening ? data.computeLotMargin(event.contract(), freezePrice) : 0;
         orderById.put(

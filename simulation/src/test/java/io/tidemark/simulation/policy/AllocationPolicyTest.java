@@ -4,15 +4,15 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.audit.promise.OrderEvent;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.simulation.AccountEvent;
 import io.tidemark.workload.generate.Preset;
 import io.tidemark.workload.generate.Scenario;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.history.HistoryType;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -39,8 +39,8 @@ class AllocationPolicyTest {
         PolicyTrial trial = runScenario(Scenario.MARKET_MAKER_DRAIN, 150, PRODUCTION);
 
         assertThat(trial.getExchange().getEvents())
-                .filteredOn(event -> event.type() == EventType.REJECTED)
-                .extracting(AccountEvent::reason)
+                .filteredOn(event -> event.type() == HistoryType.REJECTED)
+                .extracting(OrderEvent::reason)
                 .hasSizeGreaterThan(500)
                 .containsOnly(Reason.INSUFFICIENT_FUNDS);
         // A growing queue reaches 500 ms, the shortest lifetime of a quote.
@@ -76,7 +76,7 @@ class AllocationPolicyTest {
 
         ReferenceData referenceData = trial.getExchange().getReferenceData();
         Map<String, Long> acceptedLotsByRace = trial.getExchange().getEvents().stream()
-                .filter(event -> event.type() == EventType.ACCEPTED)
+                .filter(event -> event.type() == HistoryType.ACCEPTED)
                 .map(event -> referenceData.getContract(event.contract()).name())
                 .filter(contract -> contract.startsWith("RACE"))
                 .collect(groupingBy(contract -> contract, counting()));
