@@ -31,7 +31,7 @@ compressed rows of 90,000 accounts. It reported no false alarm, from its first h
 A tape has a fixed length, but a fault takes ten times as long on two cores. The tests therefore trade until every route has
 made progress, and record the history themselves. Partitions need no root: the topology advertises `127.0.0.2`, where a proxy
 reads the first frame to learn who is calling. It delays one gateway's replicas by 2 ms, so that their followers answer clients
-if a sync takes less than that. No test asserts that they did.
+if a sync takes less than that. At first no test asserted that they did; now one does, with a delay of 20 ms and a counter in the client.
 
 Every scripted test passed at once, which says little about the tests. So ten of the simulator's planted bugs were run through them:
 
@@ -100,3 +100,19 @@ code point to this sequence: on waking, the leader opened the client's new sessi
 connection. The client received their answers before it had sent them again, and skipped them, which the new session saw as a
 gap. The client now sends every request from the session's `nextRequestId` on, answered or not. Relaxing the leader's check
 instead would not have covered an answer from a follower that is ahead of the leader.
+
+## Checks that could not fail
+
+The verifier reported 0 checks of `deposit_usable` in every fault test. The tests never ran that rule, because it does not hold
+through an outage, and it needs a member without fills, which the workload lacked. It also counted only rejections, even ones that
+proved nothing. It now counts the orders that certainly fitted, a separate member deposits while no group is down, and a rule
+without a check fails the test.
+
+## Suspected wrong answers
+
+| Suspicion | A test showed | Fix |
+|---|---|---|
+| A restarted follower is ready too early | Ready with 3,000 of 20,000 events applied. A simulated replay takes no time, so the test has to slow the node | Ready once it has recovered and then reached the commit index |
+| Members share `RecentResults` | A member that chose overlapping request ids turned another's repeated result into `unknown_account`. A flood of mass cancels evicted it | Results by member and client id; the largest member is evicted |
+| Marks of the binary protocol are not in the change history | Known from the code | The engine reports them to shard 0. The sender is a command of its own, because a full batch leaves no room for a wrapper |
+| A total row in an accounts upload | Refused in six forms, and no account is added | The error for an empty `member` now has the line |

@@ -23,3 +23,16 @@
 The first was short of CPU: the load generator itself was 697 ms late at the median. In the second, the client host carried 85,000
 packets/s through a tunnel that queues from about 25,000, and channels were paced at 8 ms. Nearly all of its false rejects were the
 market maker's requests, cancelled while parked. A scenario uses one replay process, so it needs a faster network than that one.
+
+## Partitions of one gateway at full size
+
+| Option | Outcome |
+|---|---|
+| The fault tests' proxy in front of every node | Not tried: all replication of 204 processes would pass through the load generator's JVM |
+| Two topology files with different addresses | Not tried: clients take the directory from any node, so one from the gateway would send all of them through the proxy |
+| Packet filters | Not tried: they need root or user namespaces |
+| One host name that the gateway's three JVMs resolve to another loopback address (`jdk.net.hosts.file`) | Chosen. The proxy stands in for the other side on each address, so only connections that cross are relayed, and the nodes need no test hook |
+
+Three of the first seven runs, at a load average of 200, missed their targets because the benchmark never saw the cluster unfenced:
+it started to poll only after a query of all loans at second 10, and the fence can come at second 11. It now polls from the
+fault on, queries the loans on another thread, and checks that the fence outlasts the lease (8.8 to 9.4 s after the fault).
