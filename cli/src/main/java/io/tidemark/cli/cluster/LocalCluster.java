@@ -29,6 +29,11 @@ public final class LocalCluster {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
 
+    @FunctionalInterface
+    private interface LivenessCheck {
+        void checkProcesses() throws IOException;
+    }
+
     private final ClusterDirectory cluster;
     private final List<NodeProcess> nodes;
 
@@ -62,32 +67,34 @@ public final class LocalCluster {
      * @return the number of nodes started
      */
     public int startMissingNodes(List<String> javaOptions, Duration timeout) throws IOException, InterruptedException {
-        try (FileChannel lockFile = lockCluster()) {
+        try (FileChannel lockFile = lockCluster();
+                ProcessLauncher launcher = NodeProcess.createLauncher(cluster)) {
             List<NodeProcess> missingNodes = new ArrayList<>(nodes);
             missingNodes.removeAll(findProcesses().keySet());
             for (NodeProcess node : missingNodes) {
                 awaitFreePorts(node.getNode());
             }
-            Map<NodeProcess, Process> started = new LinkedHashMap<>();
+            Map<NodeProcess, Long> pids = new LinkedHashMap<>();
             try {
                 for (NodeProcess node : missingNodes) {
-                    started.put(node, node.start(javaOptions, List.of()));
+                    pids.put(node, node.start(launcher, javaOptions, List.of()));
                 }
-                awaitReadiness(started.keySet(), started, timeout);
+                awaitReadiness(pids.keySet(), timeout, () -> checkAreAlive(pids, launcher));
             } catch (IOException | InterruptedException | CommandFailedException error) {
                 if (missingNodes.size() == nodes.size()) {
-                    stopProcesses(
-                            started.values().stream().map(Process::toHandle).toList());
+                    stopProcesses(pids.values().stream()
+                            .flatMap(pid -> ProcessHandle.of(pid).stream())
+                            .toList());
                 }
                 throw error;
             }
-            return started.size();
+            return pids.size();
         }
     }
 
     /** Waits until every node is ready, so that one replica of each group may be stopped. Works for any hosts. */
     public void awaitAllNodes(Duration timeout) throws IOException, InterruptedException {
-        awaitReadiness(Set.copyOf(nodes), Map.of(), timeout);
+        awaitReadiness(Set.copyOf(nodes), timeout, () -> {});
     }
 
     /** Returns the number of nodes that were running. */
@@ -155,14 +162,12 @@ public final class LocalCluster {
         }
     }
 
-    private void awaitReadiness(Set<NodeProcess> awaitedNodes, Map<NodeProcess, Process> started, Duration timeout)
+    private void awaitReadiness(Set<NodeProcess> awaitedNodes, Duration timeout, LivenessCheck liveness)
             throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         try (NodeProbe probe = cluster.openProbe()) {
             while (true) {
-                for (Map.Entry<NodeProcess, Process> entry : started.entrySet()) {
-                    checkIsAlive(entry.getKey(), entry.getValue());
-                }
+                liveness.checkProcesses();
                 List<String> unreadyNames = listUnready(
                         awaitedNodes,
                         probe.queryStatusesUntil(
@@ -174,7 +179,7 @@ public final class LocalCluster {
                 if (System.nanoTime() - deadlineNs > 0) {
                     throw new CommandFailedException(
                             "not ready after " + timeout.toSeconds() + " s: " + String.join(", ", unreadyNames)
-                                    + (started.isEmpty()
+                                    + (!isLocal(nodes.get(0).getNode())
                                             ? ""
                                             : "; see the logs in "
                                                     + nodes.get(0).getLogFile().getParent()));
@@ -201,10 +206,14 @@ public final class LocalCluster {
         return names.stream().distinct().toList();
     }
 
-    private static void checkIsAlive(NodeProcess node, Process process) throws IOException {
-        if (!process.isAlive()) {
-            throw new CommandFailedException("node " + node.getNode().name() + " exited with code "
-                    + process.exitValue() + "; " + node.getLogFile() + " ends with:\n" + node.readLogTail());
+    private static void checkAreAlive(Map<NodeProcess, Long> pids, ProcessLauncher launcher) throws IOException {
+        for (Map.Entry<NodeProcess, Long> entry : pids.entrySet()) {
+            NodeProcess node = entry.getKey();
+            if (ProcessHandle.of(entry.getValue()).isEmpty()) {
+                throw new CommandFailedException("node " + node.getNode().name() + " exited with code "
+                        + launcher.awaitExitCode(entry.getValue()) + "; " + node.getLogFile() + " ends with:\n"
+                        + node.readLogTail());
+            }
         }
     }
 

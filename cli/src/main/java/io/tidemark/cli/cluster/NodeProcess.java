@@ -10,11 +10,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.agrona.SystemUtil;
 
 /** The process of one node on this machine, with its pid file and its log file. */
 public final class NodeProcess {
@@ -53,10 +53,16 @@ public final class NodeProcess {
         return process.isAlive() && !listArguments(process).isEmpty();
     }
 
-    /** Starts the node in a session of its own, with none of this process's terminal or pipes. */
-    public Process start(List<String> extraJavaOptions, List<String> nodeOptions) throws IOException {
+    /** Starts the node in the background, without waiting until it is ready. */
+    public void start(List<String> extraJavaOptions, List<String> nodeOptions) throws IOException {
+        try (ProcessLauncher launcher = createLauncher(cluster)) {
+            start(launcher, extraJavaOptions, nodeOptions);
+        }
+    }
+
+    /** Returns the pid. */
+    long start(ProcessLauncher launcher, List<String> extraJavaOptions, List<String> nodeOptions) throws IOException {
         List<String> command = new ArrayList<>();
-        command.add(SystemUtil.isLinux() ? "setsid" : "nohup");
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(NodeJavaOptions.listOptions(cluster.topology().layout().getRole(node.getGroup())));
         command.addAll(NodeJavaOptions.listSharedMachineOptions(
@@ -69,23 +75,21 @@ public final class NodeProcess {
 
         Files.createDirectories(getLogFile().getParent());
         Files.createDirectories(getPidFile().getParent());
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(cluster.path().toFile())
-                .redirectInput(new File("/dev/null"))
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
-                .redirectErrorStream(true);
+        long pid = launcher.startProcess(command, getLogFile().toAbsolutePath());
+        Files.writeString(getPidFile(), pid + "\n");
+        ProcessHandle.of(pid).ifPresent(NodeProcess::awaitExec);
+        return pid;
+    }
+
+    static ProcessLauncher createLauncher(ClusterDirectory cluster) throws IOException {
         // Not an argument, because ProcessHandle reads only the first page of a command line.
-        builder.environment().put("CLASSPATH", getAbsoluteClassPath());
-        Process process = builder.start();
-        Files.writeString(getPidFile(), process.pid() + "\n");
-        awaitExec(process);
-        return process;
+        return new ProcessLauncher(cluster.path(), Map.of("CLASSPATH", getAbsoluteClassPath()));
     }
 
     /** A process has no command line while it changes its program, so {@link #findProcess} would miss it until then. */
-    private static void awaitExec(Process process) {
+    private static void awaitExec(ProcessHandle process) {
         for (int pollCount = 0; pollCount < MAX_EXEC_POLL_COUNT && process.isAlive(); pollCount++) {
-            if (process.info().command().orElse("").endsWith("/java") && isRunning(process.toHandle())) {
+            if (process.info().command().orElse("").endsWith("/java") && isRunning(process)) {
                 return;
             }
             LockSupport.parkNanos(EXEC_POLL_INTERVAL_NS);
