@@ -70,9 +70,9 @@ final class EntryAppender {
         return log.canAppend() ? getDueTimeNs() : Math.max(getDueTimeNs(), log.getNextAppendTimeNs());
     }
 
-    /** Returns the time of the next entry if all earlier ones are applied and it waits only for its interval. */
+    /** Returns the earliest time of the next entry, if all earlier ones are applied. */
     long getPacedUntilNs() {
-        return appendedCount == appliedCount && !records.isEmpty() ? getDueTimeNs() : Long.MIN_VALUE;
+        return appendedCount == appliedCount ? lastAppendNs + minEntryIntervalNs : Long.MIN_VALUE;
     }
 
     /** Notes an applied entry of this term. Both arguments are log times. */

@@ -15,6 +15,7 @@ import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.channel.ChannelConfig;
+import io.tidemark.replication.log.InlineSyncs;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Setting;
@@ -39,11 +40,14 @@ import java.util.Map;
  */
 public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) {
     private static final long GATEWAY_INTERVAL_US_PER_NODE = 62;
-    private static final long OTHER_INTERVAL_US_PER_NODE = 85;
+    private static final long ENGINE_INTERVAL_US_PER_NODE = 85;
+    private static final long LEDGER_INTERVAL_US_PER_NODE = 35;
+    private static final long MIN_INLINE_LEADER_INTERVAL_US = 5_000;
     private static final int MAX_UNPACED_NODE_COUNT = 18;
     private static final int MAX_ZERO_FILLING_NODE_COUNT = 48;
 
     private static final int MAX_PREALLOCATING_NODE_COUNT = 8;
+    private static final int MIN_LARGE_ACCOUNT_COUNT = 10_000;
     private static final long MAX_PREALLOCATED_BYTES = 256 << 20;
 
     public ServiceContext createServiceContext(Exchange exchange, NodeEnvironment environment) {
@@ -62,7 +66,13 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
         AllocationPolicy policy = topology.tuning().createAllocationPolicy();
         var opening = new OpeningAllocation(exchange, layout, policy);
         return new ServiceContext(
-                layout, exchange, opening, policy, topology.tuning(), createReplicaConfig(), environment);
+                layout,
+                exchange,
+                opening,
+                policy,
+                topology.tuning(),
+                createReplicaConfig(referenceData.getAccountCount()),
+                environment);
     }
 
     /** Hashes everything besides the log on which the nodes of a cluster must agree. */
@@ -84,23 +94,26 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
 
     /**
      * Until a log recycles its segments, commits queue behind the zeros of new ones (journal/scale-out.md). A host with many
-     * nodes lacks the time and the space to write them in advance.
+     * nodes lacks the time and the space to write them in advance, and a small exchange on one host should start quickly.
      */
-    private long getPreallocatedBytes() {
-        return topology.countNodesOnHost(node) <= MAX_PREALLOCATING_NODE_COUNT ? MAX_PREALLOCATED_BYTES : 0;
+    private long getPreallocatedBytes(int accountCount) {
+        int maxNodeCount =
+                accountCount >= MIN_LARGE_ACCOUNT_COUNT ? MAX_UNPACED_NODE_COUNT : MAX_PREALLOCATING_NODE_COUNT;
+        return topology.countNodesOnHost(node) <= maxNodeCount ? MAX_PREALLOCATED_BYTES : 0;
     }
 
-    private ReplicaConfig createReplicaConfig() {
+    private ReplicaConfig createReplicaConfig(int accountCount) {
         Tuning tuning = topology.tuning();
         LogConfig logConfig = LogConfig.builder()
                 .setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
-                .setPreallocatedBytes(getPreallocatedBytes())
+                .setPreallocatedBytes(getPreallocatedBytes(accountCount))
                 .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
                 .setPipelineDepth(tuning.getInt(Setting.LOG_PIPELINE_DEPTH))
                 .setStandbyLazy(tuning.getText(Setting.LOG_STANDBY).equals("lazy"))
                 .setAllowsEarlyCommit(topology.layout().getRole(node.getGroup()) == Role.GATEWAY
                         && tuning.getText(Setting.FOLLOWER_ANSWERS).equals("auto"))
                 .setFillsSegments(fillsSegments())
+                .setInlineSyncs(selectInlineSyncs())
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
                 .setLostReplica(lostReplica)
                 .build();
@@ -110,6 +123,14 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                 .withMinEntryIntervalNs(MICROSECONDS.toNanos(getEntryIntervalUs()))
                 .withChannels(ChannelConfig.DEFAULT.withMinFlushIntervalNs(
                         MICROSECONDS.toNanos(tuning.getLong(Setting.CHANNEL_FLUSH_INTERVAL_US))));
+    }
+
+    private InlineSyncs selectInlineSyncs() {
+        if (topology.countNodesOnHost(node) < topology.nodes().size()
+                || topology.tuning().getText(Setting.LOG_INLINE_SYNCS).equals("off")) {
+            return InlineSyncs.NONE;
+        }
+        return getEntryIntervalUs() >= MIN_INLINE_LEADER_INTERVAL_US ? InlineSyncs.ALL : InlineSyncs.FOLLOWERS;
     }
 
     private boolean fillsSegments() {
@@ -126,12 +147,13 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
     private long getEntryIntervalUs() {
         int hostNodeCount = topology.countNodesOnHost(node);
         long gatewayIntervalUs = GATEWAY_INTERVAL_US_PER_NODE * Math.max(0, hostNodeCount - MAX_UNPACED_NODE_COUNT);
-        long otherIntervalUs = OTHER_INTERVAL_US_PER_NODE * (hostNodeCount - 1);
+        long engineIntervalUs = ENGINE_INTERVAL_US_PER_NODE * (hostNodeCount - 1);
+        long ledgerIntervalUs = LEDGER_INTERVAL_US_PER_NODE * (hostNodeCount - 1);
         Map<Setting, Long> overrides = topology.tuning().overrides();
         return switch (topology.layout().getRole(node.getGroup())) {
             case GATEWAY -> overrides.getOrDefault(Setting.GATEWAY_ENTRY_INTERVAL_US, gatewayIntervalUs);
-            case ENGINE -> overrides.getOrDefault(Setting.ENGINE_ENTRY_INTERVAL_US, otherIntervalUs);
-            case LEDGER -> overrides.getOrDefault(Setting.LEDGER_ENTRY_INTERVAL_US, otherIntervalUs);
+            case ENGINE -> overrides.getOrDefault(Setting.ENGINE_ENTRY_INTERVAL_US, engineIntervalUs);
+            case LEDGER -> overrides.getOrDefault(Setting.LEDGER_ENTRY_INTERVAL_US, ledgerIntervalUs);
         };
     }
 }

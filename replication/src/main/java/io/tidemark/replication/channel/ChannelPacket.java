@@ -2,8 +2,8 @@ package io.tidemark.replication.channel;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.tidemark.protocol.HeapBuffer;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A view of the only packet type between groups. Only leaders send it. Integers are little-endian.
@@ -32,7 +32,7 @@ final class ChannelPacket {
     private static final int ACK_POSITION_OFFSET = 10;
     private static final int POSITION_OFFSET = 18;
 
-    private final UnsafeBuffer buffer = new UnsafeBuffer();
+    private final HeapBuffer buffer = new HeapBuffer(new byte[0]);
 
     static ChannelPacket allocate() {
         var packet = new ChannelPacket();

@@ -32,6 +32,7 @@ public record LogConfig(
         boolean isStandbyLazy,
         boolean fillsSegments,
         boolean allowsEarlyCommit,
+        InlineSyncs inlineSyncs,
         int preferredLeader,
         int lostReplica) {
     public static final int NO_REPLICA = -1;
@@ -80,6 +81,7 @@ public record LogConfig(
         private boolean isStandbyLazy = true;
         private boolean allowsEarlyCommit = true;
         private boolean fillsSegments = true;
+        private InlineSyncs inlineSyncs = InlineSyncs.NONE;
         private int preferredLeader;
         private int lostReplica = NO_REPLICA;
 
@@ -125,6 +127,11 @@ public record LogConfig(
             return this;
         }
 
+        public Builder setInlineSyncs(InlineSyncs inlineSyncs) {
+            this.inlineSyncs = inlineSyncs;
+            return this;
+        }
+
         public Builder setPreferredLeader(int preferredLeader) {
             this.preferredLeader = preferredLeader;
             return this;
@@ -145,6 +152,7 @@ public record LogConfig(
                     isStandbyLazy,
                     fillsSegments,
                     allowsEarlyCommit,
+                    inlineSyncs,
                     preferredLeader,
                     lostReplica);
         }

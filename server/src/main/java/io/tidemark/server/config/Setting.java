@@ -15,6 +15,7 @@ public enum Setting {
     /** Unless it is set, nodes that share a host with many others append (journal/shared-disk.md). */
     LOG_SEGMENTS("zero_filled", List.of("zero_filled", "appended")),
     LOG_STANDBY("lazy", List.of("lazy", "eager")),
+    LOG_INLINE_SYNCS("auto", List.of("auto", "off")),
     FOLLOWER_ANSWERS("auto", List.of("auto", "off")),
 
     /** Saves packets but delays fills, cancels and credit. Set it if the automatic pacing is too weak (journal/packet-rate.md). */

@@ -99,7 +99,7 @@ final class Follower {
 
     /** Returns the time of the next check of the leader. */
     long poll(long nowNs) {
-        context.log.startSync();
+
         long syncedIndex = Math.min(matchIndex, context.log.getSyncedIndex());
         if (syncedIndex >= catchUpIndex) {
             recovery.markCaughtUp();

@@ -11,6 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A leader's duties around its {@link Pipeline}: heartbeats, snapshots and the decision to resign. Lives for one term. */
 final class Leader {
+    private static final int HEARTBEATS_PER_STANDBY_BATCH = 4;
     private static final DirectBuffer EMPTY_PAYLOAD = new UnsafeBuffer(new byte[0]);
 
     private final RaftContext context;
@@ -22,6 +23,7 @@ final class Leader {
     private final long snapshotIntervalBytes;
     private int snapshotFollower = LogConfig.NO_REPLICA;
     private long nextHeartbeatNs;
+    private long heartbeatCount;
     private long commitRecordIndex;
     private long handoverDeadlineNs = Long.MIN_VALUE;
 
@@ -124,7 +126,13 @@ final class Leader {
         }
         assignSnapshot(nowNs);
         pipeline.getPrimary().requestHeartbeat();
-        pipeline.getStandby().requestHeartbeat();
+        ReplicationStream standby = pipeline.getStandby();
+        if (++heartbeatCount % HEARTBEATS_PER_STANDBY_BATCH == 0
+                || !standby.isHealthy(nowNs)
+                || nowNs < handoverDeadlineNs) {
+            standby.releaseEntries();
+        }
+        standby.requestHeartbeat();
         nextHeartbeatNs = nowNs + context.heartbeatIntervalNs;
     }
 

@@ -1,18 +1,21 @@
 package io.tidemark.replication.log.raft;
 
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.io.Network;
+import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.raft.wire.AppendRejectedEncoder;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Encodes messages for the peers. A message that the network refuses is dropped: every request is repeated. */
 final class MessageSender {
+    private static final int MAX_HEADERS_LENGTH = 1024;
+
     private final int group;
     private final Network network;
-    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    private final HeapBuffer buffer = new HeapBuffer(new byte[MAX_HEADERS_LENGTH + ReplicatedLog.MAX_ENTRY_LENGTH]);
     private final AppendRejectedEncoder rejectedEncoder = new AppendRejectedEncoder();
     private int headerLength;
     private boolean hasUnflushedMessages;

@@ -9,7 +9,7 @@ import org.agrona.DirectBuffer;
  * A leader's path from append to commit.
  *
  * <p>A commit needs two synced copies, so only the <em>primary</em> follower receives each entry at once, while the leader
- * syncs its own copy. The <em>standby</em> receives entries in batches, with the heartbeat, which saves a third of the syncs
+ * syncs its own copy. The <em>standby</em> receives entries in batches, a few times a second, which saves a third of the syncs
  * and half of the packets. When the primary or the leader's own disk is overdue, the standby receives everything at once,
  * and if it overtakes the primary the two swap roles (journal/commit-pipeline.md).
  *
@@ -111,12 +111,12 @@ final class Pipeline {
     }
 
     /**
-     * Starts the local sync and sends entries without waiting for it. Returns the time of the next send.
+     * Sends entries without waiting for the local sync. Returns the time of the next send.
      *
      * @param snapshotFollower the replica that is to save the next snapshot, or {@link LogConfig#NO_REPLICA}
      */
     long replicateEntries(int snapshotFollower, long nowNs) {
-        log.startSync();
+
         boolean reportsSyncs = context.config.allowsEarlyCommit() && timer.isHopSlowerThanSync();
         primary.releaseEntries();
         long overdueNs = timer.getOverdueTimeNs(Math.min(log.getSyncedIndex(), primary.getCountedIndex()) + 1);

@@ -42,6 +42,7 @@ public final class RaftLog implements ReplicatedLog {
     private final Recovery recovery;
     private final Election election;
     private final Applier applier;
+    private final SyncScheduler syncScheduler;
     private final SnapshotTransfer snapshotTransfer;
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final AppendAcceptedDecoder acceptedDecoder = new AppendAcceptedDecoder();
@@ -61,6 +62,7 @@ public final class RaftLog implements ReplicatedLog {
         recovery = new Recovery(context, clock.nanoTime());
         election = new Election(context, recovery);
         applier = new Applier(context, host);
+        syncScheduler = new SyncScheduler(context, clock);
         snapshotTransfer = new SnapshotTransfer(context, clock);
         if (context.log.getLastIndex() < context.log.getObservedCommitIndex()) {
             LOGGER.warn(
@@ -101,6 +103,12 @@ public final class RaftLog implements ReplicatedLog {
         }
         // The peers and the disk work while this replica applies.
         context.sender.flushMessages();
+        if (syncScheduler.syncEntries(leader != null, nowNs)) {
+            deadlineNs = pollRole(clock.nanoTime());
+            reportLeader();
+            context.sender.flushMessages();
+            context.log.startSync();
+        }
         if (applier.poll()) {
             deadlineNs = nowNs;
         }

@@ -60,9 +60,8 @@ final class ReplicationStream {
         releasedIndex = log.getLastIndex();
     }
 
-    /** Makes the next {@link #poll} send a message: the waiting entries, or else an empty one. */
+    /** Makes the next {@link #poll} send a message: the released entries, or else an empty one. */
     void requestHeartbeat() {
-        releaseEntries();
         isHeartbeatDue = true;
     }
 
@@ -158,6 +157,7 @@ final class ReplicationStream {
     }
 
     private void probeAt(long index) {
+        releaseEntries();
         streamId++;
         isProbing = true;
         nextIndex = index;

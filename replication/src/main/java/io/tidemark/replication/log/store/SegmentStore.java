@@ -152,6 +152,19 @@ public final class SegmentStore {
         writer.startSync();
     }
 
+    /** Like {@link #startSync}, but blocks until the sync has completed. Returns whether there was one. */
+    public boolean runSync() {
+        try {
+            return writer.runSync();
+        } catch (IOException e) {
+            throw new StorageException(disk, e);
+        }
+    }
+
+    public long countUnsyncedBytes() {
+        return writer.getEndPosition() - writer.getSyncedPosition();
+    }
+
     public boolean isSyncing() {
         return writer.isSyncing();
     }

@@ -63,12 +63,18 @@ final class SegmentWriter implements Disk.Task {
     }
 
     void startSync() {
-        Segment segment = unsyncedSegments.peek();
-        if (taskSegment == null && segment != null && segment.isWritable()) {
-            taskSegment = segment;
-            taskEndPosition = segment.getEndPosition();
+        if (prepareTask()) {
             disk.submitTask(Disk.Queue.COMMIT, this);
         }
+    }
+
+    boolean runSync() throws IOException {
+        if (!prepareTask()) {
+            return false;
+        }
+        run();
+        onComplete();
+        return true;
     }
 
     @Override
@@ -110,6 +116,16 @@ final class SegmentWriter implements Disk.Task {
 
     long getSyncedPosition() {
         return syncedPosition;
+    }
+
+    private boolean prepareTask() {
+        Segment segment = unsyncedSegments.peek();
+        if (taskSegment != null || segment == null || !segment.isWritable()) {
+            return false;
+        }
+        taskSegment = segment;
+        taskEndPosition = segment.getEndPosition();
+        return true;
     }
 
     private int toRingOffset(long position) {

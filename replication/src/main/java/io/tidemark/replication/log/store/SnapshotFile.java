@@ -18,7 +18,7 @@ final class SnapshotFile {
     static final NumberedFiles FILE_NAMES = new NumberedFiles("snapshot-");
 
     /** Bounds the dirty data of a snapshot, which would otherwise delay the syncs of every log on the same device. */
-    static final int SYNC_INTERVAL_BYTES = 1 << 20;
+    static final int SYNC_INTERVAL_BYTES = 128 << 10;
 
     private static final int BUFFER_LENGTH = 16 << 10;
     private static final int CHECKSUM_FIELD = 3;

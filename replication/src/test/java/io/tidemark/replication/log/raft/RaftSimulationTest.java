@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
+import io.tidemark.replication.log.InlineSyncs;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.Fault;
 import io.tidemark.replication.simulated.FaultInjector;
@@ -24,12 +25,22 @@ class RaftSimulationTest {
 
     @Test
     void committedEntriesSurviveAllFaultsAndGroupRecovers() {
+        runSeeds(50, InlineSyncs.NONE);
+    }
+
+    @Test
+    void committedEntriesSurviveAllFaultsWithInlineSyncs() {
+        runSeeds(6, InlineSyncs.FOLLOWERS);
+        runSeeds(6, InlineSyncs.ALL);
+    }
+
+    private static void runSeeds(int defaultSeedCount, InlineSyncs inlineSyncs) {
         long firstSeed = Long.getLong("firstSeed", 0);
-        LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 50))
+        LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", defaultSeedCount))
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        new Run(seed).execute();
+                        new Run(seed, inlineSyncs).execute();
                     } catch (IOException | RuntimeException | AssertionError e) {
                         throw new AssertionError("seed " + seed + " failed: " + e, e);
                     }
@@ -41,12 +52,13 @@ class RaftSimulationTest {
         private final RaftGroup group;
         private final int largeCommandPeriod;
 
-        Run(long seed) {
+        Run(long seed, InlineSyncs inlineSyncs) {
             random = new SplittableRandom(seed);
             LogConfig.Builder config = LogConfig.builder()
                     .setRetentionBytes((long) LogConfig.MIN_RETENTION_BYTES << random.nextInt(10))
                     .setElectionTimeoutNs(MILLISECONDS.toNanos(random.nextBoolean() ? 350 : 70))
                     .setPipelineDepth(1 << random.nextInt(5))
+                    .setInlineSyncs(inlineSyncs)
                     .setStandbyLazy(random.nextInt(4) > 0)
                     .setPreallocatedBytes(seed % 2 * (64 << 10))
                     .setPreferredLeader(random.nextInt(NodeIds.REPLICA_COUNT));
