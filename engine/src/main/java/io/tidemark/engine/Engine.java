@@ -12,7 +12,7 @@ import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.Role;
+import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GroupView;
@@ -147,10 +147,13 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     }
 
     @Override
-    public int prefetchMessages(int sourceGroup, DirectBuffer frames, int startOffset, int endOffset) {
-        return layout.getRole(sourceGroup) == Role.GATEWAY
-                ? prefetcher.prefetchOrders(sourceGroup, frames, startOffset, endOffset)
-                : endOffset;
+    public void previewMessage(int sourceGroup, DirectBuffer buffer, int offset) {
+        prefetcher.addMessage(sourceGroup, buffer, offset);
+    }
+
+    @Override
+    public void prefetchState() {
+        prefetcher.loadWindow();
     }
 
     @Override

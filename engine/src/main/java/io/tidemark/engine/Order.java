@@ -47,6 +47,16 @@ final class Order {
         return quantity - filledQuantity;
     }
 
+    /** For prefetching: reads the start, the middle and the end of the object, and returns a meaningless sum. */
+    int loadFields() {
+        return gateway + epoch + (nextInBucket == null ? 0 : 1);
+    }
+
+    /** For prefetching: reads the links within the price level, and returns a meaningless value. */
+    static int loadLinks(@Nullable Order order) {
+        return order == null ? 0 : order.previous == order.next ? 1 : 0;
+    }
+
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(gateway);
         output.writeLong(key);

@@ -6,23 +6,30 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
-import io.tidemark.replication.channel.MessageFrames;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the orders that a gateway's next messages will touch into the processor's cache. Each loop follows one more
- * reference, so its cache misses overlap. It changes no state. {@code journal/hot-groups.md} has the gain.
+ * Loads what the gateways' next messages will touch into the processor's cache. Each loop follows one more reference, so
+ * its cache misses overlap. It changes no state. {@code journal/hot-groups.md} has the gain.
  */
 final class OrderPrefetcher {
-    private static final int WINDOW_LENGTH = 64;
+    static final int WINDOW_LENGTH = 256;
 
     private final OrderTable orders;
     private final PlaceOrderDecoder place = new PlaceOrderDecoder();
     private final RemoveOrderDecoder remove = new RemoveOrderDecoder();
     private final AmendOrderDecoder amend = new AmendOrderDecoder();
+
+    // Each message searches the order table, a new order for a duplicate of its key.
+    private final int[] gateways = new int[WINDOW_LENGTH];
     private final long[] keys = new long[WINDOW_LENGTH];
-    private final @Nullable Order[] window = new Order[WINDOW_LENGTH];
+    private final @Nullable Order[] candidates = new Order[WINDOW_LENGTH];
+    private int searchCount;
+
+    private final Order[] foundOrders = new Order[WINDOW_LENGTH];
+    private int foundCount;
+    private int newOrderCount;
 
     /** The compiler would remove a load whose value is not stored. */
     @SuppressWarnings("UnusedVariable")
@@ -32,58 +39,75 @@ final class OrderPrefetcher {
         this.orders = orders;
     }
 
-    /** Returns the offset of the first frame left out. */
-    int prefetchOrders(int gateway, DirectBuffer frames, int startOffset, int endOffset) {
-        // The keys of live orders fill the window from its start, and those of new orders from its end.
-        int liveCount = 0;
-        int firstNewIndex = WINDOW_LENGTH;
-        int frameOffset = startOffset;
-        while (liveCount < firstNewIndex && frameOffset < endOffset) {
-            int offset = frameOffset + MessageFrames.HEADER_LENGTH;
-            switch (Messages.getTemplateId(frames, offset)) {
-                case PlaceOrderDecoder.TEMPLATE_ID ->
-                    keys[--firstNewIndex] = wrapDecoder(place, frames, offset).orderKey();
-                case RemoveOrderDecoder.TEMPLATE_ID ->
-                    keys[liveCount++] = wrapDecoder(remove, frames, offset).orderKey();
-                case AmendOrderDecoder.TEMPLATE_ID ->
-                    keys[liveCount++] = wrapDecoder(amend, frames, offset).orderKey();
-                default -> {}
+    void addMessage(int sourceGroup, DirectBuffer buffer, int offset) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case PlaceOrderDecoder.TEMPLATE_ID -> addNewOrder(sourceGroup, wrapDecoder(place, buffer, offset));
+            case RemoveOrderDecoder.TEMPLATE_ID ->
+                addSearch(sourceGroup, wrapDecoder(remove, buffer, offset).orderKey());
+            case AmendOrderDecoder.TEMPLATE_ID ->
+                addSearch(sourceGroup, wrapDecoder(amend, buffer, offset).orderKey());
+            default -> {}
+        }
+    }
+
+    void loadWindow() {
+        loadedValues += orders.loadBuckets(gateways, keys, searchCount) + orders.loadUnusedOrders(newOrderCount);
+        for (int index = 0; index < searchCount; index++) {
+            candidates[index] = orders.getFirstInBucket(gateways[index], keys[index]);
+        }
+        while (searchCount > 0) {
+            loadedValues += loadCandidates();
+            advanceSearches();
+        }
+        loadedValues += loadNeighbours();
+        foundCount = 0;
+        newOrderCount = 0;
+    }
+
+    private void addNewOrder(int gateway, PlaceOrderDecoder order) {
+        newOrderCount++;
+        addSearch(gateway, order.orderKey());
+    }
+
+    private void addSearch(int gateway, long key) {
+        gateways[searchCount] = gateway;
+        keys[searchCount++] = key;
+        if (searchCount == WINDOW_LENGTH) {
+            loadWindow();
+        }
+    }
+
+    private long loadCandidates() {
+        long sum = 0;
+        for (int index = 0; index < searchCount; index++) {
+            Order candidate = candidates[index];
+            sum += candidate == null ? 0 : candidate.loadFields();
+        }
+        return sum;
+    }
+
+    /** Keeps the searches that have not ended, each at the next order of its bucket. */
+    private void advanceSearches() {
+        int remainingCount = 0;
+        for (int index = 0; index < searchCount; index++) {
+            Order candidate = candidates[index];
+            if (candidate != null && candidate.key == keys[index]) {
+                foundOrders[foundCount++] = candidate;
+            } else if (candidate != null && candidate.nextInBucket != null) {
+                candidates[remainingCount] = candidate.nextInBucket;
+                keys[remainingCount++] = keys[index];
             }
-            frameOffset = offset + MessageFrames.getMessageLength(frames, frameOffset);
         }
-        loadedValues += loadLiveOrders(gateway, liveCount) + loadNewOrders(gateway, firstNewIndex);
-        return frameOffset;
+        searchCount = remainingCount;
     }
 
-    private long loadLiveOrders(int gateway, int count) {
+    private long loadNeighbours() {
         long sum = 0;
-        for (int index = 0; index < count; index++) {
-            window[index] = orders.getFirstInBucket(gateway, keys[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += loadOrder(window[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            Order order = window[index];
-            sum += order == null ? 0 : loadLinks(order.previous) + loadLinks(order.next);
+        for (int index = 0; index < foundCount; index++) {
+            Order order = foundOrders[index];
+            sum += Order.loadLinks(order.previous) + Order.loadLinks(order.next);
+            sum += order.level == null ? 0 : order.level.loadFields();
         }
         return sum;
-    }
-
-    private long loadNewOrders(int gateway, int firstIndex) {
-        long sum = 0;
-        for (int index = firstIndex; index < WINDOW_LENGTH; index++) {
-            window[index] = orders.getFirstInBucket(gateway, keys[index]);
-            sum += loadOrder(orders.peekUnusedOrder(index - firstIndex));
-        }
-        return sum;
-    }
-
-    private static long loadOrder(@Nullable Order order) {
-        return order == null ? 0 : order.key + loadLinks(order);
-    }
-
-    private static long loadLinks(@Nullable Order order) {
-        return order == null || order.previous == null ? 0 : 1;
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.base.Invariant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,7 +21,11 @@ final class OrderTable {
 
     private final @Nullable Order[][] bucketsByGateway;
     private final int[] orderCountsByGateway;
-    private final List<Order> unusedOrders = new ArrayList<>();
+
+    /** A stack, because the order that ended last is the most likely to be in the cache. */
+    private Order[] unusedOrders = new Order[INITIAL_BUCKET_COUNT];
+
+    private int unusedCount;
 
     OrderTable(int gatewayCount) {
         bucketsByGateway = new Order[gatewayCount][INITIAL_BUCKET_COUNT];
@@ -33,7 +38,7 @@ final class OrderTable {
         if (++orderCountsByGateway[gateway] > bucketsByGateway[gateway].length / 2) {
             growBuckets(gateway);
         }
-        Order order = unusedOrders.isEmpty() ? new Order() : unusedOrders.remove(unusedOrders.size() - 1);
+        Order order = unusedCount == 0 ? new Order() : unusedOrders[--unusedCount];
         order.gateway = gateway;
         order.key = key;
         linkToBucket(order);
@@ -54,10 +59,22 @@ final class OrderTable {
         return bucketsByGateway[gateway][toBucket(gateway, key)];
     }
 
-    /** Returns the object that {@link #addOrder} will use after {@code depth} others, or null if it will create one. */
-    @Nullable
-    Order peekUnusedOrder(int depth) {
-        return depth < unusedOrders.size() ? unusedOrders.get(unusedOrders.size() - 1 - depth) : null;
+    /** For prefetching: reads the buckets of the keys, and returns a meaningless sum. */
+    long loadBuckets(int[] gateways, long[] keys, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += getFirstInBucket(gateways[index], keys[index]) == null ? 1 : 0;
+        }
+        return sum;
+    }
+
+    /** For prefetching: reads the objects that {@code count} new orders will reuse, and returns a meaningless sum. */
+    long loadUnusedOrders(int count) {
+        long sum = 0;
+        for (int index = Math.max(0, unusedCount - count); index < unusedCount; index++) {
+            sum += unusedOrders[index].loadFields();
+        }
+        return sum;
     }
 
     void removeOrder(Order order) {
@@ -71,7 +88,10 @@ final class OrderTable {
             previous.nextInBucket = order.nextInBucket;
         }
         orderCountsByGateway[order.gateway]--;
-        unusedOrders.add(order);
+        if (unusedCount == unusedOrders.length) {
+            unusedOrders = Arrays.copyOf(unusedOrders, 2 * unusedCount);
+        }
+        unusedOrders[unusedCount++] = order;
     }
 
     /** Returns the orders that pass {@code filter} by gateway and key, which does not depend on the table's history. */

@@ -9,6 +9,11 @@ final class PriceLevel {
 
     private @Nullable Order last;
 
+    /** For prefetching: reads the object, and returns a meaningless value. */
+    int loadFields() {
+        return first == last ? 1 : 0;
+    }
+
     void appendOrder(Order order) {
         order.level = this;
         order.previous = last;

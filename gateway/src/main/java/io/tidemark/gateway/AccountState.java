@@ -27,4 +27,9 @@ final class AccountState {
         this.member = member;
         this.groupLimits = groupLimits;
     }
+
+    /** For {@link Prefetcher}: reads the start and the end of the object, and returns a meaningless sum. */
+    int loadFields() {
+        return index + (queue == null ? 0 : 1);
+    }
 }

@@ -41,7 +41,25 @@ final class AccountTable {
     /** Returns the account, or null if {@code account} is not the index of one of this gateway's. */
     @Nullable
     AccountState findAccount(int account) {
-        return account >= 0 && account < accountsByIndex.length ? accountsByIndex[account] : null;
+        return isInRange(account) ? accountsByIndex[account] : null;
+    }
+
+    /** Returns whether {@code account} is the index of an account of any gateway. */
+    boolean isInRange(int account) {
+        return account >= 0 && account < accountsByIndex.length;
+    }
+
+    /** For {@link Prefetcher}: reads the accounts, whose indexes are in range, and returns a meaningless sum. */
+    long loadAccounts(int[] accountIndexes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += accountsByIndex[accountIndexes[index]] == null ? 1 : 0;
+        }
+        for (int index = 0; index < count; index++) {
+            AccountState account = accountsByIndex[accountIndexes[index]];
+            sum += account == null ? 0 : account.loadFields();
+        }
+        return sum;
     }
 
     AccountState getAccount(int account) {

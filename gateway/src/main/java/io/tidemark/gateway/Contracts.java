@@ -65,6 +65,16 @@ final class Contracts {
         return settings.getReferenceData().computeLotMargin(contract, price);
     }
 
+    long loadContracts(int[] contracts, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += getContract(contracts[index]).product()
+                    + getContract(contracts[index]).weight()
+                    + marks[contracts[index]];
+        }
+        return sum;
+    }
+
     void writeSnapshot(DataOutput output) throws IOException {
         Snapshots.writeLongs(output, marks);
     }

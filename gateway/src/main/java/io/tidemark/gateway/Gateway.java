@@ -124,8 +124,8 @@ public final class Gateway implements StateMachine {
         massCancels = new MassCancels(accounts, contracts, orders, cancellations);
         cancelOnDisconnect = new CancelOnDisconnect(orders, cancellations);
         prefetcher = new Prefetcher(accounts, contracts, positions, orders);
-        dispatcher = new RequestDispatcher(
-                deduplicator, prefetcher, accounts, parkedRequests, cancellations, massCancels, listener);
+        dispatcher =
+                new RequestDispatcher(deduplicator, accounts, parkedRequests, cancellations, massCancels, listener);
         reader = new GatewayReader(
                 settings, accounts, contracts, positions, orders, holder, credit, parkedRequests, counters);
     }
@@ -221,8 +221,18 @@ public final class Gateway implements StateMachine {
     }
 
     @Override
-    public int prefetchMessages(int sourceGroup, DirectBuffer frames, int startOffset, int endOffset) {
-        return prefetcher.prefetchReports(frames, startOffset, endOffset);
+    public void previewCommand(DirectBuffer buffer, int offset, int length) {
+        prefetcher.addCommand(buffer, offset, length);
+    }
+
+    @Override
+    public void previewMessage(int sourceGroup, DirectBuffer buffer, int offset) {
+        prefetcher.addMessage(buffer, offset);
+    }
+
+    @Override
+    public void prefetchState() {
+        prefetcher.loadWindow();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.Slice;
 import io.tidemark.margin.LimitScope;
+import org.jspecify.annotations.Nullable;
 
 /** Caches the position limit slices of one member or account group, so that the order path needs no hash lookup. */
 final class LimitSlices {
@@ -30,10 +31,17 @@ final class LimitSlices {
         slices = productCount <= MAX_EAGER_PRODUCT_COUNT ? new Slice[2 * productCount] : NO_SLICES;
     }
 
-    /** For {@link Prefetcher}: reads the slice if it is cached here, and returns a meaningless value. */
-    long loadSlice(int index) {
-        Slice slice = index < slices.length ? slices[index] : null;
-        return slice == null ? 0 : slice.getIdle() + slice.getResource();
+    /** For {@link Prefetcher}: reads one slice of each owner if it is cached, and returns a meaningless sum. */
+    static long loadSlices(LimitSlices[] owners, int[] sliceIndexes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += owners[index].findSlice(sliceIndexes[index]) == null ? 1 : 0;
+        }
+        for (int index = 0; index < count; index++) {
+            Slice slice = owners[index].findSlice(sliceIndexes[index]);
+            sum += slice == null ? 0 : slice.loadFields();
+        }
+        return sum;
     }
 
     static int toIndex(int product, boolean isLong) {
@@ -49,5 +57,9 @@ final class LimitSlices {
             slices[index] = holder.getSlice(ResourceIds.getLimit(scope, owner, product, isLong));
         }
         return slices[index];
+    }
+
+    private @Nullable Slice findSlice(int index) {
+        return index < slices.length ? slices[index] : null;
     }
 }

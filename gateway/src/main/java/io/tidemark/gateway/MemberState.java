@@ -37,6 +37,11 @@ final class MemberState {
         this.holder = holder;
     }
 
+    /** For {@link Prefetcher}: reads the funds slice if it is cached, and returns a meaningless sum. */
+    long loadFunds() {
+        return funds == null ? frozen : frozen + funds.loadFields();
+    }
+
     Slice getFundsSlice() {
         if (funds == null) {
             funds = holder.getSlice(ResourceIds.getFunds(index));

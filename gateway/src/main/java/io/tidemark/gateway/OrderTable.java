@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrderTable {
     private static final int SLOT_BITS = 20;
-    private static final int NO_SLOT = 0;
+    static final int NO_SLOT = 0;
     private static final short NO_MEMBER = -1;
     static final int MAX_ORDER_COUNT = (1 << SLOT_BITS) - 1;
     private static final int MAX_ORDERS_PER_FREE_SLOT = 7;
@@ -138,10 +138,10 @@ final class OrderTable {
         return hash & (buckets.length - 1);
     }
 
-    /** For {@link Prefetcher}: replaces each bucket index with the slot of that bucket's first order. */
-    void loadBuckets(int[] indexes, int count) {
+    /** For {@link Prefetcher}: lists the slot of each bucket's first order in {@code slots}. */
+    void loadBuckets(int[] bucketIndexes, int[] slots, int count) {
         for (int index = 0; index < count; index++) {
-            indexes[index] = buckets[indexes[index]];
+            slots[index] = buckets[bucketIndexes[index]];
         }
     }
 

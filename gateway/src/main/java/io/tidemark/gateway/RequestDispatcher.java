@@ -21,7 +21,6 @@ final class RequestDispatcher {
     private final MassCancels massCancels;
     private final GatewayListener listener;
     private final RequestDeduplicator deduplicator;
-    private final Prefetcher prefetcher;
     private final RequestDeduplicator.RequestHandler batchHandler = this::dispatchFromBatch;
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
@@ -32,21 +31,16 @@ final class RequestDispatcher {
     /** Reused until it is parked. */
     private Request request = new Request();
 
-    // Of the current batch.
     private long batchClientId;
-    private int batchEndOffset;
-    private int prefetchedEndOffset;
 
     RequestDispatcher(
             RequestDeduplicator deduplicator,
-            Prefetcher prefetcher,
             AccountTable accounts,
             ParkedRequests parkedRequests,
             Cancellations cancellations,
             MassCancels massCancels,
             GatewayListener listener) {
         this.deduplicator = deduplicator;
-        this.prefetcher = prefetcher;
         this.accounts = accounts;
         this.parkedRequests = parkedRequests;
         this.cancellations = cancellations;
@@ -56,8 +50,6 @@ final class RequestDispatcher {
 
     void dispatchBatch(DirectBuffer buffer, int offset, int length) {
         batchClientId = Messages.wrapDecoder(batch, buffer, offset).clientId();
-        batchEndOffset = offset + length;
-        prefetchedEndOffset = offset;
         deduplicator.applyBatch(buffer, offset, length, batchHandler);
     }
 
@@ -91,9 +83,6 @@ final class RequestDispatcher {
     }
 
     private void dispatchFromBatch(long requestId, DirectBuffer buffer, int offset) {
-        if (offset >= prefetchedEndOffset) {
-            prefetchedEndOffset = prefetcher.prefetchRequests(buffer, offset, batchEndOffset);
-        }
         dispatchRequest(batchClientId, requestId, buffer, offset);
     }
 

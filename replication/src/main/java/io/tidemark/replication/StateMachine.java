@@ -31,16 +31,17 @@ public interface StateMachine {
     /** Applies the next message of the exactly-once FIFO channel from {@code sourceGroup}. */
     void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length);
 
+    /** Shows a command of the current entry before it is applied, for {@link #prefetchState}. */
+    default void previewCommand(DirectBuffer buffer, int offset, int length) {}
+
+    /** Shows a message of the current entry before it is applied, for {@link #prefetchState}. */
+    default void previewMessage(int sourceGroup, DirectBuffer buffer, int offset) {}
+
     /**
-     * Shows the next messages before they are applied, so that what they need can be loaded into the processor's cache.
-     * It must change no state, and a caller may omit it.
-     *
-     * @param frames holds {@link io.tidemark.replication.channel.MessageFrames} between the two offsets
-     * @return the offset of the frame at which to call again, which exceeds {@code startOffset}
+     * Loads what the previewed input will need into the processor's cache. Neither this method nor a preview may change
+     * any state, and a caller may omit all three.
      */
-    default int prefetchMessages(int sourceGroup, DirectBuffer frames, int startOffset, int endOffset) {
-        return endOffset;
-    }
+    default void prefetchState() {}
 
     /** Ends the entry: the point at which to run expired timers and send batched output. */
     void endEntry();

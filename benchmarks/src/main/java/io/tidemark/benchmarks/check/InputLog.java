@@ -89,11 +89,15 @@ final class InputLog {
             case NEW_ORDERS, CANCELS_AND_REPLACES -> {
                 copyBatch(offset, inputLength);
                 long startNs = System.nanoTime();
+                machine.previewCommand(currentBatch, 0, inputLength);
+                machine.prefetchState();
                 machine.onCommand(currentBatch, 0, inputLength);
                 newOrderTimeNs += source == NEW_ORDERS ? System.nanoTime() - startNs : 0;
             }
             default -> {
                 copyBatch(offset, inputLength);
+                ReplicatedState.previewMessages(machine, source, currentBatch, 0, inputLength);
+                machine.prefetchState();
                 ReplicatedState.deliverMessages(machine, source, currentBatch, 0, inputLength);
             }
         }

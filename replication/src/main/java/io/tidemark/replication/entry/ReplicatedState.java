@@ -18,6 +18,9 @@ import org.agrona.DirectBuffer;
 public final class ReplicatedState<S extends StateMachine> {
     private static final int SNAPSHOT_VERSION = 1;
 
+    /** The state that this much input touches fits in a core's own cache. */
+    private static final int PREFETCH_DISTANCE_BYTES = 16 << 10;
+
     private final ChannelState channels;
     private final S stateMachine;
     private long logTimeNs;
@@ -58,7 +61,11 @@ public final class ReplicatedState<S extends StateMachine> {
             stateMachine.onLeaderChange();
         }
         int recordOffset = offset + EntryFormat.HEADER_LENGTH;
+        int prefetchedOffset = recordOffset;
         while (recordOffset < offset + length) {
+            if (recordOffset == prefetchedOffset) {
+                prefetchedOffset = prefetchRecords(buffer, recordOffset, offset + length);
+            }
             int recordLength = EntryFormat.getRecordLength(buffer, recordOffset);
             applyRecord(buffer, recordOffset, recordLength);
             recordOffset += recordLength;
@@ -81,6 +88,26 @@ public final class ReplicatedState<S extends StateMachine> {
         leaderStartTimeNs = input.readLong();
         channels.readSnapshot(input);
         stateMachine.readSnapshot(input);
+    }
+
+    /** Prefetches for at least one record, and returns the offset of the first record left out. */
+    private int prefetchRecords(DirectBuffer buffer, int startOffset, int endOffset) {
+        int offset = startOffset;
+        while (offset < endOffset && offset - startOffset < PREFETCH_DISTANCE_BYTES) {
+            int length = EntryFormat.getRecordLength(buffer, offset);
+            byte type = buffer.getByte(offset);
+            if (type == EntryFormat.COMMAND) {
+                int headerLength = EntryFormat.COMMAND_HEADER_LENGTH;
+                stateMachine.previewCommand(buffer, offset + headerLength, length - headerLength);
+            } else if (type == EntryFormat.MESSAGES) {
+                int group = EntryFormat.getUnsignedShort(buffer, offset + EntryFormat.GROUP_OFFSET);
+                previewMessages(
+                        stateMachine, group, buffer, offset + EntryFormat.CHANNEL_HEADER_LENGTH, offset + length);
+            }
+            offset += length;
+        }
+        stateMachine.prefetchState();
+        return offset;
     }
 
     private void applyRecord(DirectBuffer buffer, int offset, int length) {
@@ -106,15 +133,21 @@ public final class ReplicatedState<S extends StateMachine> {
         deliverMessages(stateMachine, sourceGroup, buffer, startOffset, endOffset);
     }
 
+    /** Shows the {@link MessageFrames} between the two offsets to {@code stateMachine}. */
+    public static void previewMessages(
+            StateMachine stateMachine, int sourceGroup, DirectBuffer buffer, int startOffset, int endOffset) {
+        int frameOffset = startOffset;
+        while (frameOffset < endOffset) {
+            stateMachine.previewMessage(sourceGroup, buffer, frameOffset + MessageFrames.HEADER_LENGTH);
+            frameOffset += MessageFrames.HEADER_LENGTH + MessageFrames.getMessageLength(buffer, frameOffset);
+        }
+    }
+
     /** Passes the {@link MessageFrames} between the two offsets to {@code stateMachine}. */
     public static void deliverMessages(
             StateMachine stateMachine, int sourceGroup, DirectBuffer buffer, int startOffset, int endOffset) {
         int frameOffset = startOffset;
-        int prefetchedOffset = startOffset;
         while (frameOffset < endOffset) {
-            if (frameOffset == prefetchedOffset) {
-                prefetchedOffset = stateMachine.prefetchMessages(sourceGroup, buffer, frameOffset, endOffset);
-            }
             int length = MessageFrames.getMessageLength(buffer, frameOffset);
             stateMachine.onMessage(sourceGroup, buffer, frameOffset + MessageFrames.HEADER_LENGTH, length);
             frameOffset += MessageFrames.HEADER_LENGTH + length;

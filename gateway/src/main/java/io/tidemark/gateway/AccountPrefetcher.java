@@ -1,0 +1,84 @@
+package io.tidemark.gateway;
+
+import static io.tidemark.gateway.Prefetcher.WINDOW_LENGTH;
+
+/** The part of {@link Prefetcher} that loads accounts, contracts, slices and positions. Any index may be invalid. */
+final class AccountPrefetcher {
+    private final AccountTable accounts;
+    private final Contracts contracts;
+    private final Positions positions;
+
+    private final int[] accountIndexes = new int[WINDOW_LENGTH];
+    private int accountCount;
+
+    // The orders that take or release credit.
+    private final int[] orderAccounts = new int[WINDOW_LENGTH];
+    private final int[] orderContracts = new int[WINDOW_LENGTH];
+    private final boolean[] isLongByOrder = new boolean[WINDOW_LENGTH];
+    private int orderCount;
+
+    // Their position limits: that of the member, and that of the group if there is one.
+    private final LimitSlices[] limitOwners = new LimitSlices[2 * WINDOW_LENGTH];
+    private final int[] limitIndexes = new int[2 * WINDOW_LENGTH];
+
+    private final long[] positionKeys = new long[WINDOW_LENGTH];
+    private int positionCount;
+
+    AccountPrefetcher(AccountTable accounts, Contracts contracts, Positions positions) {
+        this.accounts = accounts;
+        this.contracts = contracts;
+        this.positions = positions;
+    }
+
+    void addAccount(int account) {
+        if (accounts.isInRange(account)) {
+            accountIndexes[accountCount++] = account;
+        }
+    }
+
+    void addOrder(int account, int contract, boolean isLong) {
+        addAccount(account);
+        if (contracts.isKnown(contract)) {
+            orderAccounts[orderCount] = account;
+            orderContracts[orderCount] = contract;
+            isLongByOrder[orderCount++] = isLong;
+        }
+    }
+
+    void addPosition(int account, int contract, boolean isLong) {
+        positionKeys[positionCount++] = Positions.toKey(account, contract, isLong);
+    }
+
+    /** Empties the window, and returns a meaningless sum. */
+    long loadWindow() {
+        long sum = accounts.loadAccounts(accountIndexes, accountCount)
+                + contracts.loadContracts(orderContracts, orderCount)
+                + positions.loadLots(positionKeys, positionCount)
+                + loadSlices();
+        accountCount = 0;
+        orderCount = 0;
+        positionCount = 0;
+        return sum;
+    }
+
+    private long loadSlices() {
+        long sum = 0;
+        int limitCount = 0;
+        for (int index = 0; index < orderCount; index++) {
+            AccountState account = accounts.findAccount(orderAccounts[index]);
+            if (account == null) {
+                continue;
+            }
+            sum += account.member.loadFunds();
+            int limitIndex = LimitSlices.toIndex(
+                    contracts.getContract(orderContracts[index]).product(), isLongByOrder[index]);
+            limitOwners[limitCount] = account.member.limits;
+            limitIndexes[limitCount++] = limitIndex;
+            if (account.groupLimits != null) {
+                limitOwners[limitCount] = account.groupLimits;
+                limitIndexes[limitCount++] = limitIndex;
+            }
+        }
+        return sum + LimitSlices.loadSlices(limitOwners, limitIndexes, limitCount);
+    }
+}
