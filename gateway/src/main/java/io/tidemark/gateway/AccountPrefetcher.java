@@ -70,8 +70,7 @@ final class AccountPrefetcher {
                 continue;
             }
             sum += account.member.loadFunds();
-            int limitIndex = LimitSlices.toIndex(
-                    contracts.getContract(orderContracts[index]).product(), isLongByOrder[index]);
+            int limitIndex = LimitSlices.toIndex(contracts.getProduct(orderContracts[index]), isLongByOrder[index]);
             limitOwners[limitCount] = account.member.limits;
             limitIndexes[limitCount++] = limitIndex;
             if (account.groupLimits != null) {

@@ -3,39 +3,85 @@ package io.tidemark.gateway;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.MarginTerms;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 
 /** The current terms and marks of the contracts. */
 final class Contracts {
-    private final ExchangeSettings settings;
-    private final long[] marks;
+    /** What the order path reads of one contract. In the reference data it is spread over many cache lines. */
+    private static final class Row {
+        final Contract definition;
+        final MarginTerms marginTerms;
+        final int product;
+        final int weight;
+        final int engineGroup;
+        final long maxOrderQuantity;
+        long mark;
 
-    Contracts(ExchangeSettings settings) {
+        Row(ReferenceData referenceData, GroupLayout layout, int contract) {
+            definition = referenceData.getContract(contract);
+            marginTerms = referenceData.getMarginTerms(contract);
+            product = definition.product();
+            weight = definition.weight();
+            engineGroup = layout.getEngineGroup(definition.engine());
+            maxOrderQuantity = referenceData.getProduct(product).maxOrderQuantity();
+            mark = definition.settlementPrice();
+        }
+    }
+
+    private final ExchangeSettings settings;
+    private final GroupLayout layout;
+    private final Row[] rows;
+
+    Contracts(ExchangeSettings settings, GroupLayout layout) {
         this.settings = settings;
-        marks = settings.getReferenceData().getContracts().stream()
-                .mapToLong(Contract::settlementPrice)
-                .toArray();
+        this.layout = layout;
+        rows = new Row[settings.getReferenceData().getContractCount()];
+        Arrays.setAll(rows, contract -> new Row(settings.getReferenceData(), layout, contract));
+    }
+
+    /** Copies the terms from the settings, and keeps the marks. */
+    void applySettings() {
+        for (int contract = 0; contract < rows.length; contract++) {
+            long mark = getMark(contract);
+            rows[contract] = new Row(settings.getReferenceData(), layout, contract);
+            setMark(contract, mark);
+        }
     }
 
     boolean isKnown(int contract) {
-        return contract >= 0 && contract < marks.length;
+        return contract >= 0 && contract < rows.length;
     }
 
     Contract getContract(int contract) {
-        return settings.getReferenceData().getContract(contract);
+        return rows[contract].definition;
+    }
+
+    int getProduct(int contract) {
+        return rows[contract].product;
+    }
+
+    int getWeight(int contract) {
+        return rows[contract].weight;
+    }
+
+    int getEngineGroup(int contract) {
+        return rows[contract].engineGroup;
     }
 
     long getMark(int contract) {
-        return marks[contract];
+        return rows[contract].mark;
     }
 
     void setMark(int contract, long price) {
-        marks[contract] = price;
+        rows[contract].mark = price;
     }
 
     /** Checks the price, which is {@link Messages#NO_PRICE} for a market order, and the range of the quantity. */
@@ -52,34 +98,39 @@ final class Contracts {
     }
 
     long getMaxOrderQuantity(int contract) {
-        return settings.getReferenceData()
-                .getProduct(getContract(contract).product())
-                .maxOrderQuantity();
+        return rows[contract].maxOrderQuantity;
     }
 
     long selectFreezePrice(int contract, long price) {
-        return getContract(contract).selectFreezePrice(price, marks[contract]);
+        return getContract(contract).selectFreezePrice(price, getMark(contract));
     }
 
     long computeLotMargin(int contract, long price) {
-        return settings.getReferenceData().computeLotMargin(contract, price);
+        return rows[contract].marginTerms.computeLotMargin(price);
     }
 
+    /** For {@link Prefetcher}: reads the terms of known contracts, and returns a meaningless sum. */
     long loadContracts(int[] contracts, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += getContract(contracts[index]).product()
-                    + getContract(contracts[index]).weight()
-                    + marks[contracts[index]];
+            Row row = rows[contracts[index]];
+            sum += row.product + row.definition.product() + row.definition.weight();
+            sum += row.marginTerms.tickSize() + row.marginTerms.minMarginCents();
         }
         return sum;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        Snapshots.writeLongs(output, marks);
+        for (Row row : rows) {
+            output.writeLong(row.mark);
+        }
     }
 
+    /** The settings must be restored first. */
     void readSnapshot(DataInput input) throws IOException {
-        Snapshots.readLongs(input, marks);
+        applySettings();
+        for (Row row : rows) {
+            row.mark = input.readLong();
+        }
     }
 }

@@ -1,8 +1,6 @@
 package io.tidemark.gateway;
 
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.FixedMessage;
-import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
 import io.tidemark.protocol.wire.PlaceOrderEncoder;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
@@ -11,23 +9,21 @@ import io.tidemark.replication.Outbox;
 /** Sends orders to the engines that own their contracts. */
 final class EngineChannels {
     private final Outbox outbox;
-    private final int[] groupsByContract;
+    private final Contracts contracts;
     private final FixedMessage<PlaceOrderEncoder> place;
     private final FixedMessage<AmendOrderEncoder> amend;
     private final FixedMessage<RemoveOrderEncoder> remove;
 
-    EngineChannels(GroupLayout layout, ReferenceData referenceData, Outbox outbox) {
+    EngineChannels(Contracts contracts, Outbox outbox) {
+        this.contracts = contracts;
         this.outbox = outbox;
         place = new FixedMessage<>(new PlaceOrderEncoder(), outbox);
         amend = new FixedMessage<>(new AmendOrderEncoder(), outbox);
         remove = new FixedMessage<>(new RemoveOrderEncoder(), outbox);
-        groupsByContract = referenceData.getContracts().stream()
-                .mapToInt(contract -> layout.getEngineGroup(contract.engine()))
-                .toArray();
     }
 
     boolean isResponsive(int contract) {
-        return outbox.isResponsive(groupsByContract[contract]);
+        return outbox.isResponsive(contracts.getEngineGroup(contract));
     }
 
     void sendPlace(Order order) {
@@ -42,7 +38,7 @@ final class EngineChannels {
                 .side(order.getSide())
                 .effect(order.getEffect())
                 .timeInForce(order.getTimeInForce());
-        place.sendTo(groupsByContract[order.contract]);
+        place.sendTo(contracts.getEngineGroup(order.contract));
     }
 
     void sendAmend(Order order, PendingRequest version) {
@@ -51,11 +47,11 @@ final class EngineChannels {
                 .price(version.price)
                 .lotMargin(version.lotMargin)
                 .quantity(version.quantity);
-        amend.sendTo(groupsByContract[order.contract]);
+        amend.sendTo(contracts.getEngineGroup(order.contract));
     }
 
     void sendRemove(Order order) {
         remove.getEncoder().orderKey(order.key);
-        remove.sendTo(groupsByContract[order.contract]);
+        remove.sendTo(contracts.getEngineGroup(order.contract));
     }
 }

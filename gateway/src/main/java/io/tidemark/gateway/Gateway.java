@@ -108,11 +108,11 @@ public final class Gateway implements StateMachine {
         leases = new Leases(layout, outbox, writer);
         accounts = new AccountTable(index, layout, settings, holder);
         holder.reserveSlices((int) Math.min(accounts.countResources(), MAX_RESERVED_SLICE_COUNT));
-        contracts = new Contracts(settings);
+        contracts = new Contracts(settings, layout);
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
         credit = new CreditCheck(holder, leases, counters);
-        var engines = new EngineChannels(layout, exchange.referenceData(), outbox);
+        var engines = new EngineChannels(contracts, outbox);
         fixAcceptor = new FixAcceptor(index, new FixOrderEntry(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
         lifecycle =
@@ -342,6 +342,7 @@ public final class Gateway implements StateMachine {
         switch (templateId) {
             case ReferenceChangeDecoder.TEMPLATE_ID -> {
                 settings.applyReferenceChange(buffer, offset);
+                contracts.applySettings();
                 accounts.applySettings();
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {

@@ -179,12 +179,12 @@ final class OrderLifecycle {
         if (lots == 0) {
             return;
         }
-        Contract contract = contracts.getContract(order.contract);
-        long weightedLots = (long) lots * contract.weight();
+        int product = contracts.getProduct(order.contract);
+        long weightedLots = (long) lots * contracts.getWeight(order.contract);
         boolean isLong = order.isLongSide();
-        holder.releaseCredit(account.member.limits.getSlice(contract.product(), isLong), weightedLots, order.epoch);
+        holder.releaseCredit(account.member.limits.getSlice(product, isLong), weightedLots, order.epoch);
         if (account.groupLimits != null) {
-            holder.releaseCredit(account.groupLimits.getSlice(contract.product(), isLong), weightedLots, order.epoch);
+            holder.releaseCredit(account.groupLimits.getSlice(product, isLong), weightedLots, order.epoch);
         }
     }
 

@@ -19,8 +19,8 @@ public final class MarginMath {
 
     /** Multiplies non-negative numbers. On overflow it returns {@code Long.MAX_VALUE}, which exceeds every balance. */
     public static long multiplySaturated(long first, long second) {
-        long product = first * second;
-        return Math.multiplyHigh(first, second) != 0 || product < 0 ? Long.MAX_VALUE : product;
+        // Most factors fit in 31 bits, and multiplyHigh is not an intrinsic of the quick compiler.
+        return (first | second) >>> 31 == 0 ? first * second : multiplyLargeSaturated(first, second);
     }
 
     /** Rounds a value toward negative infinity. A member's profit is summed first and rounded once. */
@@ -54,6 +54,11 @@ public final class MarginMath {
             }
         }
         return quotient;
+    }
+
+    private static long multiplyLargeSaturated(long first, long second) {
+        long product = first * second;
+        return Math.multiplyHigh(first, second) != 0 || product < 0 ? Long.MAX_VALUE : product;
     }
 
     static long computeLotMargin(long lotValue, long marginRate, long minMarginCents) {

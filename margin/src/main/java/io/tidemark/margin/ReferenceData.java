@@ -31,7 +31,7 @@ public final class ReferenceData {
     private final List<Spread> spreads;
     private final List<LimitOverride> limitOverrides;
     private final Long2LongHashMap limitsByKey = new Long2LongHashMap(NO_OVERRIDE);
-    private final long[] tickValues;
+    private final MarginTerms[] marginTerms;
     private final int gatewayCount;
     private final int engineCount;
 
@@ -46,7 +46,7 @@ public final class ReferenceData {
         spreads = List.copyOf(builder.spreads);
         limitOverrides = List.copyOf(builder.limitOverrides.values());
         builder.limitOverrides.forEach((key, override) -> limitsByKey.put((long) key, override.limit()));
-        tickValues = contracts.stream().mapToLong(Contract::computeTickValue).toArray();
+        marginTerms = contracts.stream().map(this::createMarginTerms).toArray(MarginTerms[]::new);
         gatewayCount = builder.gatewayCount;
         engineCount = builder.engineCount;
     }
@@ -204,21 +204,18 @@ public final class ReferenceData {
         return limit == NO_OVERRIDE ? getProduct(product).getDefaultLimit(scope) : limit;
     }
 
-    /** Returns {@code price * multiplier} in units of 10<sup>-4</sup>. {@code price} must be on the tick. */
-    public long computeLotValue(int contract, long price) {
-        return Math.multiplyExact(price / getContract(contract).tickSize(), tickValues[contract]);
+    public MarginTerms getMarginTerms(int contract) {
+        return marginTerms[contract];
     }
 
-    /**
-     * Returns {@code max(min_margin, ceil(abs(price) * multiplier * margin_rate))} in cents. {@code price} must satisfy
-     * {@link Contract#isValidMark}, as every valid limit price does.
-     */
+    /** See {@link MarginTerms#computeLotValue}. */
+    public long computeLotValue(int contract, long price) {
+        return marginTerms[contract].computeLotValue(price);
+    }
+
+    /** See {@link MarginTerms#computeLotMargin}. */
     public long computeLotMargin(int contract, long price) {
-        Contract definition = getContract(contract);
-        return MarginMath.computeLotMargin(
-                computeLotValue(contract, price),
-                getProduct(definition.product()).marginRate(),
-                definition.minMarginCents());
+        return marginTerms[contract].computeLotMargin(price);
     }
 
     /** Writes the versioned binary form. Data built by the same steps gives the same bytes. */
@@ -228,6 +225,11 @@ public final class ReferenceData {
 
     public static ReferenceData readFrom(DataInput input) throws IOException {
         return ReferenceDataCodec.read(input);
+    }
+
+    private MarginTerms createMarginTerms(Contract contract) {
+        long marginRate = getProduct(contract.product()).marginRate();
+        return new MarginTerms(contract.tickSize(), contract.computeTickValue(), marginRate, contract.minMarginCents());
     }
 
     static long toLimitKey(LimitScope scope, int owner, int product) {
