@@ -3,7 +3,6 @@ package io.tidemark.engine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class BookSide {
     private static final int INITIAL_CAPACITY = 16;
 
+    private final int sideIndex;
+
     /** The price for bids and the negated price for offers, ascending. */
     private long[] ranks = new long[INITIAL_CAPACITY];
 
@@ -21,31 +22,46 @@ final class BookSide {
 
     private int levelCount;
 
-    /** Returns the order with the highest priority, or null if the side is empty. */
-    @Nullable
-    Order getBestOrder() {
-        return levelCount == 0 ? null : levels[levelCount - 1].first;
+    /** A copy of the last rank, so that an order that does not cross the book reads no array. */
+    private long bestRank = Long.MIN_VALUE;
+
+    BookSide(int sideIndex) {
+        this.sideIndex = sideIndex;
     }
 
-    void addOrder(Order order) {
-        int index = Arrays.binarySearch(ranks, 0, levelCount, getRank(order));
+    static long toRank(boolean isBuy, long price) {
+        return isBuy ? price : -price;
+    }
+
+    long getBestRank() {
+        return bestRank;
+    }
+
+    /** Returns the order with the highest priority, or null if no order has at least {@code minRank}. */
+    @Nullable
+    Order findBestOrder(long minRank) {
+        return bestRank >= minRank && levelCount > 0 ? levels[levelCount - 1].first : null;
+    }
+
+    /** Returns the level at the price of {@code order}, to which the caller must append it. */
+    PriceLevel getOrAddLevel(Order order) {
+        int index = searchLevel(order);
         if (index < 0) {
             index = -index - 1;
-            insertLevel(index, getRank(order));
+            insertLevel(index, order);
         }
-        levels[index].appendOrder(order);
+        return levels[index];
     }
 
-    void removeOrder(Order order) {
-        PriceLevel level = Objects.requireNonNull(order.level);
-        level.removeOrder(order);
-        if (level.first == null) {
-            int index = Arrays.binarySearch(ranks, 0, levelCount, getRank(order));
-            levelCount--;
-            System.arraycopy(ranks, index + 1, ranks, index, levelCount - index);
-            System.arraycopy(levels, index + 1, levels, index, levelCount - index);
-            levels[levelCount] = level;
-        }
+    /** Removes the level at the price of {@code order}, which has left it empty. */
+    void removeLevel(Order order) {
+        int index = searchLevel(order);
+        PriceLevel level = levels[index];
+        levelCount--;
+        System.arraycopy(ranks, index + 1, ranks, index, levelCount - index);
+        System.arraycopy(levels, index + 1, levels, index, levelCount - index);
+        levels[levelCount] = level;
+        bestRank = levelCount == 0 ? Long.MIN_VALUE : ranks[levelCount - 1];
     }
 
     /** Returns the orders in a sequence in which adding them restores their priority. */
@@ -59,20 +75,22 @@ final class BookSide {
         return orders;
     }
 
-    private void insertLevel(int index, long rank) {
+    private void insertLevel(int index, Order order) {
         if (levelCount == ranks.length) {
             ranks = Arrays.copyOf(ranks, 2 * levelCount);
             levels = Arrays.copyOf(levels, 2 * levelCount);
         }
-        PriceLevel level = levels[levelCount] != null ? levels[levelCount] : new PriceLevel();
+        PriceLevel level = levels[levelCount] != null ? levels[levelCount] : new PriceLevel(sideIndex);
+        level.price = order.price;
         System.arraycopy(ranks, index, ranks, index + 1, levelCount - index);
         System.arraycopy(levels, index, levels, index + 1, levelCount - index);
-        ranks[index] = rank;
+        ranks[index] = toRank(order.isBuy, order.price);
         levels[index] = level;
         levelCount++;
+        bestRank = ranks[levelCount - 1];
     }
 
-    private static long getRank(Order order) {
-        return order.isBuy ? order.price : -order.price;
+    private int searchLevel(Order order) {
+        return Arrays.binarySearch(ranks, 0, levelCount, toRank(order.isBuy, order.price));
     }
 }

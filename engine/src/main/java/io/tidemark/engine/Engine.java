@@ -86,11 +86,12 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         writer = new MessageWriter(outbox);
         holder = new Holder(layout.getEngineGroup(index), layout, opening, policy, outbox, this::onClaimResolved);
         orders = new OrderTable(layout.gatewayCount());
-        prefetcher = new OrderPrefetcher(orders);
+        var books = new Books(exchange.referenceData().getContractCount());
+        prefetcher = new OrderPrefetcher(orders, books, settings);
         reporter = new Reporter(layout, outbox);
         marks = new MarkPublisher(layout, exchange.referenceData().getContractCount(), outbox, writer);
         this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
-        matcher = new Matcher(index, exchange.referenceData(), orders, holder, reporter, marks);
+        matcher = new Matcher(index, exchange.referenceData(), orders, books, holder, reporter, marks);
         dayCloser = new DayCloser(index, layout.gatewayCount(), orders, matcher, marks, reporter);
         firstUnfencedEpoch = new int[layout.gatewayCount()];
     }
@@ -280,9 +281,9 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         order.contract = message.contract();
         order.quantity = message.quantity();
         order.filledQuantity = 0;
-        order.isBuy = message.side() == Side.BUY;
-        order.isOpening = message.effect() == Effect.OPEN;
-        order.isImmediateOrCancel = message.timeInForce() == TimeInForce.IOC;
+        order.isBuy = message.sideRaw() == Side.BUY.value();
+        order.isOpening = message.effectRaw() == Effect.OPEN.value();
+        order.isImmediateOrCancel = message.timeInForceRaw() == TimeInForce.IOC.value();
         if (order.epoch < firstUnfencedEpoch[gateway]) {
             matcher.endOrder(order, Reason.GATEWAY_FENCED);
         } else if (dayCloser.isBehind(gateway)) {

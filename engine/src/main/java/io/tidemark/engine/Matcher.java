@@ -36,6 +36,7 @@ final class Matcher {
             int engine,
             ReferenceData referenceData,
             OrderTable orders,
+            Books books,
             Holder holder,
             Reporter reporter,
             MarkPublisher marks) {
@@ -46,7 +47,7 @@ final class Matcher {
         this.holder = holder;
         this.reporter = reporter;
         this.marks = marks;
-        this.books = new Books(referenceData.getContractCount());
+        this.books = books;
     }
 
     ReferenceData getReferenceData() {

@@ -2,6 +2,7 @@ package io.tidemark.engine;
 
 import static io.tidemark.protocol.Messages.wrapDecoder;
 
+import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
@@ -17,6 +18,7 @@ final class OrderPrefetcher {
     static final int WINDOW_LENGTH = 256;
 
     private final OrderTable orders;
+    private final BookPrefetcher bookPrefetcher;
     private final PlaceOrderDecoder place = new PlaceOrderDecoder();
     private final RemoveOrderDecoder remove = new RemoveOrderDecoder();
     private final AmendOrderDecoder amend = new AmendOrderDecoder();
@@ -29,13 +31,13 @@ final class OrderPrefetcher {
 
     private final Order[] foundOrders = new Order[WINDOW_LENGTH];
     private int foundCount;
-    private int newOrderCount;
 
     /** The compiler would remove a load whose value is not stored. */
     @SuppressWarnings("UnusedVariable")
     private long loadedValues;
 
-    OrderPrefetcher(OrderTable orders) {
+    OrderPrefetcher(OrderTable orders, Books books, ExchangeSettings settings) {
+        bookPrefetcher = new BookPrefetcher(books, settings);
         this.orders = orders;
     }
 
@@ -51,7 +53,8 @@ final class OrderPrefetcher {
     }
 
     void loadWindow() {
-        loadedValues += orders.loadBuckets(gateways, keys, searchCount) + orders.loadUnusedOrders(newOrderCount);
+        loadedValues += orders.loadBuckets(gateways, keys, searchCount)
+                + orders.loadUnusedOrders(bookPrefetcher.getOrderCount());
         for (int index = 0; index < searchCount; index++) {
             candidates[index] = orders.getFirstInBucket(gateways[index], keys[index]);
         }
@@ -59,13 +62,12 @@ final class OrderPrefetcher {
             loadedValues += loadCandidates();
             advanceSearches();
         }
-        loadedValues += loadNeighbours();
+        loadedValues += loadNeighbours() + bookPrefetcher.loadWindow();
         foundCount = 0;
-        newOrderCount = 0;
     }
 
     private void addNewOrder(int gateway, PlaceOrderDecoder order) {
-        newOrderCount++;
+        bookPrefetcher.addOrder(order);
         addSearch(gateway, order.orderKey());
     }
 

@@ -1,0 +1,65 @@
+package io.tidemark.engine;
+
+import static io.tidemark.engine.OrderPrefetcher.WINDOW_LENGTH;
+
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.PlaceOrderDecoder;
+import io.tidemark.protocol.wire.Side;
+
+/** The part of {@link OrderPrefetcher} that loads where new orders will rest or trade. */
+final class BookPrefetcher {
+    private final Books books;
+    private final ExchangeSettings settings;
+
+    private final int[] accounts = new int[WINDOW_LENGTH];
+    private final int[] contracts = new int[WINDOW_LENGTH];
+    private final boolean[] isBuyByOrder = new boolean[WINDOW_LENGTH];
+    private final long[] prices = new long[WINDOW_LENGTH];
+    private final PriceLevel[] levels = new PriceLevel[WINDOW_LENGTH];
+    private int orderCount;
+
+    BookPrefetcher(Books books, ExchangeSettings settings) {
+        this.books = books;
+        this.settings = settings;
+    }
+
+    int getOrderCount() {
+        return orderCount;
+    }
+
+    void addOrder(PlaceOrderDecoder order) {
+        accounts[orderCount] = order.account();
+        contracts[orderCount] = order.contract();
+        isBuyByOrder[orderCount] = order.sideRaw() == Side.BUY.value();
+        prices[orderCount++] = order.price();
+    }
+
+    /** Empties the window, and returns a meaningless sum. */
+    long loadWindow() {
+        long sum = 0;
+        for (int index = 0; index < orderCount; index++) {
+            levels[index] = books.getCachedLevel(contracts[index], isBuyByOrder[index], prices[index]);
+            sum += levels[index].loadFields() + books.loadSide(contracts[index], !isBuyByOrder[index]);
+        }
+        for (int index = 0; index < orderCount; index++) {
+            sum += levels[index].loadLastOrder();
+        }
+        sum += loadTrades();
+        orderCount = 0;
+        return sum;
+    }
+
+    private long loadTrades() {
+        ReferenceData referenceData = settings.getReferenceData();
+        long sum = 0;
+        for (int index = 0; index < orderCount; index++) {
+            Order maker = books.findMaker(contracts[index], isBuyByOrder[index], prices[index]);
+            if (maker != null) {
+                sum += maker.loadFields() + Order.loadLinks(maker.next);
+                sum += referenceData.getAccountMember(maker.account) + referenceData.getAccountMember(accounts[index]);
+            }
+        }
+        return sum;
+    }
+}
