@@ -46,7 +46,7 @@ final class AccountPrefetcher {
     }
 
     void addPosition(int account, int contract, boolean isLong) {
-        positionKeys[positionCount++] = Positions.toKey(account, contract, isLong);
+        positionKeys[positionCount++] = PositionTable.toKey(account, contract, isLong);
     }
 
     /** Empties the window, and returns a meaningless sum. */

@@ -15,6 +15,9 @@ final class AccountState {
     /** The id of the last accepted order. A rejected order does not use up its id. */
     long lastOrderId;
 
+    /** Owned by {@link PositionTable}. */
+    int firstPositionRow = PositionTable.NO_ROW;
+
     /** Whether a kill switch of the account, its member or its group is engaged. */
     boolean isBlocked;
 

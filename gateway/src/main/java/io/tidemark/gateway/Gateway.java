@@ -282,7 +282,7 @@ public final class Gateway implements StateMachine {
         contracts.readSnapshot(input);
         accounts.readSnapshot(input);
         orders.readSnapshot(input);
-        positions.readSnapshot(input, accounts, orders);
+        positions.readSnapshot(input, orders);
         pendingRequests.readSnapshot(input, orders);
         parkedRequests.readSnapshot(input, accounts);
         cancelOnDisconnect.readSnapshot(input);

@@ -110,9 +110,9 @@ public final class GatewayReader implements GroupView.GatewayView {
         return accounts.getAccount(account).lastSequence;
     }
 
-    /** Returns the positions of this gateway's accounts. The caller must not change them. */
-    public PositionStore getPositions() {
-        return positions.getHeld();
+    /** Returns a copy of the positions of all of this gateway's accounts. */
+    public PositionStore copyPositions() {
+        return positions.copyHeldLots();
     }
 
     /** Returns the member's orders by account and order id. */
@@ -198,9 +198,12 @@ public final class GatewayReader implements GroupView.GatewayView {
         ReferenceData referenceData = settings.getReferenceData();
         int member = referenceData.requireMember(query.member());
         IntPredicate isSelected = createAccountFilter(member, query.account());
-        PositionStore store = positions.getHeld();
+        PositionStore store = new PositionStore();
         List<GatewayQuery.AccountPosition> rows = new ArrayList<>();
         for (int account : IntStream.of(listAccounts(member)).filter(isSelected).toArray()) {
+            if (account >= query.start().index()) {
+                positions.copyHeldLots(accounts.getAccount(account), store);
+            }
             for (int entry = 0; entry < store.getEntryCount(account); entry++) {
                 int contract = store.getEntryContract(account, entry);
                 if (rows.size() == Page.MAX_ROW_COUNT) {

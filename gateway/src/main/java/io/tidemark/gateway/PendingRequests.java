@@ -12,9 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class PendingRequests {
     static final int MAX_COUNT_PER_ORDER = 1 << 10;
     private static final int MAX_COUNT = 1 << 19;
+    private static final int INITIAL_FREE_COUNT = 1 << 9;
 
     private @Nullable PendingRequest firstFree;
     private int count;
+
+    PendingRequests() {
+        for (int index = 0; index < INITIAL_FREE_COUNT; index++) {
+            addToFreeList(new PendingRequest());
+        }
+    }
 
     boolean hasCapacity(Order order) {
         int orderCount = 0;
@@ -56,8 +63,7 @@ final class PendingRequests {
             throw Invariant.createViolation("order " + order.key + " has a pending request");
         }
         order.firstPending = pending.next;
-        pending.next = firstFree;
-        firstFree = pending;
+        addToFreeList(pending);
         count--;
         return pending;
     }
@@ -85,5 +91,10 @@ final class PendingRequests {
             pending.freezePrice = input.readLong();
             pending.lotMargin = input.readLong();
         });
+    }
+
+    private void addToFreeList(PendingRequest pending) {
+        pending.next = firstFree;
+        firstFree = pending;
     }
 }

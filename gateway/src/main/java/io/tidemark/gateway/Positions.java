@@ -2,66 +2,64 @@ package io.tidemark.gateway;
 
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
-import io.tidemark.protocol.base.Invariant;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import org.agrona.collections.Long2LongCounterMap;
 
 /** The lots that this gateway's accounts hold, and the part of them that no closing order has reserved. */
 final class Positions {
-    private static final float LOAD_FACTOR = 0.7f;
+    private static final int SPARE_ROWS_PER_ACCOUNT = 4;
 
-    private PositionStore held;
-
-    /** By account, contract and side. A lookup is one cache miss, where a search of {@link #held} is about four. */
-    private final Long2LongCounterMap unreservedLots = new Long2LongCounterMap(0, LOAD_FACTOR, /* initialValue= */ 0);
+    private final AccountTable accounts;
+    private PositionTable table;
 
     Positions(Exchange exchange, AccountTable accounts) {
-        held = exchange.createPositionStore(account -> accounts.findAccount(account) != null);
-        unreserveAll(accounts);
+        this.accounts = accounts;
+        table = createTable(accounts, exchange.createPositionStore(account -> accounts.findAccount(account) != null));
     }
 
-    PositionStore getHeld() {
-        return held;
+    PositionStore copyHeldLots() {
+        PositionStore store = new PositionStore();
+        accounts.getAccounts().forEach(account -> copyHeldLots(account, store));
+        return store;
+    }
+
+    void copyHeldLots(AccountState account, PositionStore target) {
+        table.copyHeldLots(account, target);
     }
 
     long getUnreservedLots(int account, int contract, boolean isLong) {
-        return unreservedLots.get(toKey(account, contract, isLong));
+        return table.getUnreservedLots(PositionTable.toKey(account, contract, isLong));
     }
 
-    /** For {@link Prefetcher}: looks the keys up, and returns a meaningless sum. */
+    /** For {@link Prefetcher}: reads the rows of the keys, and returns a meaningless sum. */
     long loadLots(long[] keys, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += unreservedLots.get(keys[index]);
-        }
-        return sum;
+        return table.loadRows(keys, count);
     }
 
     void reserveLots(Order closingOrder, int lots) {
-        addUnreservedLots(closingOrder, -lots);
+        table.addLots(toKey(closingOrder), 0, -lots);
     }
 
     void releaseLots(Order closingOrder, int lots) {
-        addUnreservedLots(closingOrder, lots);
+        table.addLots(toKey(closingOrder), 0, lots);
     }
 
     void applyFill(Order order, int lots) {
-        held.addLots(order.account, order.contract, order.isLongSide(), order.isOpening ? lots : -lots);
         if (order.isOpening) {
-            addUnreservedLots(order, lots);
+            table.addLots(toKey(order), lots, lots);
+        } else {
+            table.addLots(toKey(order), -lots, 0);
         }
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        held.writeTo(output);
+        copyHeldLots().writeTo(output);
     }
 
     /** The accounts and the orders must be restored first, because the reservations follow from them. */
-    void readSnapshot(DataInput input, AccountTable accounts, OrderTable orders) throws IOException {
-        held = PositionStore.readFrom(input);
-        unreserveAll(accounts);
+    void readSnapshot(DataInput input, OrderTable orders) throws IOException {
+        table = createTable(accounts, PositionStore.readFrom(input));
         for (Order order : orders.listOrders()) {
             if (!order.isOpening) {
                 reserveLots(order, order.heldLots);
@@ -69,26 +67,37 @@ final class Positions {
         }
     }
 
-    static long toKey(int account, int contract, boolean isLong) {
-        return (long) account << Integer.SIZE | (long) contract << 1 | (isLong ? 1 : 0);
-    }
-
-    private void unreserveAll(AccountTable accounts) {
-        unreservedLots.clear();
+    private static PositionTable createTable(AccountTable accounts, PositionStore held) {
+        int entryCount = accounts.getAccounts().stream()
+                .mapToInt(account -> held.getEntryCount(account.index))
+                .sum();
+        PositionTable table = new PositionTable(
+                accounts,
+                entryCount + SPARE_ROWS_PER_ACCOUNT * accounts.getAccounts().size());
         for (AccountState account : accounts.getAccounts()) {
             int index = account.index;
             for (int entry = 0; entry < held.getEntryCount(index); entry++) {
                 int contract = held.getEntryContract(index, entry);
-                unreservedLots.addAndGet(
-                        toKey(index, contract, /* isLong= */ true), held.getEntryLongLots(index, entry));
-                unreservedLots.addAndGet(
-                        toKey(index, contract, /* isLong= */ false), held.getEntryShortLots(index, entry));
+                addUnreservedPosition(
+                        table,
+                        PositionTable.toKey(index, contract, /* isLong= */ true),
+                        held.getEntryLongLots(index, entry));
+                addUnreservedPosition(
+                        table,
+                        PositionTable.toKey(index, contract, /* isLong= */ false),
+                        held.getEntryShortLots(index, entry));
             }
+        }
+        return table;
+    }
+
+    private static void addUnreservedPosition(PositionTable table, long key, long lots) {
+        if (lots > 0) {
+            table.addLots(key, lots, lots);
         }
     }
 
-    private void addUnreservedLots(Order order, int lots) {
-        long total = unreservedLots.addAndGet(toKey(order.account, order.contract, order.isLongSide()), lots);
-        Invariant.check(total >= 0, "closing orders reserve at most the position", order.account, order.contract);
+    private static long toKey(Order order) {
+        return PositionTable.toKey(order.account, order.contract, order.isLongSide());
     }
 }

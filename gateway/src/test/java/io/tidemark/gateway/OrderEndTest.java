@@ -39,7 +39,7 @@ class OrderEndTest extends GatewayFixture {
 
         expectEvents("filled 1 x2 20.00", "filled 1 x3 33.00");
         assertThat(view.getLiveOrderCount()).isZero();
-        assertThat(view.getPositions().getLots(ACCOUNT, MINI, true)).isEqualTo(5);
+        assertThat(view.copyPositions().getLots(ACCOUNT, MINI, true)).isEqualTo(5);
     }
 
     @Test
@@ -159,7 +159,7 @@ class OrderEndTest extends GatewayFixture {
         fillOrder(2, 3, 100);
 
         expectEvents("filled 1 x3 30.00", "filled 2 x3 30.00");
-        assertThat(view.getPositions().getLots(HOLDING_ACCOUNT, MINI, true)).isEqualTo(13);
-        assertThat(view.getPositions().getLots(HOLDING_ACCOUNT, MINI, false)).isEqualTo(13);
+        assertThat(view.copyPositions().getLots(HOLDING_ACCOUNT, MINI, true)).isEqualTo(13);
+        assertThat(view.copyPositions().getLots(HOLDING_ACCOUNT, MINI, false)).isEqualTo(13);
     }
 }

@@ -8,6 +8,7 @@ import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
 import io.tidemark.gateway.LiveOrder;
 import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
@@ -120,7 +121,7 @@ final class GatewayChecker extends GroupChecker {
     @Override
     void restoreModel() {
         ReferenceData referenceData = gateway.getReferenceData();
-        positions = new ExpectedPositions(gateway.getView().getPositions(), referenceData.getAccountCount());
+        positions = new ExpectedPositions(gateway.getView().copyPositions(), referenceData.getAccountCount());
         listAccounts()
                 .forEach(account -> streams.put(
                         account,
@@ -152,9 +153,10 @@ final class GatewayChecker extends GroupChecker {
 
     @Override
     void checkState() {
+        PositionStore actualPositions = gateway.getView().copyPositions();
         listAccounts()
-                .forEach(account -> positions.checkAccount(
-                        gateway.getReferenceData(), account, gateway.getView().getPositions(), "gateway"));
+                .forEach(account ->
+                        positions.checkAccount(gateway.getReferenceData(), account, actualPositions, "gateway"));
         if (credit != null && gateway.getView().getParkedRequestCount() == 0) {
             credit.checkConservation(listLiveOrders());
         }

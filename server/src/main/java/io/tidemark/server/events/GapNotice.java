@@ -22,6 +22,7 @@ final class GapNotice {
     /** Returns a {@code ResumeGap} up to the position of {@code gateway}, and the state of each selected account. */
     static EventChunk encodeGap(Gateway gateway, long firstMissedPosition, IntPredicate memberFilter) {
         GatewayReader state = gateway.getView();
+        PositionStore positions = state.copyPositions();
         List<byte[]> frames = new ArrayList<>();
         IntStream.range(0, gateway.getReferenceData().getMemberCount())
                 .filter(memberFilter)
@@ -29,7 +30,7 @@ final class GapNotice {
                     Map<Integer, List<LiveOrder>> orders =
                             state.listLiveOrders(member).stream().collect(groupingBy(LiveOrder::account));
                     for (int account : state.listAccounts(member)) {
-                        frames.add(encodeAccount(state, account, orders.getOrDefault(account, List.of())));
+                        frames.add(encodeAccount(state, positions, account, orders.getOrDefault(account, List.of())));
                     }
                 });
         frames.add(
@@ -42,11 +43,12 @@ final class GapNotice {
         return new EventChunk(frames, gateway.getEventPosition());
     }
 
-    private static byte[] encodeAccount(GatewayReader state, int account, List<LiveOrder> orders) {
+    private static byte[] encodeAccount(
+            GatewayReader state, PositionStore positions, int account, List<LiveOrder> orders) {
         return Messages.encode(new AccountSnapshotEncoder(), snapshot -> {
             snapshot.account(account).lastSequence(state.getLastSequence(account));
             writeOrders(snapshot, orders);
-            writePositions(snapshot, state.getPositions(), account);
+            writePositions(snapshot, positions, account);
         });
     }
 

@@ -98,7 +98,7 @@ final class RecoveryCheck {
         for (int account = 0; account < data.getAccountCount(); account++) {
             PositionStore atGateway = exchange.getGateway(data.getAccountGateway(account))
                     .getView()
-                    .getPositions();
+                    .copyPositions();
             Ledger ledger = exchange.getLedger(exchange.getLayout().getOwnerShard(data.getAccountMember(account)));
             for (int contract = 0; contract < data.getContractCount(); contract++) {
                 for (boolean isLong : new boolean[] {true, false}) {
