@@ -38,6 +38,7 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.entry.InputCursor;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -134,6 +135,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
 
     @Override
     public void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
+        prefetcher.beforeInput();
         switch (Messages.getTemplateId(buffer, offset)) {
             case PlaceOrderDecoder.TEMPLATE_ID ->
                 onPlace(sourceGroup, Messages.wrapDecoder(placeDecoder, buffer, offset));
@@ -148,13 +150,8 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     }
 
     @Override
-    public void previewMessage(int sourceGroup, DirectBuffer buffer, int offset) {
-        prefetcher.addMessage(sourceGroup, buffer, offset);
-    }
-
-    @Override
-    public void prefetchState() {
-        prefetcher.loadWindow();
+    public void previewInput(InputCursor input) {
+        prefetcher.setInput(input);
     }
 
     @Override

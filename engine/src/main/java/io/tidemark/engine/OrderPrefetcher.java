@@ -7,6 +7,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
+import io.tidemark.replication.entry.InputCursor;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * its cache misses overlap. It changes no state. {@code journal/hot-groups.md} has the gain.
  */
 final class OrderPrefetcher {
-    static final int WINDOW_LENGTH = 256;
+    static final int WINDOW_LENGTH = 128;
 
     private final OrderTable orders;
     private final BookPrefetcher bookPrefetcher;
@@ -32,6 +33,11 @@ final class OrderPrefetcher {
     private final Order[] foundOrders = new Order[WINDOW_LENGTH];
     private int foundCount;
 
+    private InputCursor input = new InputCursor();
+
+    /** The number of inputs of the last window that are not applied yet. */
+    private int prefetchedCount;
+
     /** The compiler would remove a load whose value is not stored. */
     @SuppressWarnings("UnusedVariable")
     private long loadedValues;
@@ -41,7 +47,27 @@ final class OrderPrefetcher {
         this.orders = orders;
     }
 
-    void addMessage(int sourceGroup, DirectBuffer buffer, int offset) {
+    void setInput(InputCursor input) {
+        this.input = input;
+        prefetchedCount = 0;
+    }
+
+    /** Must be called before each message is applied. */
+    void beforeInput() {
+        if (--prefetchedCount < 0) {
+            prefetchedCount = WINDOW_LENGTH - 1;
+            fillWindow();
+            loadWindow();
+        }
+    }
+
+    private void fillWindow() {
+        for (int count = 0; count < WINDOW_LENGTH && input.moveToNext(); count++) {
+            addMessage(input.getSourceGroup(), input.getBuffer(), input.getOffset());
+        }
+    }
+
+    private void addMessage(int sourceGroup, DirectBuffer buffer, int offset) {
         switch (Messages.getTemplateId(buffer, offset)) {
             case PlaceOrderDecoder.TEMPLATE_ID -> addNewOrder(sourceGroup, wrapDecoder(place, buffer, offset));
             case RemoveOrderDecoder.TEMPLATE_ID ->
@@ -52,7 +78,7 @@ final class OrderPrefetcher {
         }
     }
 
-    void loadWindow() {
+    private void loadWindow() {
         loadedValues += orders.loadBuckets(gateways, keys, searchCount)
                 + orders.loadUnusedOrders(bookPrefetcher.getOrderCount());
         for (int index = 0; index < searchCount; index++) {
@@ -74,9 +100,6 @@ final class OrderPrefetcher {
     private void addSearch(int gateway, long key) {
         gateways[searchCount] = gateway;
         keys[searchCount++] = key;
-        if (searchCount == WINDOW_LENGTH) {
-            loadWindow();
-        }
     }
 
     private long loadCandidates() {

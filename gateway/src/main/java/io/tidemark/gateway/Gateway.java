@@ -44,6 +44,7 @@ import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.entry.InputCursor;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -124,8 +125,8 @@ public final class Gateway implements StateMachine {
         massCancels = new MassCancels(accounts, contracts, orders, cancellations);
         cancelOnDisconnect = new CancelOnDisconnect(orders, cancellations);
         prefetcher = new Prefetcher(accounts, contracts, positions, orders);
-        dispatcher =
-                new RequestDispatcher(deduplicator, accounts, parkedRequests, cancellations, massCancels, listener);
+        dispatcher = new RequestDispatcher(
+                deduplicator, prefetcher, accounts, parkedRequests, cancellations, massCancels, listener);
         reader = new GatewayReader(
                 settings, accounts, contracts, positions, orders, holder, credit, parkedRequests, counters);
     }
@@ -209,6 +210,7 @@ public final class Gateway implements StateMachine {
 
     @Override
     public void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
+        prefetcher.beforeInput();
         switch (Messages.getTemplateId(buffer, offset)) {
             case OrderRemovedDecoder.TEMPLATE_ID -> lifecycle.onRemoved(wrapDecoder(removed, buffer, offset));
             case OrderAmendedDecoder.TEMPLATE_ID -> lifecycle.onAmended(wrapDecoder(amended, buffer, offset));
@@ -221,18 +223,8 @@ public final class Gateway implements StateMachine {
     }
 
     @Override
-    public void previewCommand(DirectBuffer buffer, int offset, int length) {
-        prefetcher.addCommand(buffer, offset, length);
-    }
-
-    @Override
-    public void previewMessage(int sourceGroup, DirectBuffer buffer, int offset) {
-        prefetcher.addMessage(buffer, offset);
-    }
-
-    @Override
-    public void prefetchState() {
-        prefetcher.loadWindow();
+    public void previewInput(InputCursor input) {
+        prefetcher.setInput(input);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.ReplaceOrderDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.replication.entry.InputCursor;
 import org.agrona.DirectBuffer;
 
 /**
@@ -21,7 +22,7 @@ import org.agrona.DirectBuffer;
  * {@code journal/gateway-speed.md} has the gain.
  */
 final class Prefetcher {
-    static final int WINDOW_LENGTH = 256;
+    static final int WINDOW_LENGTH = 128;
 
     private final OrderTable orders;
     private final OrderPrefetcher orderPrefetcher;
@@ -36,7 +37,15 @@ final class Prefetcher {
     private final int[] reportedSlots = new int[WINDOW_LENGTH];
     private final boolean[] isFillByReport = new boolean[WINDOW_LENGTH];
     private int reportCount;
-    private int inputCount;
+
+    private InputCursor input = new InputCursor();
+
+    /** The number of inputs of the last window that are not applied yet. */
+    private int prefetchedCount;
+
+    // The rest of the batch at the cursor.
+    private int requestOffset;
+    private int batchEndOffset;
 
     /** Java has no prefetch instruction, and the compiler would remove a load whose value is not stored. */
     @SuppressWarnings("UnusedVariable")
@@ -48,16 +57,42 @@ final class Prefetcher {
         accountPrefetcher = new AccountPrefetcher(accounts, contracts, positions);
     }
 
-    void addCommand(DirectBuffer buffer, int offset, int length) {
-        if (Messages.getTemplateId(buffer, offset) == RequestBatchDecoder.TEMPLATE_ID) {
-            int requestOffset = offset + Messages.getFixedLength(buffer, offset);
-            for (; requestOffset < offset + length; requestOffset += Messages.getFixedLength(buffer, requestOffset)) {
+    void setInput(InputCursor input) {
+        this.input = input;
+        prefetchedCount = 0;
+        requestOffset = batchEndOffset;
+    }
+
+    /** Must be called before each message and each request of a batch is applied. */
+    void beforeInput() {
+        if (--prefetchedCount < 0) {
+            prefetchedCount = WINDOW_LENGTH - 1;
+            fillWindow();
+            loadWindow();
+        }
+    }
+
+    private void fillWindow() {
+        DirectBuffer buffer = input.getBuffer();
+        int inputCount = 0;
+        while (inputCount < WINDOW_LENGTH) {
+            if (requestOffset < batchEndOffset) {
                 addRequest(buffer, requestOffset);
+                requestOffset += Messages.getFixedLength(buffer, requestOffset);
+                inputCount++;
+            } else if (!input.moveToNext()) {
+                return;
+            } else if (!input.isCommand()) {
+                addMessage(buffer, input.getOffset());
+                inputCount++;
+            } else if (Messages.getTemplateId(buffer, input.getOffset()) == RequestBatchDecoder.TEMPLATE_ID) {
+                requestOffset = input.getOffset() + Messages.getFixedLength(buffer, input.getOffset());
+                batchEndOffset = input.getEndOffset();
             }
         }
     }
 
-    void addMessage(DirectBuffer buffer, int offset) {
+    private void addMessage(DirectBuffer buffer, int offset) {
         switch (Messages.getTemplateId(buffer, offset)) {
             case OrderRemovedDecoder.TEMPLATE_ID ->
                 addReport(wrapDecoder(removed, buffer, offset).orderKey(), /* isFill= */ false);
@@ -69,7 +104,7 @@ final class Prefetcher {
         }
     }
 
-    void loadWindow() {
+    private void loadWindow() {
         loadedValues += orders.loadOrders(reportedSlots, reportCount);
         for (int index = 0; index < reportCount; index++) {
             Order order = orders.getBySlot(reportedSlots[index]);
@@ -81,7 +116,6 @@ final class Prefetcher {
         }
         loadedValues += orderPrefetcher.loadWindow() + accountPrefetcher.loadWindow();
         reportCount = 0;
-        inputCount = 0;
     }
 
     private void addRequest(DirectBuffer buffer, int offset) {
@@ -93,7 +127,6 @@ final class Prefetcher {
                 addLiveOrder(wrapDecoder(replace, buffer, offset).account(), replace.orderId());
             default -> {}
         }
-        countInput();
     }
 
     private void addNewOrder(NewOrderDecoder order) {
@@ -115,12 +148,5 @@ final class Prefetcher {
     private void addReport(long orderKey, boolean isFill) {
         reportedSlots[reportCount] = OrderTable.toSlot(orderKey);
         isFillByReport[reportCount++] = isFill;
-        countInput();
-    }
-
-    private void countInput() {
-        if (++inputCount == WINDOW_LENGTH) {
-            loadWindow();
-        }
     }
 }

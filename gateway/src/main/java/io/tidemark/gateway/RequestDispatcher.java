@@ -21,6 +21,7 @@ final class RequestDispatcher {
     private final MassCancels massCancels;
     private final GatewayListener listener;
     private final RequestDeduplicator deduplicator;
+    private final Prefetcher prefetcher;
     private final RequestDeduplicator.RequestHandler batchHandler = this::dispatchFromBatch;
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
@@ -35,12 +36,14 @@ final class RequestDispatcher {
 
     RequestDispatcher(
             RequestDeduplicator deduplicator,
+            Prefetcher prefetcher,
             AccountTable accounts,
             ParkedRequests parkedRequests,
             Cancellations cancellations,
             MassCancels massCancels,
             GatewayListener listener) {
         this.deduplicator = deduplicator;
+        this.prefetcher = prefetcher;
         this.accounts = accounts;
         this.parkedRequests = parkedRequests;
         this.cancellations = cancellations;
@@ -83,6 +86,7 @@ final class RequestDispatcher {
     }
 
     private void dispatchFromBatch(long requestId, DirectBuffer buffer, int offset) {
+        prefetcher.beforeInput();
         dispatchRequest(batchClientId, requestId, buffer, offset);
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.replication;
 
+import io.tidemark.replication.entry.InputCursor;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -31,17 +32,12 @@ public interface StateMachine {
     /** Applies the next message of the exactly-once FIFO channel from {@code sourceGroup}. */
     void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length);
 
-    /** Shows a command of the current entry before it is applied, for {@link #prefetchState}. */
-    default void previewCommand(DirectBuffer buffer, int offset, int length) {}
-
-    /** Shows a message of the current entry before it is applied, for {@link #prefetchState}. */
-    default void previewMessage(int sourceGroup, DirectBuffer buffer, int offset) {}
-
     /**
-     * Loads what the previewed input will need into the processor's cache. Neither this method nor a preview may change
-     * any state, and a caller may omit all three.
+     * Shows the commands and messages that will be applied next, so that what they need can be loaded into the
+     * processor's cache. The cursor stays valid while they are applied. No state may depend on this call, which a caller
+     * may omit.
      */
-    default void prefetchState() {}
+    default void previewInput(InputCursor input) {}
 
     /** Ends the entry: the point at which to run expired timers and send batched output. */
     void endEntry();

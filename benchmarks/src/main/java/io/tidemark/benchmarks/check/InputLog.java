@@ -3,6 +3,7 @@ package io.tidemark.benchmarks.check;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.MessageFrames;
+import io.tidemark.replication.entry.InputCursor;
 import io.tidemark.replication.entry.ReplicatedState;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ final class InputLog {
 
     private final HeapBuffer records;
     private final HeapBuffer currentBatch = new HeapBuffer(new byte[0]);
+    private final InputCursor preview = new InputCursor();
     private int length;
     private int lastRecordOffset;
     private long newOrderTimeNs;
@@ -89,15 +91,13 @@ final class InputLog {
             case NEW_ORDERS, CANCELS_AND_REPLACES -> {
                 copyBatch(offset, inputLength);
                 long startNs = System.nanoTime();
-                machine.previewCommand(currentBatch, 0, inputLength);
-                machine.prefetchState();
+                machine.previewInput(preview.wrapPayload(InputCursor.NO_GROUP, currentBatch, 0, inputLength));
                 machine.onCommand(currentBatch, 0, inputLength);
                 newOrderTimeNs += source == NEW_ORDERS ? System.nanoTime() - startNs : 0;
             }
             default -> {
                 copyBatch(offset, inputLength);
-                ReplicatedState.previewMessages(machine, source, currentBatch, 0, inputLength);
-                machine.prefetchState();
+                machine.previewInput(preview.wrapPayload(source, currentBatch, 0, inputLength));
                 ReplicatedState.deliverMessages(machine, source, currentBatch, 0, inputLength);
             }
         }

@@ -18,9 +18,7 @@ import org.agrona.DirectBuffer;
 public final class ReplicatedState<S extends StateMachine> {
     private static final int SNAPSHOT_VERSION = 1;
 
-    /** The state that this much input touches fits in a core's own cache. */
-    private static final int PREFETCH_DISTANCE_BYTES = 16 << 10;
-
+    private final InputCursor preview = new InputCursor();
     private final ChannelState channels;
     private final S stateMachine;
     private long logTimeNs;
@@ -61,11 +59,8 @@ public final class ReplicatedState<S extends StateMachine> {
             stateMachine.onLeaderChange();
         }
         int recordOffset = offset + EntryFormat.HEADER_LENGTH;
-        int prefetchedOffset = recordOffset;
+        stateMachine.previewInput(preview.wrapRecords(buffer, recordOffset, offset + length));
         while (recordOffset < offset + length) {
-            if (recordOffset == prefetchedOffset) {
-                prefetchedOffset = prefetchRecords(buffer, recordOffset, offset + length);
-            }
             int recordLength = EntryFormat.getRecordLength(buffer, recordOffset);
             applyRecord(buffer, recordOffset, recordLength);
             recordOffset += recordLength;
@@ -90,26 +85,6 @@ public final class ReplicatedState<S extends StateMachine> {
         stateMachine.readSnapshot(input);
     }
 
-    /** Prefetches for at least one record, and returns the offset of the first record left out. */
-    private int prefetchRecords(DirectBuffer buffer, int startOffset, int endOffset) {
-        int offset = startOffset;
-        while (offset < endOffset && offset - startOffset < PREFETCH_DISTANCE_BYTES) {
-            int length = EntryFormat.getRecordLength(buffer, offset);
-            byte type = buffer.getByte(offset);
-            if (type == EntryFormat.COMMAND) {
-                int headerLength = EntryFormat.COMMAND_HEADER_LENGTH;
-                stateMachine.previewCommand(buffer, offset + headerLength, length - headerLength);
-            } else if (type == EntryFormat.MESSAGES) {
-                int group = EntryFormat.getUnsignedShort(buffer, offset + EntryFormat.GROUP_OFFSET);
-                previewMessages(
-                        stateMachine, group, buffer, offset + EntryFormat.CHANNEL_HEADER_LENGTH, offset + length);
-            }
-            offset += length;
-        }
-        stateMachine.prefetchState();
-        return offset;
-    }
-
     private void applyRecord(DirectBuffer buffer, int offset, int length) {
         byte type = buffer.getByte(offset);
         if (type == EntryFormat.COMMAND) {
@@ -131,16 +106,6 @@ public final class ReplicatedState<S extends StateMachine> {
         Invariant.check(position == expectedPosition, "channel has no gap or duplicate", position, expectedPosition);
         channels.advanceReceivedPosition(sourceGroup, endOffset - startOffset);
         deliverMessages(stateMachine, sourceGroup, buffer, startOffset, endOffset);
-    }
-
-    /** Shows the {@link MessageFrames} between the two offsets to {@code stateMachine}. */
-    public static void previewMessages(
-            StateMachine stateMachine, int sourceGroup, DirectBuffer buffer, int startOffset, int endOffset) {
-        int frameOffset = startOffset;
-        while (frameOffset < endOffset) {
-            stateMachine.previewMessage(sourceGroup, buffer, frameOffset + MessageFrames.HEADER_LENGTH);
-            frameOffset += MessageFrames.HEADER_LENGTH + MessageFrames.getMessageLength(buffer, frameOffset);
-        }
     }
 
     /** Passes the {@link MessageFrames} between the two offsets to {@code stateMachine}. */
