@@ -12,7 +12,6 @@ import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GroupView;
