@@ -33,6 +33,8 @@ final class NodeJavaOptions {
                 // The state is read at random, so most cache misses would also be TLB misses.
                 "-XX:+UseTransparentHugePages",
                 "-XX:CICompilerCount=2",
+// Code that runs once for each log entry would otherwise be compiled after the warm-up.
+"-XX:CompileThresholdScaling=0.3",
                 // A branch that the warm-up did not take would otherwise discard its compiled method at the open.
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:PerBytecodeTrapLimit=0",

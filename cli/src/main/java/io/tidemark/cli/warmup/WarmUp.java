@@ -1,5 +1,6 @@
 package io.tidemark.cli.warmup;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -45,7 +46,8 @@ public final class WarmUp {
 
     private static final Duration TIMEOUT = HOST_BUDGET.plusSeconds(5);
     private static final long CPU_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
+    private static final Duration YIELD_INTERVAL = Duration.ofMillis(40);
+private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
     private static final int CONNECT_TIMEOUT_MS = 200;
     private static final int ACCOUNTS_PER_CPU_SECOND = 200;
     private static final int ORDERS_PER_CPU_SECOND = 10_000;
@@ -161,7 +163,7 @@ public final class WarmUp {
         System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
         try (var nodes = new ScratchCluster()) {
             ClusterDirectory cluster = nodes.startNodes(directory, workload.exchange(), usesTls);
-            player.playTape(cluster, workload.tape(), new WarmUp(cpuBudget)::isBudgetSpent);
+            player.playTape(cluster, workload.tape(), new WarmUp(cpuBudget)::yieldUnlessBudgetSpent);
         } finally {
             System.setErr(logStream);
             IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
@@ -182,13 +184,23 @@ public final class WarmUp {
         }
     }
 
-    private boolean isBudgetSpent() {
-        long nowNs = System.nanoTime();
-        if (nowNs - nextCheckNs < 0) {
+    /** Suspends the trading while the compiler is busy, which would otherwise share its core with a dozen threads. */
+    private boolean yieldUnlessBudgetSpent() {
+        if (System.nanoTime() - nextCheckNs < 0) {
             return false;
         }
-        nextCheckNs = nowNs + CPU_CHECK_INTERVAL_NS;
-        return nowNs - startNs > TIMEOUT.toNanos() || readCpuTime().compareTo(endCpuTime) > 0;
+        Duration cpuTime = readCpuTime();
+        while (System.nanoTime() - startNs < TIMEOUT.toNanos() && cpuTime.compareTo(endCpuTime) < 0) {
+            
+            Duration busyCpuTime = cpuTime.plus(YIELD_INTERVAL.dividedBy(2));
+            LockSupport.parkNanos(YIELD_INTERVAL.toNanos());
+            cpuTime = readCpuTime();
+            if (cpuTime.compareTo(busyCpuTime) < 0) {
+                nextCheckNs = System.nanoTime() + CPU_CHECK_INTERVAL_NS;
+                return false;
+            }
+        }
+        return true;
     }
 
     private static Duration readCpuTime() {
