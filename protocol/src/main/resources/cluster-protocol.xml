@@ -76,23 +76,29 @@
     <field name="effect" id="10" type="Effect"/>
   </sbe:message>
 
-  <!-- Holder to shard. It replaces the holder's previous request. Unless a smaller claim starts to wait,
-       one is in flight for each resource, until an Allocation with answersRequest or a Denial. -->
+  <!-- Holder to shard. It replaces the holder's previous request. Unless a smaller claim starts to wait or the
+       demand quadruples, one is in flight for each resource, until an Allocation with its number or a Denial. -->
   <sbe:message name="CreditRequest" id="120">
     <field name="resource" id="1" type="int64"/>
-    <field name="requiredAmount" id="2" type="int64" description="The sum of the waiting claims; 0 for an early refill"/>
-    <field name="smallestClaim" id="3" type="int64" description="For an early refill, the latest claim"/>
-    <field name="desiredIdle" id="4" type="int64" description="The idle amount that recent demand calls for"/>
-    <field name="idleAmount" id="5" type="int64"/>
-    <field name="epoch" id="6" type="int32"/>
+    <field name="requestNumber" id="2" type="int64" description="Counts the requests of the slice, from 1"/>
+    <field name="grantedTotal" id="3" type="int64" description="The sum of the grants that the amounts below include"/>
+    <field name="idleAmount" id="4" type="int64"/>
+    <field name="smallestClaim" id="5" type="int64" description="The smallest parked claim, or 0"/>
+    <field name="requiredAmount" id="6" type="int64" description="The sum of the parked and queued claims"/>
+    <field name="expectedDemand" id="7" type="int64" description="The forecast until the next refill"/>
+    <field name="peakClaim" id="8" type="int64" description="The largest recent claim"/>
+    <field name="claimAgeNs" id="9" type="int64" description="How long the oldest parked claim has waited"/>
+    <field name="refillTimeNs" id="10" type="int64" description="The mean round trip from the holder to the ledger"/>
+    <field name="epoch" id="11" type="int32"/>
   </sbe:message>
 
   <!-- Holder to shard. -->
   <sbe:message name="CreditReturn" id="121">
     <field name="resource" id="1" type="int64"/>
     <field name="amount" id="2" type="int64"/>
-    <field name="epoch" id="3" type="int32"/>
-    <field name="allocationNumber" id="4" type="int32" description="The count of Allocations applied to the slice"/>
+    <field name="allowance" id="3" type="int64" description="The allowance in force, which a trim may have lowered"/>
+    <field name="epoch" id="4" type="int32"/>
+    <field name="allocationNumber" id="5" type="int32" description="The count of Allocations applied to the slice"/>
   </sbe:message>
 
   <!-- Shard to holder: a grant, a recall or both. It revokes any Denial. -->
@@ -100,11 +106,13 @@
     <field name="resource" id="1" type="int64"/>
     <field name="amount" id="2" type="int64"/>
     <field name="allowance" id="3" type="int64" description="The most that the holder may keep idle"/>
-    <field name="availableElsewhere" id="7" type="int64" description="An upper bound on the credit in the pool and at holders without a recent grant, or 2^63 - 1"/>
+    <field name="trimTarget" id="4" type="int64" description="Unless 0, the holder lowers its allowance to this, as far as its demand permits"/>
+    <field name="requestNumber" id="5" type="int64" description="The request that this answers, or 0"/>
+    <field name="requestAgeNs" id="6" type="int64" description="How long that request waited at the shard"/>
+    <field name="availableElsewhere" id="7" type="int64" description="In an answer, an upper bound on the credit in the pool and at other holders that their waiting claims do not need"/>
     <field name="returnedTotal" id="8" type="int64" description="The sum of the returns of this holder that the bound includes"/>
-    <field name="epoch" id="4" type="int32"/>
-    <field name="answersRequest" id="5" type="Flag"/>
-    <field name="requiresReturn" id="6" type="Flag" description="The holder answers with a CreditReturn, even of 0"/>
+    <field name="epoch" id="9" type="int32"/>
+    <field name="requiresReturn" id="10" type="Flag" description="The holder answers with a CreditReturn, even of 0"/>
   </sbe:message>
 
   <!-- Shard to holder: less than threshold is available in the whole exchange, until the next Allocation. -->

@@ -51,7 +51,6 @@ import org.jspecify.annotations.Nullable;
 public final class Engine implements StateMachine, GroupView.EngineView {
     private static final int SNAPSHOT_VERSION = 1;
 
-    private final long parkTimeoutNs;
     private final GroupLayout layout;
     private final ExchangeSettings settings;
     private final MessageWriter writer;
@@ -80,7 +79,6 @@ public final class Engine implements StateMachine, GroupView.EngineView {
             AllocationPolicy policy,
             Outbox outbox,
             EngineListener listener) {
-        this.parkTimeoutNs = policy.parkTimeoutNs();
         this.layout = layout;
         settings = new ExchangeSettings(exchange.referenceData());
         writer = new MessageWriter(outbox);
@@ -270,7 +268,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         Order order = orders.addOrder(gateway, message.orderKey());
         order.price = message.price();
         order.lotMargin = message.lotMargin();
-        order.deadlineNs = nowNs + parkTimeoutNs;
+        order.deadlineNs = nowNs + holder.getParkTimeoutNs();
         order.claimedTopUp = 0;
         order.epoch = message.epoch();
         order.account = message.account();
@@ -301,7 +299,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     private void onAmend(int gateway, AmendOrderDecoder message) {
         Order order = orders.findOrder(gateway, message.orderKey());
         if (order != null) {
-            matcher.amendOrder(order, message.quantity(), message.price(), message.lotMargin(), nowNs + parkTimeoutNs);
+            matcher.amendOrder(order, message.quantity(), message.price(), message.lotMargin(), nowNs + holder.getParkTimeoutNs());
         }
     }
 

@@ -38,7 +38,9 @@ class EngineTest {
                         .amount(200)
                         .allowance(0)
                         .epoch(0)
-                        .answersRequest(Flag.TRUE)
+                        .trimTarget(0)
+                        .requestNumber(1)
+                        .requestAgeNs(0)
                         .requiresReturn(Flag.FALSE));
         assertThat(fixture.gatewayOutput)
                 .containsExactly(

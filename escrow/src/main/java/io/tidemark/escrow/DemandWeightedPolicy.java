@@ -13,18 +13,16 @@ public record DemandWeightedPolicy(long parkTimeoutNs) implements AllocationPoli
         return free / (2L * holderCount);
     }
 
-    /** A limit needs no reserve for losses. A sole gateway gets all of it, and the few gateways of a group three quarters. */
+    /** A limit needs no reserve for losses. A sole gateway gets all of it, and several share three quarters. */
     @Override
-    public long getLimitShare(long resource, long free, int holderCount) {
-        if (holderCount == 1) {
-            return free;
-        }
-        return getShare(ResourceIds.isGroupLimit(resource) ? free + free / 2 : free, holderCount);
+    public long getLimitShare(long free, int holderCount) {
+        return holderCount == 1 ? free : getShare(free + free / 2, holderCount);
     }
 
     @Override
-    public long getRefillLevel(long free, int holderCount, long desiredIdle) {
-        return Math.max(getShare(free, holderCount), Math.min(desiredIdle, free / 3));
+    public long getRefillLevel(long free, int holderCount, long expectedDemand) {
+        return Math.max(
+                getShare(free, holderCount), Math.min(MarginMath.multiplySaturated(expectedDemand, 4), free / 3));
     }
 
     /** Leaves room for a few orders even at level 0, so that a requote reuses the margin of the cancelled order. */
@@ -33,13 +31,15 @@ public record DemandWeightedPolicy(long parkTimeoutNs) implements AllocationPoli
         return MarginMath.multiplySaturated(Math.max(level, claimSize), 4);
     }
 
+    /** Funds are refilled at half of their level. Limits are far more numerous, and are refilled at a quarter. */
     @Override
-    public long getLowWaterMark(long allowance, long expectedDemand) {
-        return Math.max(allowance / 8, expectedDemand);
+    public long getLowWaterMark(long resource, long allowance, long expectedDemand) {
+        return Math.max(ResourceIds.isFunds(resource) ? allowance / 8 : allowance / 16, expectedDemand);
     }
 
+    /** The pool of a limit starts smaller, so its threshold is lower. */
     @Override
-    public boolean isReserveLow(long free, long allowanceTotal) {
-        return free < allowanceTotal / 8;
+    public boolean isReserveLow(long resource, long free, long allowanceTotal) {
+        return free < allowanceTotal / (ResourceIds.isFunds(resource) ? 8 : 32);
     }
 }

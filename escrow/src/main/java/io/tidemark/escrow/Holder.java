@@ -1,30 +1,21 @@
 package io.tidemark.escrow;
 
 import io.tidemark.escrow.ParkedClaims.Claim;
-import io.tidemark.margin.MarginMath;
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
-import io.tidemark.protocol.wire.CreditRequestEncoder;
-import io.tidemark.protocol.wire.CreditReturnEncoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Flag;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Hashing;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * The basic tier of the escrow: the slices of one gateway or engine. It is part of that group's replicated state, so a
@@ -33,31 +24,18 @@ import org.agrona.collections.Long2ObjectHashMap;
  * <p>Claims and releases only change counters. Requests and returns are sent once per entry, for the net effect.
  */
 public final class Holder {
-    private static final long DEMAND_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(8);
-
-    /** Demand is forecast over the measured refill time plus this many windows. */
-    private static final int SAFETY_WINDOW_COUNT = 4;
-
-    /** A refill is sized as this multiple of the forecast. */
-    private static final int REFILL_DEMAND_FACTOR = 6;
-
     /** Keeps the sum of all queued claims within a {@code long}. */
     private static final long MAX_QUEUED_CLAIM = 1L << 44;
 
     private final int group;
-    private final GroupLayout layout;
     private final OpeningAllocation opening;
     private final AllocationPolicy policy;
     private final ClaimListener listener;
-    private final MessageWriter writer;
-    private final CreditRequestEncoder requestEncoder = new CreditRequestEncoder();
-    private final CreditReturnEncoder returnEncoder = new CreditReturnEncoder();
+    private final LedgerChannels ledger;
     private final AllocationDecoder allocationDecoder = new AllocationDecoder();
     private final DenialDecoder denialDecoder = new DenialDecoder();
 
-    private Long2ObjectHashMap<Slice> slicesByResource = new Long2ObjectHashMap<>();
-    private final ArrayList<Slice> slices = new ArrayList<>();
-    private final Queue<Slice> unusedSlices = new ArrayDeque<>();
+    private final SliceTable slices = new SliceTable();
     private final Queue<Slice> dirtySlices = new ArrayDeque<>();
     private final ParkedClaims parkedClaims = new ParkedClaims();
     private final RefillTime refillTime = new RefillTime();
@@ -65,8 +43,6 @@ public final class Holder {
     private long requestCount;
 
     private long nowNs;
-    private long demandWindow;
-    private int forecastWindowCount;
 
     public Holder(
             int group,
@@ -76,32 +52,25 @@ public final class Holder {
             MessageSink sink,
             ClaimListener listener) {
         this.group = group;
-        this.layout = layout;
         this.opening = opening;
         this.policy = policy;
         this.listener = listener;
-        this.writer = new MessageWriter(sink);
+        this.ledger = new LedgerChannels(layout, policy, parkedClaims, refillTime, sink);
     }
 
     /** Allocates {@code count} slices in advance, so that the first use of that many resources allocates nothing. */
     public void reserveSlices(int count) {
-        Invariant.check(slices.isEmpty(), "slices are reserved before their first use");
-        slicesByResource = new Long2ObjectHashMap<>(2 * count, Hashing.DEFAULT_LOAD_FACTOR);
-        slices.ensureCapacity(count);
-        while (unusedSlices.size() < count) {
-            unusedSlices.add(new Slice());
-        }
+        slices.reserveSlices(count);
     }
 
     public void beginEntry(long nowNs) {
         this.nowNs = nowNs;
-        demandWindow = nowNs / DEMAND_WINDOW_NS;
-        forecastWindowCount = SAFETY_WINDOW_COUNT + (int) (refillTime.getMeanNs() / DEMAND_WINDOW_NS);
+        refillTime.advanceDemandWindow(nowNs);
     }
 
     /** Returns the slice of {@code resource}, deriving its opening amount on first use. */
     public Slice getSlice(long resource) {
-        Slice slice = slicesByResource.get(resource);
+        Slice slice = slices.findSlice(resource);
         return slice != null ? slice : createSlice(resource);
     }
 
@@ -111,8 +80,8 @@ public final class Holder {
         if (amount > slice.idle) {
             return false;
         }
-        slice.takeCredit(amount, demandWindow);
-        if (needsRefill(slice)) {
+        slice.takeCredit(amount, refillTime.getDemandWindow());
+        if (ledger.needsEarlyRefill(slice)) {
             markDirty(slice);
         }
         return true;
@@ -121,8 +90,8 @@ public final class Holder {
     /** Like {@link #tryTake(Slice, long)}, for a request that may have been waiting since {@code arrivalNs}. */
     public boolean tryTake(Slice slice, long amount, long arrivalNs) {
         boolean isTaken = tryTake(slice, amount);
-        if (isTaken && arrivalNs < nowNs && arrivalNs <= slice.shortageTimeNs) {
-            slice.shortageBound = Math.max(0, slice.shortageBound - amount);
+        if (isTaken && arrivalNs < nowNs && slice.shortage != null) {
+            slice.shortage.chargeClaim(amount, arrivalNs);
         }
         return isTaken;
     }
@@ -156,17 +125,20 @@ public final class Holder {
 
     /** Asks for a refill unless the slice covers {@code amount} on top of its recent demand. */
     public void addExpectedDemand(Slice slice, long amount) {
-        slice.addDemand(amount, demandWindow);
-        if (slice.netDemand > slice.idle && slice.denialThreshold == Slice.NO_DENIAL) {
+        slice.addDemand(amount, refillTime.getDemandWindow());
+        if (SaturatingMath.add(slice.netDemand, slice.queuedAmount) > slice.idle
+                && slice.denialThreshold == Slice.NO_DENIAL) {
             slice.refillCeiling = Long.MAX_VALUE;
         }
-        if (needsRefill(slice)) {
+        if (ledger.needsEarlyRefill(slice)) {
             markDirty(slice);
         }
     }
 
     public void endAnnouncement(Slice slice, long amount) {
         slice.queuedAmount -= Math.min(amount, MAX_QUEUED_CLAIM);
+        // The claim counts as demand again when it is taken.
+        slice.subtractDemand(amount);
         Invariant.check(slice.queuedAmount >= 0, "only an announced claim leaves the queue", slice.resource);
     }
 
@@ -180,7 +152,9 @@ public final class Holder {
 
     /** Like {@link #releaseCredit}, for credit that an undecided request had taken. */
     public void unpinCredit(Slice slice, long amount, int creditEpoch) {
-        slice.shortageBound = SaturatingMath.add(slice.shortageBound, amount);
+        if (slice.shortage != null) {
+            slice.shortage.refundClaim(amount);
+        }
         releaseCredit(slice, amount, creditEpoch);
     }
 
@@ -193,7 +167,7 @@ public final class Holder {
         if (creditEpoch != epoch || amount == 0) {
             return;
         }
-        slice.netDemand = Math.max(0, slice.netDemand - amount);
+        slice.subtractDemand(amount);
         if (slice.allowance == 0) {
             // The ledger may be short of a loss or a lower limit, so no later order of this entry may reuse it.
             slice.returning += amount;
@@ -228,8 +202,10 @@ public final class Holder {
         do {
             for (Slice slice = dirtySlices.poll(); slice != null; slice = dirtySlices.poll()) {
                 grantParkedClaims(slice);
-                sendReturn(slice);
-                sendRequest(slice);
+                ledger.sendDueReturn(slice, epoch);
+                if (ledger.sendDueRequest(slice, epoch, nowNs)) {
+                    requestCount++;
+                }
                 slice.isDirty = false;
             }
             parkedClaims.expireClaims(nowNs);
@@ -249,7 +225,7 @@ public final class Holder {
     public void advanceEpoch(int newEpoch) {
         if (newEpoch > epoch) {
             epoch = newEpoch;
-            slices.forEach(Slice::reset);
+            getSlices().forEach(Slice::reset);
             parkedClaims.expireClaims(Long.MAX_VALUE);
             parkedClaims.notifyListener(listener);
         }
@@ -261,13 +237,13 @@ public final class Holder {
 
     /** Returns the idle amount of {@code resource} without changing any state. */
     public long getIdle(long resource) {
-        Slice slice = slicesByResource.get(resource);
+        Slice slice = slices.findSlice(resource);
         return slice != null ? slice.idle : getOpeningAmount(resource);
     }
 
     /** Returns the slices that have been used, in order of first use. */
     public List<Slice> getSlices() {
-        return Collections.unmodifiableList(slices);
+        return slices.getSlices();
     }
 
     /** Returns the number of requests sent to the ledger, counting each resource separately. */
@@ -279,7 +255,7 @@ public final class Holder {
         output.writeInt(epoch);
         output.writeLong(requestCount);
         refillTime.writeSnapshot(output);
-        Snapshots.writeEach(output, slices, slice -> slice.writeSnapshot(output));
+        slices.writeSnapshot(output);
         parkedClaims.writeSnapshot(output);
         Invariant.check(dirtySlices.isEmpty(), "endEntry follows the last claim or release of an entry");
     }
@@ -288,8 +264,7 @@ public final class Holder {
         epoch = input.readInt();
         requestCount = input.readLong();
         refillTime.readSnapshot(input);
-        Invariant.check(slices.isEmpty(), "no slice handle exists before the snapshot is read");
-        Snapshots.readEach(input, () -> addSlice(Slice.readSnapshot(input)));
+        slices.readSnapshot(input);
         parkedClaims.readSnapshot(input, this::getSlice);
     }
 
@@ -302,11 +277,18 @@ public final class Holder {
         slice.denialThreshold = Slice.NO_DENIAL;
         slice.isReturnDue |= allocation.requiresReturn() == Flag.TRUE;
         slice.allowance = allocation.allowance();
+        if (allocation.trimTarget() > 0) {
+            long expectedDemand = slice.getExpectedDemand(refillTime.getDemandWindow());
+            slice.trimAllowance(
+                    allocation.trimTarget(), SaturatingMath.add(parkedClaims.sumWaitingClaims(slice), expectedDemand));
+        }
         slice.enforceAllowance();
         slice.idle = Math.addExact(slice.idle, allocation.amount());
-        if (allocation.answersRequest() == Flag.TRUE) {
+        slice.grantedTotal += allocation.amount();
+        if (slice.requestTimeNs != Slice.NO_REQUEST && allocation.requestNumber() == slice.requestCount) {
             updateShortage(slice, allocation);
-            completeRequest(slice);
+            refillTime.addSample(nowNs - slice.requestTimeNs - allocation.requestAgeNs());
+            slice.requestTimeNs = Slice.NO_REQUEST;
         }
         grantParkedClaims(slice);
         denyParkedClaims(slice);
@@ -314,23 +296,15 @@ public final class Holder {
         markDirty(slice);
     }
 
-    /**
-     * While other orders keep releasing credit, the ledger can deny no single claim, yet the queue grows if it needs more
-     * than they release. So the claims that are waiting now are held to what exists now, until they are all decided.
-     */
-    private void updateShortage(Slice slice, AllocationDecoder allocation) {
-        long localAmount = slice.idle + slice.returning + slice.returnedTotal - allocation.returnedTotal();
-        long bound = SaturatingMath.add(allocation.availableElsewhere(), localAmount);
-        List<Claim> claims = parkedClaims.listClaims(slice);
-        // A request that closely follows the claims may precede the credit of the cancels that were sent before them.
-        boolean isProof =
-                !claims.isEmpty() && slice.requestTimeNs - claims.get(0).arrivalNs >= Rebalancer.BUSY_DURATION_NS;
-        if (!isProof || bound >= SaturatingMath.add(sumClaims(claims), slice.queuedAmount)) {
-            slice.shortageTimeNs = Slice.NO_SHORTAGE;
-        } else if (bound < slice.shortageBound
-                || claims.stream().allMatch(claim -> claim.arrivalNs > slice.shortageTimeNs)) {
-            slice.shortageTimeNs = slice.requestTimeNs;
-            slice.shortageBound = bound;
+    private void updateShortage(Slice slice, AllocationDecoder answer) {
+        long localAmount = slice.idle + slice.returning + slice.returnedTotal - answer.returnedTotal();
+        long budget = SaturatingMath.add(answer.availableElsewhere(), localAmount);
+        long oldestArrivalNs = parkedClaims.getOldestArrivalNs(slice);
+        if (oldestArrivalNs == Long.MAX_VALUE || budget >= parkedClaims.sumWaitingClaims(slice)) {
+            slice.shortage = null;
+        } else {
+            slice.shortage = Objects.requireNonNullElseGet(slice.shortage, Shortage::new);
+            slice.shortage.offerBudget(budget, slice.requestTimeNs, oldestArrivalNs);
         }
     }
 
@@ -343,7 +317,7 @@ public final class Holder {
         slice.denialThreshold = SaturatingMath.add(denial.threshold(), unseenReturns);
         // The answer to an early request would revoke the denial, and the next claim would ask again.
         slice.refillCeiling = 0;
-        completeRequest(slice);
+        slice.requestTimeNs = Slice.NO_REQUEST;
         grantParkedClaims(slice);
         denyParkedClaims(slice);
         markDirty(slice);
@@ -360,89 +334,15 @@ public final class Holder {
 
     private boolean isDenied(Slice slice, long amount, long arrivalNs) {
         return amount >= slice.denialThreshold
-                || (slice.exceedsShortageBound(amount, arrivalNs) && refillTime.isOverdue(nowNs - arrivalNs));
+                || (slice.isBeyondShortageBudget(amount, arrivalNs) && refillTime.isOverdue(nowNs - arrivalNs));
     }
 
     private void grantParkedClaims(Slice slice) {
         List<Claim> claims = parkedClaims.listClaims(slice);
         for (int index = 0; index < claims.size(); index++) {
-            if (tryTake(slice, claims.get(index).amount)) {
+            if (tryTake(slice, claims.get(index).amount, claims.get(index).arrivalNs)) {
                 parkedClaims.resolveClaim(claims.get(index), ClaimResult.GRANTED);
             }
-        }
-    }
-
-    private void sendReturn(Slice slice) {
-        slice.enforceAllowance();
-        if (slice.returning == 0 && !slice.isReturnDue) {
-            return;
-        }
-        writer.begin(returnEncoder)
-                .resource(slice.resource)
-                .amount(slice.returning)
-                .epoch(epoch)
-                .allocationNumber(slice.allocationNumber);
-        writer.send(getShardGroup(slice), returnEncoder);
-        slice.returnedTotal += slice.returning;
-        slice.returning = 0;
-        slice.isReturnDue = false;
-    }
-
-    private void sendRequest(Slice slice) {
-        List<Claim> claims = parkedClaims.listClaims(slice);
-        long requiredAmount = sumClaims(claims);
-        long smallestClaim = Long.MAX_VALUE;
-        for (int index = 0; index < claims.size(); index++) {
-
-            smallestClaim = Math.min(smallestClaim, claims.get(index).amount);
-        }
-        // A smaller claim replaces the request in flight, which may be waiting for an unreachable holder.
-        boolean isDue = slice.requestTimeNs == Slice.NO_REQUEST
-                ? (requiredAmount > 0 && policy.requestsOnMiss()) || needsRefill(slice)
-                : smallestClaim < slice.requestedClaim;
-        if (!isDue) {
-            return;
-        }
-        if (!claims.isEmpty() && refillTime.isOverdue(nowNs - claims.get(0).arrivalNs)) {
-            // Empties the pool if the queue needs that much. The sweep that follows makes the ledger's bound tight.
-            requiredAmount = SaturatingMath.add(requiredAmount, slice.queuedAmount);
-        }
-        long demand = SaturatingMath.add(getExpectedDemand(slice), requiredAmount);
-        writer.begin(requestEncoder)
-                .resource(slice.resource)
-                .requiredAmount(requiredAmount)
-                .smallestClaim(claims.isEmpty() ? slice.peakClaim : smallestClaim)
-                .desiredIdle(MarginMath.multiplySaturated(demand, REFILL_DEMAND_FACTOR))
-                .idleAmount(slice.idle)
-                .epoch(epoch);
-        writer.send(getShardGroup(slice), requestEncoder);
-        slice.requestTimeNs = nowNs;
-        slice.requestedClaim = smallestClaim;
-        slice.requestCount++;
-        requestCount++;
-    }
-
-    private static long sumClaims(List<Claim> claims) {
-        long requiredAmount = 0;
-        for (int index = 0; index < claims.size(); index++) {
-            requiredAmount = SaturatingMath.add(requiredAmount, claims.get(index).amount);
-        }
-        return requiredAmount;
-    }
-
-    private boolean needsRefill(Slice slice) {
-        return slice.idle < slice.refillCeiling
-                && slice.idle < policy.getLowWaterMark(slice.allowance, getExpectedDemand(slice));
-    }
-
-    private long getExpectedDemand(Slice slice) {
-        return slice.getExpectedDemand(demandWindow, forecastWindowCount);
-    }
-
-    private void completeRequest(Slice slice) {
-        if (slice.requestTimeNs != Slice.NO_REQUEST) {
-            refillTime.addSample(nowNs - slice.requestTimeNs);
-            slice.requestTimeNs = Slice.NO_REQUEST;
         }
     }
 
@@ -454,25 +354,14 @@ public final class Holder {
     }
 
     private Slice createSlice(long resource) {
-        Slice slice = unusedSlices.isEmpty() ? new Slice() : unusedSlices.remove();
-        slice.resource = resource;
+        Slice slice = slices.createSlice(resource);
         slice.idle = getOpeningAmount(resource);
         slice.allowance = policy.getAllowance(slice.idle, 0);
         slice.refillCeiling = slice.idle - slice.idle / 8;
-        addSlice(slice);
         return slice;
-    }
-
-    private void addSlice(Slice slice) {
-        slicesByResource.put(slice.resource, slice);
-        slices.add(slice);
     }
 
     private long getOpeningAmount(long resource) {
         return epoch == 0 ? opening.getSlice(resource, group) : 0;
-    }
-
-    private int getShardGroup(Slice slice) {
-        return layout.getShardGroup(layout.getOwnerShard(ResourceIds.getOwner(slice.resource)));
     }
 }

@@ -13,8 +13,10 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -35,6 +37,11 @@ public final class Lender {
     private final Long2ObjectHashMap<Pool> poolsByResource = new Long2ObjectHashMap<>();
     private final List<Pool> pools = new ArrayList<>();
     private final Queue<Pool> dirtyPools = new ArrayDeque<>();
+
+    /** The pools whose sweep was deferred, and the earliest time at which one is due. */
+    private final Set<Pool> deferredPools = new LinkedHashSet<>();
+
+    private long deferredDeadlineNs = Long.MAX_VALUE;
 
     // Indexed by holder.
     private final int[] firstUnfencedEpoch;
@@ -79,15 +86,24 @@ public final class Lender {
 
     /** Sends the grants, recalls and denials of the pools that have changed. */
     public void endEntry() {
+        if (nowNs >= deferredDeadlineNs) {
+            deferredPools.forEach(this::markDirty);
+            deferredPools.clear();
+            deferredDeadlineNs = Long.MAX_VALUE;
+        }
         for (Pool pool = dirtyPools.poll(); pool != null; pool = dirtyPools.poll()) {
             pool.isDirty = false;
-            rebalancer.rebalancePool(pool);
+            long deadlineNs = rebalancer.rebalancePool(pool);
+            if (deadlineNs != Long.MAX_VALUE) {
+                deferredPools.add(pool);
+                deferredDeadlineNs = Math.min(deferredDeadlineNs, deadlineNs);
+            }
         }
     }
 
-    /** Requests another entry if a pool changed after {@link #endEntry}. */
+    /** Requests an entry for a deferred sweep, or at once if a pool changed after {@link #endEntry}. */
     public long getNextDeadlineNs() {
-        return dirtyPools.isEmpty() ? Long.MAX_VALUE : 0;
+        return dirtyPools.isEmpty() ? deferredDeadlineNs : 0;
     }
 
     /** Returns the pool of {@code resource}, deriving its opening loans on first use. */
@@ -197,6 +213,8 @@ public final class Lender {
         }
         Snapshots.writeEach(output, pools, pool -> pool.writeSnapshot(output));
         Snapshots.writeEach(output, dirtyPools, pool -> output.writeLong(pool.resource));
+        Snapshots.writeEach(output, deferredPools, pool -> output.writeLong(pool.resource));
+        output.writeLong(deferredDeadlineNs);
     }
 
     /** Replaces all pools, so handles obtained before this call are no longer valid. */
@@ -204,6 +222,7 @@ public final class Lender {
         pools.clear();
         poolsByResource.clear();
         dirtyPools.clear();
+        deferredPools.clear();
         for (int holder = 0; holder < lastLentEpoch.length; holder++) {
             firstUnfencedEpoch[holder] = input.readInt();
             firstUnreclaimedEpoch[holder] = input.readInt();
@@ -211,6 +230,8 @@ public final class Lender {
         }
         Snapshots.readEach(input, () -> addPool(Pool.readSnapshot(input)));
         Snapshots.readEach(input, () -> markDirty(getPool(input.readLong())));
+        Snapshots.readEach(input, () -> deferredPools.add(getPool(input.readLong())));
+        deferredDeadlineNs = input.readLong();
     }
 
     private void onRequest(int holder, CreditRequestDecoder request) {
@@ -219,14 +240,8 @@ public final class Lender {
         }
         Pool pool = getPool(request.resource());
         Loan loan = getOrAddLoan(pool, holder, request.epoch());
-        pool.requests.removeIf(previous -> previous.loan() == loan);
-        pool.requests.add(new WaitingRequest(
-                loan,
-                request.requiredAmount(),
-                request.smallestClaim(),
-                request.desiredIdle(),
-                request.idleAmount(),
-                nowNs));
+        pool.requests.removeIf(previous -> previous.loan == loan);
+        pool.requests.add(new WaitingRequest(loan, request, nowNs));
         markDirty(pool);
     }
 
@@ -238,13 +253,10 @@ public final class Lender {
         Pool pool = getPool(creditReturn.resource());
         Loan loan = getOrAddLoan(pool, holder, creditReturn.epoch());
         pool.lendCredit(loan, -creditReturn.amount());
-        loan.returnedTotal += creditReturn.amount();
-        if (creditReturn.allocationNumber() >= loan.lastCutNumber) {
-            loan.idleLimit = loan.allowance;
+        if (!loan.isReturnDue()) {
+            pool.lastReleaseTimeNs = nowNs;
         }
-        if (creditReturn.allocationNumber() >= loan.awaitedNumber) {
-            loan.awaitedNumber = 0;
-        }
+        loan.recordReturn(creditReturn.amount(), creditReturn.allowance(), creditReturn.allocationNumber(), nowNs);
         markDirty(pool);
     }
 

@@ -3,10 +3,14 @@ package io.tidemark.escrow;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 
 /** The ledger's record of one slice: what one epoch of one holder has of one resource. */
 final class Loan {
     static final long NO_DENIAL = 0;
+
+    /** How long a holder is exempt from trims after a request, or after a trim that its demand prevented. */
+    private static final long BUSY_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
     final int holder;
     final int epoch;
@@ -22,13 +26,14 @@ final class Loan {
     /** The most that can be idle at the holder. It exceeds the allowance until the holder has answered a cut. */
     long idleLimit;
 
-    long busyUntilNs;
+    private long busyUntilNs;
+    long grantedTotal;
     long returnedTotal;
     long denialThreshold = NO_DENIAL;
     int allocationNumber;
 
-    /** The latest allocation that required a return. */
-    int lastCutNumber;
+    /** The latest allocation that requires a return, or 0 once the holder has answered it. */
+    private int lastCutNumber;
 
     /** The allocation that the holder must answer before a withdrawal or a new limit is acknowledged, or 0. */
     int awaitedNumber;
@@ -49,6 +54,54 @@ final class Loan {
         return idleLimit > allowance;
     }
 
+    boolean isReturnDue() {
+        return lastCutNumber != 0;
+    }
+
+    boolean canBeTrimmed(long nowNs) {
+        return nowNs >= busyUntilNs && !isReturnDue();
+    }
+
+    void markBusy(long nowNs) {
+        busyUntilNs = nowNs + BUSY_DURATION_NS;
+    }
+
+    /** Returns whether the holder must answer this allocation with a return. */
+    boolean recordAllocation(long amount, long newAllowance, boolean isTrim) {
+        allocationNumber++;
+        grantedTotal += amount;
+        // At allowance 0 the holder uses what it can of a grant at once. The rest counts as available until it answers.
+        boolean isExactGrant = newAllowance == 0 && amount > 0;
+        boolean requiresReturn =
+                isTrim || isExactGrant || newAllowance < allowance || allocationNumber == awaitedNumber;
+        if (requiresReturn) {
+            lastCutNumber = allocationNumber;
+        }
+        allowance = newAllowance;
+        idleLimit = isExactGrant ? SaturatingMath.add(idleLimit, amount) : Math.max(idleLimit, allowance);
+        return requiresReturn;
+    }
+
+    /** Applies a return that the holder sent with {@code keptAllowance} in force, after {@code seenNumber} allocations. */
+    void recordReturn(long amount, long keptAllowance, int seenNumber, long nowNs) {
+        returnedTotal += amount;
+        if (seenNumber >= awaitedNumber) {
+            awaitedNumber = 0;
+        }
+        if (seenNumber < lastCutNumber) {
+            return;
+        }
+        if (isReturnDue() && keptAllowance > allowance / 2) {
+            markBusy(nowNs);
+        }
+        // An allocation that crossed this return has set the holder's allowance again.
+        if (seenNumber == allocationNumber) {
+            allowance = Math.min(allowance, keptAllowance);
+        }
+        lastCutNumber = 0;
+        idleLimit = allowance;
+    }
+
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeShort(holder);
         output.writeInt(epoch);
@@ -60,6 +113,7 @@ final class Loan {
         if (hasProtocolState) {
             output.writeLong(idleLimit);
             output.writeLong(busyUntilNs);
+            output.writeLong(grantedTotal);
             output.writeLong(returnedTotal);
             output.writeLong(denialThreshold);
             output.writeInt(allocationNumber);
@@ -77,6 +131,7 @@ final class Loan {
         if (input.readBoolean()) {
             loan.idleLimit = input.readLong();
             loan.busyUntilNs = input.readLong();
+            loan.grantedTotal = input.readLong();
             loan.returnedTotal = input.readLong();
             loan.denialThreshold = input.readLong();
             loan.allocationNumber = input.readInt();

@@ -4,6 +4,7 @@ import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
+import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
@@ -13,6 +14,7 @@ import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * The slices that exist before the first order. Position resources number in the millions, so no message carries them:
@@ -28,6 +30,9 @@ public final class OpeningAllocation {
     private final int[][] gatewaysByMember;
     private final int[][] gatewaysByGroup;
     private final Long2LongCounterMap settledByResource = new Long2LongCounterMap(0);
+
+    /** The gateways whose accounts carry a position in the product of a group's limit. They get a double share. */
+    private final Long2ObjectHashMap<BitSet> carriersByGroupLimit = new Long2ObjectHashMap<>();
 
     public OpeningAllocation(Exchange exchange, GroupLayout layout, AllocationPolicy policy) {
         this.referenceData = exchange.referenceData();
@@ -65,7 +70,14 @@ public final class OpeningAllocation {
                 ? referenceData.getMember(ResourceIds.getOwner(resource)).equityCents()
                 : getPositionLimit(referenceData, resource);
         long free = Math.max(0, capacity - getSettled(resource));
-        return Shares.getShare(layout, policy, resource, free, gateways.length, holder);
+        long share = Shares.getShare(layout, policy, resource, free, gateways.length, holder);
+        BitSet carriers = carriersByGroupLimit.get(resource);
+        if (carriers == null) {
+            return share;
+        }
+        long weight = carriers.get(holder) ? 2 : 1;
+        return MarginMath.multiplyDivide(
+                share, weight * gateways.length, (long) gateways.length + carriers.cardinality());
     }
 
     /** Returns the settled amount plus all opening slices: an unused resource needs no recall to shrink to this. */
@@ -125,6 +137,14 @@ public final class OpeningAllocation {
         int group = referenceData.getAccountGroup(account);
         if (group != ReferenceData.NO_GROUP) {
             settledByResource.addAndGet(ResourceIds.getGroupLimit(group, contract.product(), isLong), weightedLots);
+            addCarrier(ResourceIds.getGroupLimit(group, contract.product(), /* isLong= */ true), account);
+            addCarrier(ResourceIds.getGroupLimit(group, contract.product(), /* isLong= */ false), account);
         }
+    }
+
+    private void addCarrier(long groupLimit, int account) {
+        carriersByGroupLimit
+                .computeIfAbsent(groupLimit, (long resource) -> new BitSet())
+                .set(referenceData.getAccountGateway(account));
     }
 }

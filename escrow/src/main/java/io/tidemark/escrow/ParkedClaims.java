@@ -16,7 +16,9 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The claims that wait for credit at one holder, by id, by slice in arrival order, and by deadline. */
@@ -58,6 +60,21 @@ final class ParkedClaims {
         return claims == null ? List.of() : List.copyOf(claims);
     }
 
+    /** Returns the sum of the slice's parked claims and of those that are queued behind parked ones. */
+    long sumWaitingClaims(Slice slice) {
+        return reduceClaims(slice, slice.queuedAmount, claim -> claim.amount, SaturatingMath::add);
+    }
+
+    /** Returns {@code Long.MAX_VALUE} if the slice has no parked claim. */
+    long getSmallestAmount(Slice slice) {
+        return reduceClaims(slice, Long.MAX_VALUE, claim -> claim.amount, Math::min);
+    }
+
+    /** Returns {@code Long.MAX_VALUE} if the slice has no parked claim. */
+    long getOldestArrivalNs(Slice slice) {
+        return reduceClaims(slice, Long.MAX_VALUE, claim -> claim.arrivalNs, Math::min);
+    }
+
     /** Removes a claim whose outcome the listener has not received. */
     @Nullable
     Claim removeClaim(long claimId) {
@@ -82,7 +99,7 @@ final class ParkedClaims {
     void expireClaims(long nowNs) {
         while (!claimsByDeadline.isEmpty() && claimsByDeadline.first().deadlineNs <= nowNs) {
             Claim claim = claimsByDeadline.first();
-            boolean isDenied = claim.slice.exceedsShortageBound(claim.amount, claim.arrivalNs);
+            boolean isDenied = claim.slice.isBeyondShortageBudget(claim.amount, claim.arrivalNs);
             resolveClaim(claim, isDenied ? ClaimResult.DENIED : ClaimResult.UNAVAILABLE);
         }
     }
@@ -117,6 +134,12 @@ final class ParkedClaims {
                         input.readLong(),
                         input.readLong(),
                         input.readLong())));
+    }
+
+    private long reduceClaims(
+            Slice slice, long initialValue, ToLongFunction<Claim> field, LongBinaryOperator operator) {
+        Set<Claim> claims = claimsBySlice.get(slice);
+        return claims == null ? initialValue : claims.stream().mapToLong(field).reduce(initialValue, operator);
     }
 
     private void unparkClaim(Claim claim) {

@@ -1,5 +1,7 @@
 package io.tidemark.escrow;
 
+import io.tidemark.margin.MarginMath;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
@@ -29,10 +31,13 @@ public final class Pool {
     /** The amount that a withdrawal keeps from being granted. */
     long hold;
 
-    /** The size of the latest claim that the pool could cover: a smaller slice is of no use. */
+    /** The peak claim of the latest holder with a grant: a smaller slice is of no use. */
     long claimSize;
 
     long lastCutTimeNs;
+
+    /** When a holder last returned credit without being asked. */
+    long lastReleaseTimeNs;
 
     /** Until this time allowances stay at 0, because a sweep has just ended in a denial. */
     long exhaustedUntilNs;
@@ -151,15 +156,53 @@ public final class Pool {
         }
         for (WaitingRequest request : requests) {
             // The requester may hold the lots of a closing fill that has not arrived here yet.
-            Loan loan = request.loan();
-            bound += Math.max(0, Math.min(request.idleAmount(), loan.idleLimit) - loan.getRecoverable());
+            Loan loan = request.loan;
+            bound += Math.max(0, Math.min(request.idleAmount, loan.idleLimit) - loan.getRecoverable());
         }
         return Math.max(0, bound);
     }
 
-    /** Like {@link #getAvailableBound}, without what may be idle at the holder of {@code loan}. */
-    long getAvailableBoundWithout(Loan loan) {
-        return Math.max(0, getAvailableBound() - loan.getRecoverable());
+    /**
+     * Returns the most that the waiting claims behind {@code request} can get from the pool and the other holders. If the
+     * queues of all holders together need more than that, each has a part in proportion to its size.
+     */
+    long getAvailableBoundFor(WaitingRequest request) {
+        long bound = Math.max(0, getAvailableBound() - request.loan.getRecoverable());
+        long requiredTotal = 0;
+        for (WaitingRequest other : requests) {
+            requiredTotal = SaturatingMath.add(requiredTotal, other.requiredAmount);
+        }
+        if (bound == 0 || requiredTotal <= Math.max(bound, request.requiredAmount)) {
+            return bound;
+        }
+        // Rounds up, so that the parts leave no unit unused.
+        return MarginMath.multiplyDivide(bound, request.requiredAmount, requiredTotal) + 1;
+    }
+
+    /** Returns what the waiting claims of all holders lack. */
+    long getBacklog() {
+        long backlog = 0;
+        for (WaitingRequest request : requests) {
+            backlog = SaturatingMath.add(backlog, request.getBacklog());
+        }
+        return backlog;
+    }
+
+    long getAllowanceTotal() {
+        long total = 0;
+        for (Loan loan : loans) {
+            total = SaturatingMath.add(total, loan.allowance);
+        }
+        return total;
+    }
+
+    /** Returns the number of loans to gateways, and at least 1. */
+    int countGateways(GroupLayout layout) {
+        int count = 0;
+        for (Loan loan : loans) {
+            count += loan.holder < layout.gatewayCount() ? 1 : 0;
+        }
+        return Math.max(1, count);
     }
 
     long getDeficit() {
@@ -208,7 +251,7 @@ public final class Pool {
         loan.isFenced = true;
         loan.allowance = 0;
         setDenialThreshold(loan, Loan.NO_DENIAL);
-        requests.removeIf(request -> request.loan() == loan);
+        requests.removeIf(request -> request.loan == loan);
     }
 
     void setTargets(long newCapacity, long newSettled) {
@@ -248,17 +291,14 @@ public final class Pool {
         output.writeLong(hold);
         output.writeLong(claimSize);
         output.writeLong(lastCutTimeNs);
+        output.writeLong(lastReleaseTimeNs);
         output.writeLong(exhaustedUntilNs);
         output.writeInt(denialCount);
         output.writeBoolean(isRestoreDue);
         Snapshots.writeEach(output, requests, request -> {
-            output.writeInt(request.loan().holder);
-            output.writeInt(request.loan().epoch);
-            output.writeLong(request.requiredAmount());
-            output.writeLong(request.smallestClaim());
-            output.writeLong(request.desiredIdle());
-            output.writeLong(request.idleAmount());
-            output.writeLong(request.arrivalTimeNs());
+            output.writeInt(request.loan.holder);
+            output.writeInt(request.loan.epoch);
+            request.writeSnapshot(output);
         });
     }
 
@@ -277,13 +317,13 @@ public final class Pool {
         pool.hold = input.readLong();
         pool.claimSize = input.readLong();
         pool.lastCutTimeNs = input.readLong();
+        pool.lastReleaseTimeNs = input.readLong();
         pool.exhaustedUntilNs = input.readLong();
         pool.denialCount = input.readInt();
         pool.isRestoreDue = input.readBoolean();
         Snapshots.readEach(input, () -> {
             Loan loan = Objects.requireNonNull(pool.findLoan(input.readInt(), input.readInt()));
-            pool.requests.add(new WaitingRequest(
-                    loan, input.readLong(), input.readLong(), input.readLong(), input.readLong(), input.readLong()));
+            pool.requests.add(new WaitingRequest(loan, input));
         });
         return pool;
     }

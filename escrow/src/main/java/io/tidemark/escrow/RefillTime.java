@@ -3,39 +3,59 @@ package io.tidemark.escrow;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 
-/** A holder's moving average of the time from a request to its answer, and the waits that follow from it. */
+/** A holder's moving average of the round trip to the ledger, and the intervals that follow from it. */
 final class RefillTime {
-    private static final int TIMEOUT_FACTOR = 4;
+    private static final long MIN_DEMAND_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
-    /** With 4, a slow network caused rejects at 95% utilization (journal/allocation-policy.md). */
-    private static final int OVERDUE_FACTOR = 8;
+    /** A request, a trim and a sweep take one round trip each. The fourth allows for the slowest holder. */
+    private static final int ROUND_TRIPS_PER_DECISION = 4;
 
     private long meanNs;
+    private long demandWindow;
+    private long windowStartNs;
 
     void addSample(long refillTimeNs) {
-        meanNs += (Math.min(refillTimeNs, AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS) - meanNs) / 4;
+        long sampleNs = Math.max(0, Math.min(refillTimeNs, AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS));
+        meanNs += (sampleNs - meanNs) / 4;
     }
 
     long getMeanNs() {
         return meanNs;
     }
 
-    /** Extends {@code timeoutNs} while refills are so slow that a sweep, which takes two of them, could exceed it. */
+    /** Returns the number of the current demand window, which is a little longer than half of a round trip. */
+    long getDemandWindow() {
+        return demandWindow;
+    }
+
+    void advanceDemandWindow(long nowNs) {
+        long windowNs = MIN_DEMAND_WINDOW_NS + meanNs / 2;
+        long elapsedCount = (nowNs - windowStartNs) / windowNs;
+        windowStartNs += elapsedCount * windowNs;
+        demandWindow += elapsedCount;
+    }
+
+    /** Extends {@code timeoutNs} by the round trips in which a reachable ledger decides a claim. */
     long extendTimeoutNs(long timeoutNs) {
-        return Math.max(timeoutNs, TIMEOUT_FACTOR * Math.min(meanNs, timeoutNs));
+        return timeoutNs + ROUND_TRIPS_PER_DECISION * Math.min(meanNs, timeoutNs);
     }
 
     /** Returns whether the credit of all cancels that preceded a claim has had time to arrive within {@code waitNs}. */
     boolean isOverdue(long waitNs) {
-        return waitNs >= AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS + OVERDUE_FACTOR * meanNs;
+        return waitNs >= extendTimeoutNs(AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(meanNs);
+        output.writeLong(demandWindow);
+        output.writeLong(windowStartNs);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         meanNs = input.readLong();
+        demandWindow = input.readLong();
+        windowStartNs = input.readLong();
     }
 }

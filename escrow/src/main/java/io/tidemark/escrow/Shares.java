@@ -12,7 +12,7 @@ final class Shares {
     static long getShare(
             GroupLayout layout, AllocationPolicy policy, long resource, long free, int gatewayCount, int holder) {
         if (!ResourceIds.isFunds(resource)) {
-            return holder < layout.gatewayCount() ? policy.getLimitShare(resource, free, gatewayCount) : 0;
+            return holder < layout.gatewayCount() ? policy.getLimitShare(free, gatewayCount) : 0;
         }
         long enginePart = free / ENGINE_FUNDS_DIVISOR;
         return holder < layout.gatewayCount()

@@ -1,17 +1,19 @@
 package io.tidemark.escrow;
 
-import io.tidemark.margin.MarginMath;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** The part of one resource that one holder alone may spend. The handle stays valid across epochs. */
 public final class Slice {
     static final long NO_DENIAL = Long.MAX_VALUE;
     static final long NO_REQUEST = -1;
-    static final long NO_SHORTAGE = -1;
 
-    // The order path touches only the first eight fields, which the JVM lays out in this order.
+    /** The peak claim decays by 1/128 with each claim. */
+    private static final int PEAK_DECAY_SHIFT = 7;
+
+    // The order path touches only the first nine fields, which the JVM lays out in this order.
     long idle;
 
     /** An early request needs less idle than this. It falls with each short grant, which bounds their number. */
@@ -38,19 +40,21 @@ public final class Slice {
     /** Credit that has left {@link #idle} and goes back to the ledger at the end of the entry. */
     long returning;
 
+    long grantedTotal;
     long returnedTotal;
 
     /** The smallest parked claim in the request in flight, or {@code Long.MAX_VALUE} for an early refill. */
     long requestedClaim;
 
+    /** The waiting claims plus the forecast in the request in flight. */
+    long requestedDemand;
+
     /** The sum of the announced claims that are queued behind parked ones. */
     long queuedAmount;
 
-    /** The claims that arrived up to this time need more than exists. */
-    long shortageTimeNs = NO_SHORTAGE;
-
-    /** What existed anywhere at {@link #shortageTimeNs}, less what those claims have taken since. */
-    long shortageBound;
+    /** Null unless the latest answer of the ledger showed a shortage. */
+    @Nullable
+    Shortage shortage;
 
     int allocationNumber;
     long requestCount;
@@ -79,7 +83,7 @@ public final class Slice {
 
     void takeCredit(long amount, long currentWindow) {
         idle -= amount;
-        peakClaim = Math.max(amount, peakClaim - (peakClaim >> 4));
+        peakClaim = Math.max(amount, peakClaim - (peakClaim >> PEAK_DECAY_SHIFT));
         addDemand(amount, currentWindow);
     }
 
@@ -88,26 +92,42 @@ public final class Slice {
         demandWindow = currentWindow;
     }
 
+    void subtractDemand(long amount) {
+        netDemand = Math.max(0, netDemand - amount);
+    }
+
     long getNetDemand(long currentWindow) {
         return netDemand >> Math.min(currentWindow - demandWindow, Long.SIZE - 1);
     }
 
-    /** Returns what the slice needs during {@code windowCount} demand windows. One large claim is not a trend. */
-    long getExpectedDemand(long currentWindow, int windowCount) {
+    /** Returns what the slice needs until a refill can arrive. One large claim is not a trend. */
+    long getExpectedDemand(long currentWindow) {
         long trend = Math.max(0, getNetDemand(currentWindow) - peakClaim);
-        return SaturatingMath.add(MarginMath.multiplySaturated(trend, windowCount), peakClaim);
+        return SaturatingMath.add(SaturatingMath.add(trend, trend), peakClaim);
     }
 
     /** Returns whether the claims ahead of this one have taken the credit that existed after it arrived. */
-    boolean exceedsShortageBound(long amount, long arrivalNs) {
-        return arrivalNs <= shortageTimeNs && amount > shortageBound;
+    boolean isBeyondShortageBudget(long amount, long arrivalNs) {
+        return shortage != null && shortage.excludesClaim(amount, arrivalNs);
     }
 
     /** Returns down to half of the allowance, so that the next releases cause no further message. */
     void enforceAllowance() {
         if (idle > allowance) {
-            returning += idle - allowance / 2;
-            idle = allowance / 2;
+            returnSurplus(allowance / 2);
+        }
+    }
+
+    /** Lowers the allowance toward {@code target}, but neither it nor the idle amount below {@code demand}. */
+    void trimAllowance(long target, long demand) {
+        allowance = Math.min(allowance, Math.max(target, demand));
+        returnSurplus(Math.max(demand, allowance / 2));
+    }
+
+    private void returnSurplus(long level) {
+        if (idle > level) {
+            returning += idle - level;
+            idle = level;
             refillCeiling = Math.min(refillCeiling, idle);
         }
     }
@@ -118,9 +138,10 @@ public final class Slice {
         refillCeiling = 0;
         allowance = 0;
         returning = 0;
+        grantedTotal = 0;
         returnedTotal = 0;
         denialThreshold = NO_DENIAL;
-        shortageTimeNs = NO_SHORTAGE;
+        shortage = null;
         requestTimeNs = NO_REQUEST;
         allocationNumber = 0;
         isReturnDue = false;
@@ -135,13 +156,17 @@ public final class Slice {
         output.writeLong(peakClaim);
         output.writeLong(netDemand);
         output.writeLong(demandWindow);
+        output.writeLong(grantedTotal);
         output.writeLong(returnedTotal);
         output.writeLong(denialThreshold);
         output.writeLong(requestTimeNs);
         output.writeLong(requestedClaim);
+        output.writeLong(requestedDemand);
         output.writeLong(queuedAmount);
-        output.writeLong(shortageTimeNs);
-        output.writeLong(shortageBound);
+        output.writeBoolean(shortage != null);
+        if (shortage != null) {
+            shortage.writeSnapshot(output);
+        }
         output.writeInt(allocationNumber);
         output.writeLong(requestCount);
     }
@@ -155,13 +180,14 @@ public final class Slice {
         slice.peakClaim = input.readLong();
         slice.netDemand = input.readLong();
         slice.demandWindow = input.readLong();
+        slice.grantedTotal = input.readLong();
         slice.returnedTotal = input.readLong();
         slice.denialThreshold = input.readLong();
         slice.requestTimeNs = input.readLong();
         slice.requestedClaim = input.readLong();
+        slice.requestedDemand = input.readLong();
         slice.queuedAmount = input.readLong();
-        slice.shortageTimeNs = input.readLong();
-        slice.shortageBound = input.readLong();
+        slice.shortage = input.readBoolean() ? Shortage.readSnapshot(input) : null;
         slice.allocationNumber = input.readInt();
         slice.requestCount = input.readLong();
         return slice;

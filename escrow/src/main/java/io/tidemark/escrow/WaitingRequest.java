@@ -1,5 +1,107 @@
 package io.tidemark.escrow;
 
-/** A {@code CreditRequest} that the ledger has not answered yet. */
-record WaitingRequest(
-        Loan loan, long requiredAmount, long smallestClaim, long desiredIdle, long idleAmount, long arrivalTimeNs) {}
+import io.tidemark.protocol.wire.CreditRequestDecoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/**
+ * A holder's latest {@code CreditRequest} for one resource. What the pool cannot cover stays on back order after the
+ * answer, so returned credit is passed on without another round trip.
+ */
+final class WaitingRequest {
+    final Loan loan;
+    final long arrivalTimeNs;
+
+    // The fields of the message.
+    final long requestNumber;
+    private final long grantedTotal;
+    final long idleAmount;
+    final long smallestClaim;
+    final long requiredAmount;
+    final long expectedDemand;
+    final long peakClaim;
+    private final long claimAgeNs;
+    final long refillTimeNs;
+
+    boolean isAnswered;
+
+    /** What the current entry grants. It is 0 between entries. */
+    long plannedGrant;
+
+    WaitingRequest(Loan loan, CreditRequestDecoder message, long nowNs) {
+        this.loan = loan;
+        arrivalTimeNs = nowNs;
+        requestNumber = message.requestNumber();
+        grantedTotal = message.grantedTotal();
+        idleAmount = message.idleAmount();
+        smallestClaim = message.smallestClaim();
+        requiredAmount = message.requiredAmount();
+        expectedDemand = message.expectedDemand();
+        peakClaim = message.peakClaim();
+        claimAgeNs = message.claimAgeNs();
+        refillTimeNs = message.refillTimeNs();
+    }
+
+    WaitingRequest(Loan loan, DataInput snapshot) throws IOException {
+        this.loan = loan;
+        arrivalTimeNs = snapshot.readLong();
+        requestNumber = snapshot.readLong();
+        grantedTotal = snapshot.readLong();
+        idleAmount = snapshot.readLong();
+        smallestClaim = snapshot.readLong();
+        requiredAmount = snapshot.readLong();
+        expectedDemand = snapshot.readLong();
+        peakClaim = snapshot.readLong();
+        claimAgeNs = snapshot.readLong();
+        refillTimeNs = snapshot.readLong();
+        isAnswered = snapshot.readBoolean();
+    }
+
+    /** Returns the sum of the grants that the holder had not received when it asked. */
+    long getGrantedAmount() {
+        return loan.grantedTotal - grantedTotal + plannedGrant;
+    }
+
+    /** Returns whether the holder has parked claims, and no grant has covered even the smallest. */
+    boolean isBlocked() {
+        return getGrantedAmount() < smallestClaim;
+    }
+
+    /** Returns what the holder's waiting claims still lack. */
+    long getBacklog() {
+        return Math.max(0, -getProjectedIdle());
+    }
+
+    /**
+     * Returns what the holder has left after its waiting claims, which is negative if they lack credit. The remainder
+     * that was too small for a parked claim does not count, because a sweep may have taken it.
+     */
+    long getProjectedIdle() {
+        return (smallestClaim > 0 ? 0 : idleAmount) + getGrantedAmount() - requiredAmount;
+    }
+
+    /** Returns the time at which the request will have waited here for {@code count} of its holder's round trips. */
+    long getTimeAfterRoundTripsNs(int count) {
+        return arrivalTimeNs + count * refillTimeNs;
+    }
+
+    /** Returns when the oldest parked claim arrived, on the shard's clock and late by the delay of the message. */
+    long getClaimTimeNs() {
+        return arrivalTimeNs - claimAgeNs;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(arrivalTimeNs);
+        output.writeLong(requestNumber);
+        output.writeLong(grantedTotal);
+        output.writeLong(idleAmount);
+        output.writeLong(smallestClaim);
+        output.writeLong(requiredAmount);
+        output.writeLong(expectedDemand);
+        output.writeLong(peakClaim);
+        output.writeLong(claimAgeNs);
+        output.writeLong(refillTimeNs);
+        output.writeBoolean(isAnswered);
+    }
+}

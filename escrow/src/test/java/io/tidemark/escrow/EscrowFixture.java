@@ -67,7 +67,7 @@ final class EscrowFixture {
                         holder,
                         claimId,
                         target.claimCredit(
-                                target.getSlice(resource), amount, claimId, nowNs + POLICY.parkTimeoutNs())));
+                                target.getSlice(resource), amount, claimId, nowNs + target.getParkTimeoutNs())));
         return claimId;
     }
 
@@ -78,6 +78,11 @@ final class EscrowFixture {
     ClaimResult completeClaim(int holder, long amount) {
         long claimId = startClaim(holder, amount);
         deliverAll();
+        while (getResult(claimId) == ClaimResult.PENDING && lender.getNextDeadlineNs() != Long.MAX_VALUE) {
+            advanceTime(Math.max(0, lender.getNextDeadlineNs() - nowNs));
+            runLenderEntry(pool -> {});
+            deliverAll();
+        }
         return getResult(claimId);
     }
 

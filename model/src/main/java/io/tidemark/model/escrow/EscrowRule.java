@@ -61,7 +61,7 @@ enum EscrowRule {
     private static boolean isRevocation(WireMessage message) {
         return message.createDecoder() instanceof AllocationDecoder allocation
                 && allocation.amount() == 0
-                && allocation.answersRequest() == Flag.FALSE
+                && allocation.requestNumber() == 0
                 && allocation.requiresReturn() == Flag.FALSE;
     }
 }

@@ -37,23 +37,21 @@ public enum PolicyVariant {
         }
 
         @Override
-        public boolean requestsOnMiss() {
-            return includes(REFILL_ON_MISS);
-        }
-
-        @Override
         public long getShare(long free, int holderCount) {
             return includes(REFILL_ON_MISS) ? production.getShare(free, holderCount) : free / holderCount;
         }
 
         @Override
-        public long getLowWaterMark(long allowance, long expectedDemand) {
-            return includes(EARLY_REFILL) ? production.getLowWaterMark(allowance, 0) : 0;
+        public long getLowWaterMark(long resource, long allowance, long expectedDemand) {
+            if (!includes(REFILL_ON_MISS)) {
+                return Long.MIN_VALUE;
+            }
+            return includes(EARLY_REFILL) ? production.getLowWaterMark(resource, allowance, 0) : 0;
         }
 
         @Override
-        public boolean isReserveLow(long free, long allowanceTotal) {
-            return includes(SHRINKING_ALLOWANCE) && production.isReserveLow(free, allowanceTotal);
+        public boolean isReserveLow(long resource, long free, long allowanceTotal) {
+            return includes(SHRINKING_ALLOWANCE) && production.isReserveLow(resource, free, allowanceTotal);
         }
 
         @Override

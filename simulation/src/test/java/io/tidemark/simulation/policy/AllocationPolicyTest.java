@@ -44,7 +44,7 @@ class AllocationPolicyTest {
                 .hasSizeGreaterThan(500)
                 .containsOnly(Reason.INSUFFICIENT_FUNDS);
         // A growing queue reaches 500 ms, the shortest lifetime of a quote.
-        assertThat(trial.getAnswerLatency(100)).isLessThan(Duration.ofMillis(400));
+        assertThat(trial.getAnswerLatency(100)).isLessThan(Duration.ofMillis(200));
     }
 
     @Test
