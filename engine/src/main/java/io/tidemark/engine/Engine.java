@@ -299,7 +299,8 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     private void onAmend(int gateway, AmendOrderDecoder message) {
         Order order = orders.findOrder(gateway, message.orderKey());
         if (order != null) {
-            matcher.amendOrder(order, message.quantity(), message.price(), message.lotMargin(), nowNs + holder.getParkTimeoutNs());
+            matcher.amendOrder(
+                    order, message.quantity(), message.price(), message.lotMargin(), nowNs + holder.getParkTimeoutNs());
         }
     }
 

@@ -33,6 +33,9 @@ final class Granter {
     /** The part of the current pool's grantable credit that is not planned yet. */
     private long unplanned;
 
+    /** One gateway's share of the current pool's credit that is not settled. */
+    private long evenShare;
+
     Granter(GroupLayout layout, AllocationPolicy policy, HolderChannels holders) {
         this.layout = layout;
         this.policy = policy;
@@ -42,6 +45,7 @@ final class Granter {
     /** @param isExact whether only waiting claims are covered, at allowance 0 */
     void grantRequests(Pool pool, boolean isExact, long nowNs) {
         unplanned = pool.getGrantable();
+        evenShare = policy.getShare(pool.getCapacity() - pool.getSettled(), pool.countGateways(layout));
         pool.requests.sort(OLDEST_CLAIM_FIRST);
         boolean isAccumulating = false;
         for (WaitingRequest request : pool.requests) {
@@ -118,14 +122,20 @@ final class Granter {
 
     /** Queued claims may be waiting for another resource, and their part must stay at the holder until then. */
     private long computeAllowance(WaitingRequest request) {
-        long level = Math.max(0, request.getProjectedIdle());
-        return Math.max(policy.getAllowance(level, request.peakClaim), request.idleAmount + request.getGrantedAmount());
+
+        return Math.max(
+                policy.getAllowance(request.getProjectedIdle(), request.peakClaim),
+                request.idleAmount + request.getGrantedAmount());
     }
 
-    /** Returns what the holder lacks for its waiting claims and its forecast. */
+    /**
+     * Returns what the holder lacks for its waiting claims and its forecast. The peak claim in the forecast counts only up
+     * to an even share, so that the mere chance of another large order does not empty the pool.
+     */
     private long getUnmetDemand(Pool pool, WaitingRequest request) {
-        long idle = Math.max(0, request.getProjectedIdle());
-        long level = Math.max(idle, policy.getLowWaterMark(pool.resource, /* allowance= */ 0, request.expectedDemand));
-        return SaturatingMath.add(request.getBacklog(), level - idle);
+        long demand = request.expectedDemand - Math.max(0, request.peakClaim - evenShare);
+        long level =
+                Math.max(request.getProjectedIdle(), policy.getLowWaterMark(pool.resource, /* allowance= */ 0, demand));
+        return SaturatingMath.add(request.getBacklog(), level - request.getProjectedIdle());
     }
 }

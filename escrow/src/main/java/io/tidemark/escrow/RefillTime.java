@@ -18,7 +18,7 @@ final class RefillTime {
 
     void addSample(long refillTimeNs) {
         long sampleNs = Math.max(0, Math.min(refillTimeNs, AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS));
-        meanNs += (sampleNs - meanNs) / 4;
+        meanNs = meanNs == 0 ? sampleNs : meanNs + (sampleNs - meanNs) / 4;
     }
 
     long getMeanNs() {

@@ -68,17 +68,17 @@ final class WaitingRequest {
         return getGrantedAmount() < smallestClaim;
     }
 
-    /** Returns what the holder's waiting claims still lack. */
+    /**
+     * Returns what the holder's waiting claims still lack. The remainder that was too small for a parked claim does not
+     * count, because a sweep may have taken it.
+     */
     long getBacklog() {
-        return Math.max(0, -getProjectedIdle());
+        return Math.max(0, requiredAmount - getGrantedAmount() - (smallestClaim > 0 ? 0 : idleAmount));
     }
 
-    /**
-     * Returns what the holder has left after its waiting claims, which is negative if they lack credit. The remainder
-     * that was too small for a parked claim does not count, because a sweep may have taken it.
-     */
+    /** Returns what the holder has left after its waiting claims, unless it has used more since it asked. */
     long getProjectedIdle() {
-        return (smallestClaim > 0 ? 0 : idleAmount) + getGrantedAmount() - requiredAmount;
+        return Math.max(0, idleAmount + getGrantedAmount() - requiredAmount);
     }
 
     /** Returns the time at which the request will have waited here for {@code count} of its holder's round trips. */
