@@ -45,7 +45,7 @@ final class NodeCommand implements Callable<Integer> {
         Topology topology = Topology.read(topologyFile);
         NodeConfig config = topology.getNode(nodeName);
         var settings = new NodeSettings(topology, config, getLostReplica(topology, config));
-        WarmUp.warmUpNode(topology, config);
+        WarmUp.warmUpNode(settings);
         CompletableFuture<Boolean> isClosed = new CompletableFuture<>();
         try (Node node = new Node(settings)) {
             // Moves the opening state to the old generation now, so that no collection copies it while orders wait.

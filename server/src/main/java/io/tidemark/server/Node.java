@@ -7,6 +7,7 @@ import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.replication.log.store.ZeroFiles;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
 import io.tidemark.server.api.UserSessions;
@@ -67,9 +68,7 @@ public final class Node implements AutoCloseable {
         NodeCredentials credentials = NodeCredentials.read(topology.nodeCredentialsFile());
         long openingDigest = settings.computeOpeningDigest();
         try {
-            String owner = "node %s of cluster %016x with opening digest %016x"
-                    .formatted(config.name(), topology.clusterId(), openingDigest);
-            addResource(new DataDirectoryLock(config.dataDirectory(), owner));
+            addResource(lockDataDirectory(settings, openingDigest));
             AdminJson.warmUp(topology.layout().getRole(config.getGroup()));
             if (tlsContext != null) {
                 TlsWarmUp.runHandshake(tlsContext);
@@ -83,6 +82,14 @@ public final class Node implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
+        }
+    }
+
+    /** Writes the zeros of a new log, which the constructor otherwise does. Blocks. */
+    public static void preallocateLog(NodeSettings settings, int accountCount) throws IOException {
+        try (DataDirectoryLock lock = lockDataDirectory(settings, settings.computeOpeningDigest());
+                var disk = new FileDisk(settings.node().dataDirectory(), () -> {})) {
+            ZeroFiles.createFiles(disk, settings.createLogConfig(accountCount));
         }
     }
 
@@ -106,6 +113,12 @@ public final class Node implements AutoCloseable {
         while (!resources.isEmpty()) {
             CloseHelper.close(error -> LOG.warn("cannot release a resource", error), resources.pop());
         }
+    }
+
+    private static DataDirectoryLock lockDataDirectory(NodeSettings settings, long openingDigest) throws IOException {
+        String owner = "node %s of cluster %016x with opening digest %016x"
+                .formatted(settings.node().name(), settings.topology().clusterId(), openingDigest);
+        return new DataDirectoryLock(settings.node().dataDirectory(), owner);
     }
 
     private <R extends AutoCloseable> R addResource(R resource) {

@@ -1,6 +1,5 @@
 package io.tidemark.cli.warmup;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -9,6 +8,8 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.DataDirectoryLock;
+import io.tidemark.server.Node;
+import io.tidemark.server.NodeSettings;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
@@ -27,7 +28,9 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.agrona.IoUtil;
 import org.slf4j.Logger;
@@ -47,7 +50,7 @@ public final class WarmUp {
     private static final Duration TIMEOUT = HOST_BUDGET.plusSeconds(5);
     private static final long CPU_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final Duration YIELD_INTERVAL = Duration.ofMillis(40);
-private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
+    private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
     private static final int CONNECT_TIMEOUT_MS = 200;
     private static final int ACCOUNTS_PER_CPU_SECOND = 200;
     private static final int ORDERS_PER_CPU_SECOND = 10_000;
@@ -71,10 +74,12 @@ private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
     }
 
     /**
-     * Warms up this process for {@code node}, unless the node rejoins a running group: that group needs its third
+     * Warms up this process for a node, unless the node rejoins a running group: that group needs its third
      * replica more. A failure costs only speed, so it is logged and the node starts anyway.
      */
-    public static void warmUpNode(Topology topology, NodeConfig node) throws IOException {
+    public static void warmUpNode(NodeSettings settings) throws IOException {
+        Topology topology = settings.topology();
+        NodeConfig node = settings.node();
         int accountCount =
                 Exchange.readBinaryFile(topology.exchangeFile()).referenceData().getAccountCount();
         Duration cpuBudget = computeCpuBudget(
@@ -82,6 +87,8 @@ private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
         if (cpuBudget.toSeconds() == 0 || isGroupRunning(topology, node)) {
             return;
         }
+        CompletableFuture<Void> preallocation =
+                CompletableFuture.runAsync(() -> preallocateLog(settings, accountCount));
         try (var ports = new PortReservations()) {
             for (Endpoint endpoint : node.listEndpoints()) {
                 ports.reservePort(node.getBindAddress(endpoint));
@@ -98,6 +105,16 @@ private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
             System.gc();
         } catch (IOException | RuntimeException e) {
             LOG.warn("starting without a complete warm-up: {}", e.toString());
+        }
+        preallocation.join();
+    }
+
+    /** Uses the disk while the warm-up uses the cores. */
+    private static void preallocateLog(NodeSettings settings, int accountCount) {
+        try {
+            Node.preallocateLog(settings, accountCount);
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("opening the log repeats the preallocation, and reports this error", e);
         }
     }
 
@@ -191,7 +208,7 @@ private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
         }
         Duration cpuTime = readCpuTime();
         while (System.nanoTime() - startNs < TIMEOUT.toNanos() && cpuTime.compareTo(endCpuTime) < 0) {
-            
+
             Duration busyCpuTime = cpuTime.plus(YIELD_INTERVAL.dividedBy(2));
             LockSupport.parkNanos(YIELD_INTERVAL.toNanos());
             cpuTime = readCpuTime();

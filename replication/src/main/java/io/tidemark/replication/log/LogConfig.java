@@ -18,7 +18,10 @@ import java.util.concurrent.TimeUnit;
  *     neither is scarce (journal/commit-pipeline.md)
  * @param allowsEarlyCommit whether the leader reports its syncs where the network is slower than the disk, so that
  *     followers commit before it does
- * @param fillsSegments whether new segments are zero-filled, which halves the time of a sync but doubles the bytes written
+ * @param fillsSegments whether further new segments are zero-filled or sparse. Filling shortens the syncs but doubles the
+ *     bytes written
+ * @param batchesFollowerApplies whether a follower applies its entries once per heartbeat interval, which saves cache misses.
+ *     It is off unless entries are so far apart that a batch ends before the next arrives (journal/shared-disk.md)
  * @param preferredLeader the replica that campaigns first when the whole group starts
  * @param lostReplica the replica that an operator has declared lost, or {@link #NO_REPLICA}. Recovery does not wait for
  *     it. The declaration asserts that the other two disks are intact
@@ -33,12 +36,16 @@ public record LogConfig(
         boolean fillsSegments,
         boolean allowsEarlyCommit,
         InlineSyncs inlineSyncs,
+        boolean batchesFollowerApplies,
         int preferredLeader,
         int lostReplica) {
     public static final int NO_REPLICA = -1;
     public static final int MIN_RETENTION_BYTES = 16 << 10;
     public static final int MIN_BUFFER_BYTES = 2 * ReplicatedLog.MAX_ENTRY_LENGTH;
 
+    private static final long MIN_SEGMENT_SIZE = 2 << 10;
+    private static final long MAX_SEGMENT_SIZE = 16 << 20;
+    private static final int SEGMENTS_PER_BUDGET = 64;
     private static final long MIN_ELECTION_TIMEOUT_NS = 10_000_000;
     private static final long MAX_ELECTION_TIMEOUT_NS = 60_000_000_000L;
 
@@ -64,6 +71,10 @@ public record LogConfig(
         return retentionBytes / 4;
     }
 
+    public long getSegmentSize() {
+        return Math.max(MIN_SEGMENT_SIZE, Math.min(MAX_SEGMENT_SIZE, retentionBytes / SEGMENTS_PER_BUDGET));
+    }
+
     private static void checkRange(String name, long value, long minValue, long maxValue) {
         if (value < minValue || value > maxValue) {
             throw new InvalidInputException(
@@ -82,6 +93,7 @@ public record LogConfig(
         private boolean allowsEarlyCommit = true;
         private boolean fillsSegments = true;
         private InlineSyncs inlineSyncs = InlineSyncs.NONE;
+        private boolean batchesFollowerApplies;
         private int preferredLeader;
         private int lostReplica = NO_REPLICA;
 
@@ -132,6 +144,11 @@ public record LogConfig(
             return this;
         }
 
+        public Builder setBatchesFollowerApplies(boolean batchesFollowerApplies) {
+            this.batchesFollowerApplies = batchesFollowerApplies;
+            return this;
+        }
+
         public Builder setPreferredLeader(int preferredLeader) {
             this.preferredLeader = preferredLeader;
             return this;
@@ -153,6 +170,7 @@ public record LogConfig(
                     fillsSegments,
                     allowsEarlyCommit,
                     inlineSyncs,
+                    batchesFollowerApplies,
                     preferredLeader,
                     lostReplica);
         }

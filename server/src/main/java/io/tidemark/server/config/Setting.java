@@ -12,8 +12,8 @@ public enum Setting {
     ELECTION_TIMEOUT_MS(350, 10, 60_000),
     LOG_RETENTION_KIB(256 << 10, 16, 1L << 40),
     LOG_PIPELINE_DEPTH(8, 1, 1_024),
-    /** Unless it is set, nodes that share a host with many others append (journal/shared-disk.md). */
-    LOG_SEGMENTS("zero_filled", List.of("zero_filled", "appended")),
+    /** Unless it is set, nodes that share a host with many others use sparse files (journal/shared-disk.md). */
+    LOG_SEGMENTS("zero_filled", List.of("zero_filled", "sparse")),
     LOG_STANDBY("lazy", List.of("lazy", "eager")),
     LOG_INLINE_SYNCS("auto", List.of("auto", "off")),
     FOLLOWER_ANSWERS("auto", List.of("auto", "off")),

@@ -43,10 +43,14 @@ public record Topology(
 
     /** Returns how many nodes share the cores and, presumably, the disk of {@code node}, including itself. */
     public int countNodesOnHost(NodeConfig node) {
+        return listNodesOnHost(node).size();
+    }
+
+    public List<NodeConfig> listNodesOnHost(NodeConfig node) {
         String host = node.address().host();
-        return (int) nodes.stream()
+        return nodes.stream()
                 .filter(other -> other.address().host().equals(host))
-                .count();
+                .toList();
     }
 
     /** Returns the replica of {@code group} that should lead at first, so that leaders spread evenly over the hosts. */

@@ -22,6 +22,7 @@ final class Follower {
     private int streamId;
     private long acknowledgedIndex;
     private long nextResponseNs;
+    private long nextApplyNs = Long.MIN_VALUE;
     private boolean isResponseDue;
     private boolean receivesSyncReports;
     private long termFirstIndex = Long.MAX_VALUE;
@@ -95,6 +96,17 @@ final class Follower {
 
     boolean commitsEarly() {
         return receivesSyncReports && recovery.isComplete();
+    }
+
+    /** The leader's heartbeats end a deferral, so it needs no timer. */
+    boolean isApplyDeferred(long nowNs) {
+        return nowNs < nextApplyNs && !commitsEarly() && !failureDetector.isExpired();
+    }
+
+    void onAllApplied(long nowNs) {
+        if (context.config.batchesFollowerApplies()) {
+            nextApplyNs = nowNs + context.heartbeatIntervalNs;
+        }
     }
 
     /** Returns the time of the next check of the leader. */

@@ -109,7 +109,7 @@ public final class RaftLog implements ReplicatedLog {
             context.sender.flushMessages();
             context.log.startSync();
         }
-        if (applier.poll()) {
+        if (pollApplier(nowNs)) {
             deadlineNs = nowNs;
         }
         if (isReplaying) {
@@ -250,6 +250,18 @@ public final class RaftLog implements ReplicatedLog {
             leader = new Leader(context, recovery, applier, snapshotTransfer, nowNs);
         }
         return leader.poll(nowNs);
+    }
+
+    /** Returns whether more entries are due. */
+    private boolean pollApplier(long nowNs) {
+        if (follower != null && follower.isApplyDeferred(nowNs)) {
+            return false;
+        }
+        boolean hasBacklog = applier.poll();
+        if (follower != null && !hasBacklog) {
+            follower.onAllApplied(nowNs);
+        }
+        return hasBacklog;
     }
 
     private void reportLeader() {

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
     static final NumberedFiles FILE_NAMES = new NumberedFiles("segment-");
 
-    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(64 << 10).asReadOnlyBuffer();
-
     /** The syncs of every log on the device wait behind a step (journal/shared-disk.md). */
     private static final long FILL_STEP_BYTES = 256 << 10;
 
@@ -55,32 +53,27 @@ final class Segment {
         }
     }
 
-    /**
-     * Creates the file, or takes over that of {@code recycledSegment}, and writes its header. Blocks.
-     */
-    DiskFile prepareFile(Disk disk, @Nullable Segment recycledSegment) throws IOException {
-        if (recycledSegment != null) {
-            recycledSegment.closeFile();
-            disk.renameFile(recycledSegment.getName(), getName());
+    /** Creates the file, or renames the closed file {@code reusedName}, and writes its header. Blocks. */
+    DiskFile prepareFile(Disk disk, @Nullable String reusedName, boolean isSparse) throws IOException {
+        if (reusedName != null) {
+            disk.renameFile(reusedName, getName());
         }
         DiskFile preparedFile = disk.openFile(getName());
-        if (recycledSegment != null) {
+        if (reusedName != null) {
             // The old header does not match the new name, so the file is ignored until its first record is erased.
-            preparedFile.write(FileHeader.LENGTH, ZEROS.slice(0, RecordBatch.HEADER_LENGTH));
+            ZeroFiles.writeZeros(preparedFile, FileHeader.LENGTH, FileHeader.LENGTH + RecordBatch.HEADER_LENGTH);
             preparedFile.sync();
         }
-        appendZeros(preparedFile, Math.min(preparedSize, FILL_STEP_BYTES));
+        if (isSparse) {
+            // A file that has its final size takes a quarter fewer write requests than a growing one.
+            ZeroFiles.writeZeros(preparedFile, Math.max(preparedFile.getSize(), preparedSize - 1), preparedSize);
+        } else {
+            ZeroFiles.writeZeros(preparedFile, preparedFile.getSize(), Math.min(preparedSize, FILL_STEP_BYTES));
+        }
         FileHeader.writeFields(preparedFile, sequence);
         preparedFile.sync();
         disk.syncDirectory();
         return preparedFile;
-    }
-
-    /** Creates the file and fills all of it. Blocks. */
-    void preallocateFile(Disk disk) throws IOException {
-        setPreparedFile(prepareFile(disk, null), preparedSize);
-        appendZeros(getFile(), preparedSize);
-        getFile().sync();
     }
 
     /** Adopts the result of {@link #prepareFile}. */
@@ -102,7 +95,7 @@ final class Segment {
         filledSize = size;
         isFilling = true;
         Disk.Task fill = () -> {
-            appendZeros(filledFile, size);
+            ZeroFiles.writeZeros(filledFile, filledFile.getSize(), size);
             filledFile.sync();
         };
         disk.submitTask(Disk.Queue.MAINTENANCE, Disk.Task.of(fill, () -> isFilling = false));
@@ -197,12 +190,6 @@ final class Segment {
     void closeFile() throws IOException {
         if (file != null) {
             file.close();
-        }
-    }
-
-    private static void appendZeros(DiskFile file, long size) throws IOException {
-        for (long offset = file.getSize(); offset < size; offset += ZEROS.capacity()) {
-            file.write(offset, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), size - offset)));
         }
     }
 }

@@ -13,28 +13,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The list of segments within the retention budget. One spare segment is always prepared in the background, from the
- * oldest segment once the budget is used up. Segments start small and double, so that start-up and idle replicas write
- * little, unless the log is preallocated.
+ * oldest segment once the budget is used up, and before that from the {@link ZeroFiles}. Without those, segments start small
+ * and double, so that start-up and idle replicas write little.
  */
 final class SegmentFiles {
     private static final long INITIAL_SEGMENT_SIZE = 256 << 10;
-    private static final long MIN_SEGMENT_SIZE = 2 << 10;
-    private static final long MAX_SEGMENT_SIZE = 16 << 20;
 
-    /** Syncs of appended files slow down as the files grow (journal/shared-disk.md). */
-    private static final long MAX_APPENDED_SEGMENT_SIZE = 1 << 20;
-
-    private static final int SEGMENTS_PER_BUDGET = 64;
     private static final double FILL_SPEED_RATIO = 1.1;
 
     private final Disk disk;
     private final SnapshotStore snapshots;
     private final long retentionBytes;
     private final long fullSegmentSize;
+    private final boolean isSparse;
+    private final Deque<Long> zeroFileNumbers;
     private final List<Segment> segments;
     private long nextSequence;
     private long nextSegmentSize;
-    private final Deque<Segment> spareSegments = new ArrayDeque<>();
+    private Segment spareSegment;
 
     /** Adopts {@code existingSegments} and deletes the other segment files, which hold no records. */
     SegmentFiles(Disk disk, SnapshotStore snapshots, LogConfig config, List<Segment> existingSegments)
@@ -42,9 +38,11 @@ final class SegmentFiles {
         this.disk = disk;
         this.snapshots = snapshots;
         retentionBytes = config.retentionBytes();
-        long maxSegmentSize = config.fillsSegments() ? MAX_SEGMENT_SIZE : MAX_APPENDED_SEGMENT_SIZE;
-        fullSegmentSize = Math.max(MIN_SEGMENT_SIZE, Math.min(maxSegmentSize, retentionBytes / SEGMENTS_PER_BUDGET));
-        nextSegmentSize = Math.min(INITIAL_SEGMENT_SIZE, fullSegmentSize);
+        fullSegmentSize = config.getSegmentSize();
+        isSparse = !config.fillsSegments();
+        ZeroFiles.createFiles(disk, config);
+        zeroFileNumbers = new ArrayDeque<>(ZeroFiles.FILE_NAMES.listNumbers(disk));
+        nextSegmentSize = zeroFileNumbers.isEmpty() ? Math.min(INITIAL_SEGMENT_SIZE, fullSegmentSize) : fullSegmentSize;
         segments = new ArrayList<>(existingSegments);
         List<String> usedNames = segments.stream().map(Segment::getName).toList();
         for (long sequence : Segment.FILE_NAMES.listNumbers(disk)) {
@@ -54,12 +52,7 @@ final class SegmentFiles {
                 disk.deleteFile(name);
             }
         }
-        if (segments.isEmpty()) {
-            preallocateSegments(Math.min(config.preallocatedBytes(), retentionBytes));
-        }
-        if (spareSegments.isEmpty()) {
-            spareSegments.add(prepareSegment(null));
-        }
+        spareSegment = prepareSegment(null);
     }
 
     /** Returns the segment that holds the entry {@code index}. */
@@ -73,12 +66,14 @@ final class SegmentFiles {
     }
 
     boolean isSparePrepared() {
-        return spareSegments.element().isWritable();
+        return spareSegment.isWritable();
     }
 
     /** Fills the spare slightly faster than {@code activeSegment} is used up, so that the zeros cause no burst of writes. */
     void fillSpare(Segment activeSegment) {
-        spareSegments.element().fillStep(disk, FILL_SPEED_RATIO * activeSegment.getUsedFraction());
+        if (!isSparse) {
+            spareSegment.fillStep(disk, FILL_SPEED_RATIO * activeSegment.getUsedFraction());
+        }
     }
 
     /**
@@ -88,14 +83,12 @@ final class SegmentFiles {
      * @param unsyncedSegmentCount how many segments at the end of the list are still being written
      */
     Segment startSegment(RecordBatch firstRecord, int unsyncedSegmentCount) {
-        deleteExcessSpares();
+        deleteExcessZeroFiles();
         Segment recycledSegment = trimSegments(segments.size() - unsyncedSegmentCount);
-        Segment segment = spareSegments.remove();
+        Segment segment = spareSegment;
         segment.setFirstRecord(firstRecord);
         segments.add(segment);
-        if (spareSegments.isEmpty()) {
-            spareSegments.add(prepareSegment(recycledSegment));
-        }
+        spareSegment = prepareSegment(recycledSegment);
         return segment;
     }
 
@@ -104,20 +97,11 @@ final class SegmentFiles {
         return SegmentScanner.findEndIndex(segments, -1);
     }
 
-    private void preallocateSegments(long byteCount) throws IOException {
-        for (long index = 0; index < byteCount / fullSegmentSize; index++) {
-            Segment segment = new Segment(nextSequence++, fullSegmentSize);
-            segment.preallocateFile(disk);
-            spareSegments.add(segment);
-            nextSegmentSize = fullSegmentSize;
-        }
-    }
-
-    /** Snapshots displace preallocated segments before they displace entries. */
-    private void deleteExcessSpares() {
-        while (spareSegments.size() > 1 && isBudgetExceeded()) {
-            List<Segment> excess = List.of(spareSegments.removeLast());
-            disk.submitTask(Disk.Queue.MAINTENANCE, () -> deleteSegments(excess));
+    /** Snapshots displace zeros before they displace entries. */
+    private void deleteExcessZeroFiles() {
+        while (!zeroFileNumbers.isEmpty() && isBudgetExceeded()) {
+            String name = ZeroFiles.FILE_NAMES.formatName(zeroFileNumbers.removeLast());
+            disk.submitTask(Disk.Queue.MAINTENANCE, () -> disk.deleteFile(name));
         }
     }
 
@@ -153,27 +137,33 @@ final class SegmentFiles {
     }
 
     private long computeUsedBytes() {
-        long usedBytes = snapshots.computeUsedBytes();
-        for (Segment segment : spareSegments) {
-            usedBytes += segment.getFileSize();
-        }
+        long usedBytes =
+                snapshots.computeUsedBytes() + spareSegment.getFileSize() + zeroFileNumbers.size() * fullSegmentSize;
         for (Segment segment : segments) {
             usedBytes += segment.getFileSize();
         }
         return usedBytes;
     }
 
+    private @Nullable String takeZeroFile() {
+        return zeroFileNumbers.isEmpty() ? null : ZeroFiles.FILE_NAMES.formatName(zeroFileNumbers.remove());
+    }
+
     private Segment prepareSegment(@Nullable Segment recycledSegment) {
         Segment segment = new Segment(
                 nextSequence++, Math.max(nextSegmentSize, recycledSegment == null ? 0 : recycledSegment.getFileSize()));
         nextSegmentSize = Math.min(2 * nextSegmentSize, fullSegmentSize);
+        String reusedName = recycledSegment == null ? takeZeroFile() : recycledSegment.getName();
         disk.submitTask(Disk.Queue.MAINTENANCE, new Disk.Task() {
             private @Nullable DiskFile file;
             private long fileSize;
 
             @Override
             public void run() throws IOException {
-                file = segment.prepareFile(disk, recycledSegment);
+                if (recycledSegment != null) {
+                    recycledSegment.closeFile();
+                }
+                file = segment.prepareFile(disk, reusedName, isSparse);
                 fileSize = file.getSize();
             }
 

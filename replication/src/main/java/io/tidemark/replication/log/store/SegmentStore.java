@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentStore {
     private final Disk disk;
-    private final boolean fillsSegments;
+
     private final RecoveredLog recoveredLog;
     private final SegmentFiles files;
     private final SegmentWriter writer;
@@ -29,7 +29,7 @@ public final class SegmentStore {
     /** Recovers the longest valid log that continues the latest snapshot. Blocks. */
     public SegmentStore(Disk disk, SnapshotStore snapshots, LogConfig config) {
         this.disk = disk;
-        fillsSegments = config.fillsSegments();
+
         try {
             SegmentScanner scanner = new SegmentScanner(disk);
             recoveredLog = RecoveredLog.recover(disk, scanner, snapshots.getLatest());
@@ -120,9 +120,7 @@ public final class SegmentStore {
             syncedIndex = Math.max(syncedIndex, firstIndex - 1);
         }
         writer.appendRecord(segment, record);
-        if (fillsSegments) {
-            files.fillSpare(segment);
-        }
+        files.fillSpare(segment);
         lastIndex++;
         lastTerm = record.getTerm();
     }

@@ -59,6 +59,8 @@ class RaftSimulationTest {
                     .setElectionTimeoutNs(MILLISECONDS.toNanos(random.nextBoolean() ? 350 : 70))
                     .setPipelineDepth(1 << random.nextInt(5))
                     .setInlineSyncs(inlineSyncs)
+                    .setBatchesFollowerApplies(inlineSyncs == InlineSyncs.ALL)
+                    .setFillsSegments(inlineSyncs != InlineSyncs.ALL)
                     .setStandbyLazy(random.nextInt(4) > 0)
                     .setPreallocatedBytes(seed % 2 * (64 << 10))
                     .setPreferredLeader(random.nextInt(NodeIds.REPLICA_COUNT));

@@ -1,0 +1,100 @@
+package io.tidemark.server;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.tidemark.protocol.Role;
+import io.tidemark.replication.log.InlineSyncs;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Setting;
+import io.tidemark.server.config.Topology;
+import java.io.File;
+
+/** The defaults that depend on how many nodes share the cores and the disk of a host ({@code journal/shared-disk.md}). */
+record HostSharing(Topology topology, NodeConfig node) {
+    private static final long GATEWAY_INTERVAL_US_PER_NODE = 62;
+    private static final long ENGINE_INTERVAL_US_PER_NODE = 85;
+    private static final long LEDGER_INTERVAL_US_PER_NODE = 35;
+    private static final int MAX_UNPACED_NODE_COUNT = 18;
+    private static final long MIN_LONG_INTERVAL_NS = 5_000_000;
+    private static final int MAX_ZERO_FILLING_NODE_COUNT = 48;
+
+    private static final int MIN_LARGE_ACCOUNT_COUNT = 10_000;
+    private static final long MAX_NODE_PREALLOCATED_BYTES = 256 << 20;
+    private static final long MAX_HOST_PREALLOCATED_BYTES = 12L << 30;
+    private static final int FREE_SPACE_DIVISOR = 4;
+
+    /**
+     * An entry costs two syncs and a dozen wake-ups however small it is, so the nodes of a host must share a budget of
+     * entries, or all of them queue for the disk and the cores. Engines, which no accept waits for, get the smallest share.
+     */
+    long getEntryIntervalNs() {
+        int nodeCount = topology.countNodesOnHost(node);
+        return switch (getRole(node)) {
+            case GATEWAY ->
+                getIntervalNs(
+                        Setting.GATEWAY_ENTRY_INTERVAL_US,
+                        GATEWAY_INTERVAL_US_PER_NODE * Math.max(0, nodeCount - MAX_UNPACED_NODE_COUNT));
+            case ENGINE ->
+                getIntervalNs(Setting.ENGINE_ENTRY_INTERVAL_US, ENGINE_INTERVAL_US_PER_NODE * (nodeCount - 1));
+            case LEDGER ->
+                getIntervalNs(Setting.LEDGER_ENTRY_INTERVAL_US, LEDGER_INTERVAL_US_PER_NODE * (nodeCount - 1));
+        };
+    }
+
+    /** Returns whether the group is idle for most of the time between two entries. */
+    boolean hasLongEntryInterval() {
+        return getEntryIntervalNs() >= MIN_LONG_INTERVAL_NS;
+    }
+
+    InlineSyncs selectInlineSyncs() {
+        if (!hostsWholeCluster()
+                || topology.tuning().getText(Setting.LOG_INLINE_SYNCS).equals("off")) {
+            return InlineSyncs.NONE;
+        }
+        return hasLongEntryInterval() ? InlineSyncs.ALL : InlineSyncs.FOLLOWERS;
+    }
+
+    boolean fillsSegments() {
+        return topology.tuning().overrides().containsKey(Setting.LOG_SEGMENTS)
+                ? topology.tuning().getText(Setting.LOG_SEGMENTS).equals("zero_filled")
+                : topology.countNodesOnHost(node) <= MAX_ZERO_FILLING_NODE_COUNT;
+    }
+
+    /** A small exchange on one host serves development or tests, where a quick start matters more. */
+    long computePreallocatedBytes(int accountCount) {
+        if (hostsWholeCluster() && accountCount < MIN_LARGE_ACCOUNT_COUNT) {
+            return 0;
+        }
+        long hostBytes = Math.min(
+                MAX_HOST_PREALLOCATED_BYTES, readFreeBytes(node.dataDirectory().toFile()) / FREE_SPACE_DIVISOR);
+        long hostWeight = topology.listNodesOnHost(node).stream()
+                .mapToInt(this::getLogWeight)
+                .sum();
+        return Math.min(MAX_NODE_PREALLOCATED_BYTES, hostBytes * getLogWeight(node) / hostWeight);
+    }
+
+    /** Returns the relative growth of the node's log at full size. */
+    private int getLogWeight(NodeConfig anyNode) {
+        return switch (getRole(anyNode)) {
+            case GATEWAY -> 2;
+            case ENGINE -> 5;
+            case LEDGER -> 3;
+        };
+    }
+
+    private long getIntervalNs(Setting setting, long defaultUs) {
+        return MICROSECONDS.toNanos(topology.tuning().overrides().getOrDefault(setting, defaultUs));
+    }
+
+    private boolean hostsWholeCluster() {
+        return topology.countNodesOnHost(node) == topology.nodes().size();
+    }
+
+    private Role getRole(NodeConfig anyNode) {
+        return topology.layout().getRole(anyNode.getGroup());
+    }
+
+    private static long readFreeBytes(File directory) {
+        return directory.exists() ? directory.getUsableSpace() : readFreeBytes(directory.getParentFile());
+    }
+}
