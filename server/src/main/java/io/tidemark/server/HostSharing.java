@@ -11,15 +11,15 @@ import java.io.File;
 
 /** The defaults that depend on how many nodes share the cores and the disk of a host ({@code journal/shared-disk.md}). */
 record HostSharing(Topology topology, NodeConfig node) {
-    private static final long GATEWAY_INTERVAL_US_PER_NODE = 62;
-    private static final long ENGINE_INTERVAL_US_PER_NODE = 85;
+    private static final long GATEWAY_INTERVAL_US_PER_NODE = 54;
+    private static final long ENGINE_INTERVAL_US_PER_NODE = 66;
     private static final long LEDGER_INTERVAL_US_PER_NODE = 35;
     private static final int MAX_UNPACED_NODE_COUNT = 18;
     private static final long MIN_LONG_INTERVAL_NS = 5_000_000;
     private static final int MAX_ZERO_FILLING_NODE_COUNT = 48;
 
     private static final int MIN_LARGE_ACCOUNT_COUNT = 10_000;
-    private static final long MAX_NODE_PREALLOCATED_BYTES = 256 << 20;
+    private static final long MAX_NODE_PREALLOCATED_BYTES = 1 << 30;
     private static final long MAX_HOST_PREALLOCATED_BYTES = 12L << 30;
     private static final int FREE_SPACE_DIVISOR = 4;
 
