@@ -102,7 +102,7 @@ final class Granter {
     private void sendGrant(Pool pool, WaitingRequest request, boolean isExact, long nowNs) {
         if (request.isBlocked()) {
             if (nowNs - request.arrivalTimeNs >= REQUEST_TIMEOUT_NS) {
-                holders.sendAnswer(pool, request, 0, request.loan.allowance, nowNs);
+                holders.sendAnswer(pool, request, 0, request.loan.allowance);
             }
             return;
         }
@@ -114,7 +114,7 @@ final class Granter {
         }
         if (!request.isAnswered) {
             request.loan.markBusy(nowNs);
-            holders.sendAnswer(pool, request, amount, allowance, nowNs);
+            holders.sendAnswer(pool, request, amount, allowance);
         } else if (amount > 0) {
             holders.sendAllocation(pool, request.loan, amount, allowance);
         }

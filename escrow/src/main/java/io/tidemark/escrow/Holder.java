@@ -208,7 +208,7 @@ public final class Holder {
                 }
                 slice.isDirty = false;
             }
-            parkedClaims.expireClaims(nowNs);
+            expireClaims(nowNs);
             parkedClaims.notifyListener(listener);
         } while (!dirtySlices.isEmpty());
     }
@@ -226,7 +226,7 @@ public final class Holder {
         if (newEpoch > epoch) {
             epoch = newEpoch;
             getSlices().forEach(Slice::reset);
-            parkedClaims.expireClaims(Long.MAX_VALUE);
+            expireClaims(Long.MAX_VALUE);
             parkedClaims.notifyListener(listener);
         }
     }
@@ -332,9 +332,26 @@ public final class Holder {
         }
     }
 
+    private void expireClaims(long timeNs) {
+        for (Claim claim = parkedClaims.findExpiredClaim(timeNs);
+                claim != null;
+                claim = parkedClaims.findExpiredClaim(timeNs)) {
+            boolean isDenied = isBeyondShortageBudget(claim.slice, claim.amount, claim.arrivalNs);
+            parkedClaims.resolveClaim(claim, isDenied ? ClaimResult.DENIED : ClaimResult.UNAVAILABLE);
+        }
+    }
+
     private boolean isDenied(Slice slice, long amount, long arrivalNs) {
         return amount >= slice.denialThreshold
-                || (slice.isBeyondShortageBudget(amount, arrivalNs) && refillTime.isOverdue(nowNs - arrivalNs));
+                || (isBeyondShortageBudget(slice, amount, arrivalNs) && refillTime.isOverdue(nowNs - arrivalNs));
+    }
+
+    /** The budget assumes that the other queues get their parts, so it proves nothing while the ledger does not answer. */
+    private boolean isBeyondShortageBudget(Slice slice, long amount, long arrivalNs) {
+        return slice.shortage != null
+                && slice.shortage.excludesClaim(amount, arrivalNs)
+                && (slice.requestTimeNs == Slice.NO_REQUEST
+                        || nowNs - slice.requestTimeNs < getParkTimeoutNs() * 3 / 4);
     }
 
     private void grantParkedClaims(Slice slice) {

@@ -14,8 +14,14 @@ final class HolderChannels {
     private final AllocationEncoder allocationEncoder = new AllocationEncoder();
     private final DenialEncoder denialEncoder = new DenialEncoder();
 
+    private long nowNs;
+
     HolderChannels(MessageSink sink) {
         writer = new MessageWriter(sink);
+    }
+
+    void beginEntry(long logTimeNs) {
+        nowNs = logTimeNs;
     }
 
     void sendAllocation(Pool pool, Loan loan, long amount, long allowance) {
@@ -23,11 +29,11 @@ final class HolderChannels {
         writer.send(loan.holder, allocationEncoder);
     }
 
-    void sendAnswer(Pool pool, WaitingRequest request, long amount, long allowance, long nowNs) {
+    void sendAnswer(Pool pool, WaitingRequest request, long amount, long allowance) {
         beginAllocation(pool, request.loan, amount, allowance, NO_TRIM)
                 .requestNumber(request.requestNumber)
                 .requestAgeNs(nowNs - request.arrivalTimeNs)
-                .availableElsewhere(pool.getAvailableBoundFor(request));
+                .availableElsewhere(pool.getAvailableBoundFor(request, nowNs));
         writer.send(request.loan.holder, allocationEncoder);
         request.isAnswered = true;
     }
@@ -50,7 +56,7 @@ final class HolderChannels {
     private AllocationEncoder beginAllocation(Pool pool, Loan loan, long amount, long allowance, long trimTarget) {
         pool.lendCredit(loan, amount);
         pool.setDenialThreshold(loan, Loan.NO_DENIAL);
-        boolean requiresReturn = loan.recordAllocation(amount, allowance, /* isTrim= */ trimTarget != NO_TRIM);
+        boolean requiresReturn = loan.recordAllocation(amount, allowance, /* isTrim= */ trimTarget != NO_TRIM, nowNs);
         return writer.begin(allocationEncoder)
                 .resource(pool.resource)
                 .amount(amount)

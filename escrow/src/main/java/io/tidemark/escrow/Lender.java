@@ -12,15 +12,15 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The advanced tier of the escrow: the pools of one ledger shard, and the epochs of their holders. It is part of the
@@ -31,6 +31,7 @@ public final class Lender {
     private final AllocationPolicy policy;
     private final LongUnaryOperator capacityOf;
     private final Rebalancer rebalancer;
+    private final OpeningFills openingFills;
     private final CreditRequestDecoder requestDecoder = new CreditRequestDecoder();
     private final CreditReturnDecoder returnDecoder = new CreditReturnDecoder();
 
@@ -61,6 +62,7 @@ public final class Lender {
         this.policy = policy;
         this.capacityOf = capacityOf;
         this.rebalancer = new Rebalancer(layout, policy, sink);
+        this.openingFills = new OpeningFills(opening);
         int holderCount = layout.gatewayCount() + layout.engineCount();
         firstUnfencedEpoch = new int[holderCount];
         firstUnreclaimedEpoch = new int[holderCount];
@@ -125,14 +127,23 @@ public final class Lender {
         return pool != null ? pool : derivePool(resource);
     }
 
-    /** Returns the pool of {@code resource}, or null if it has not been used. */
-    public @Nullable Pool findPool(long resource) {
-        return poolsByResource.get(resource);
+    /** Returns whether the pool of {@code resource} is stored. If not, it is derived from the current capacity. */
+    public boolean hasPool(long resource) {
+        return poolsByResource.containsKey(resource);
     }
 
-    /** Returns the pools that have been used, in order of first use. */
-    public List<Pool> getPools() {
-        return Collections.unmodifiableList(pools);
+    /** Like {@code peekPool(resource).getSettled()}, without deriving a pool. */
+    public long getSettled(long resource) {
+        Pool pool = poolsByResource.get(resource);
+        return pool != null ? pool.getSettled() : opening.getSettled(resource) + openingFills.getTotal(resource);
+    }
+
+    /** Returns the pools of all resources that have been used, for reads. */
+    public List<Pool> listPools() {
+        Stream<Pool> derivedPools = Arrays.stream(openingFills.listResources())
+                .filter(resource -> !hasPool(resource))
+                .mapToObj(this::derivePool);
+        return Stream.concat(pools.stream(), derivedPools).toList();
     }
 
     /** Sets what a member's recorded equity and collected margin should be. What the pool cannot cover is recalled. */
@@ -155,6 +166,14 @@ public final class Lender {
             if (pool.denialCount > 0 || !pool.requests.isEmpty()) {
                 markDirty(pool);
             }
+        }
+    }
+
+    /** Like {@link #settleFill}, for a position limit. It creates no pool for a fill of an opening slice. */
+    public void settleLots(long resource, int gateway, int epoch, long weightedLots) {
+        boolean isOpeningSlice = epoch == 0 && firstUnreclaimedEpoch[gateway] == 0 && !hasPool(resource);
+        if (!isOpeningSlice || !openingFills.tryAddFill(resource, gateway, weightedLots)) {
+            settleFill(getPool(resource), gateway, epoch, weightedLots);
         }
     }
 
@@ -215,6 +234,7 @@ public final class Lender {
         Snapshots.writeEach(output, dirtyPools, pool -> output.writeLong(pool.resource));
         Snapshots.writeEach(output, deferredPools, pool -> output.writeLong(pool.resource));
         output.writeLong(deferredDeadlineNs);
+        openingFills.writeSnapshot(output);
     }
 
     /** Replaces all pools, so handles obtained before this call are no longer valid. */
@@ -232,6 +252,7 @@ public final class Lender {
         Snapshots.readEach(input, () -> markDirty(getPool(input.readLong())));
         Snapshots.readEach(input, () -> deferredPools.add(getPool(input.readLong())));
         deferredDeadlineNs = input.readLong();
+        openingFills.readSnapshot(input);
     }
 
     private void onRequest(int holder, CreditRequestDecoder request) {
@@ -263,12 +284,13 @@ public final class Lender {
     private Pool derivePool(long resource) {
         int[] holders = opening.getHolders(resource);
         Pool pool = new Pool(resource, opening.getCommitted(resource), opening.getSettled(resource), holders.length);
-        for (int holder : holders) {
-            Loan loan = new Loan(holder, 0);
+        for (int index = 0; index < holders.length; index++) {
+            Loan loan = new Loan(holders[index], 0);
             pool.loans.add(loan);
-            pool.lendCredit(loan, opening.getSlice(resource, holder));
+            pool.lendCredit(loan, opening.getSlice(resource, loan.holder));
             loan.allowance = policy.getAllowance(loan.outstanding, 0);
             loan.idleLimit = loan.allowance;
+            pool.settleFill(loan, openingFills.getAmount(resource, index));
         }
         applyEpochs(pool);
         pool.setCapacityTarget(capacityOf.applyAsLong(resource));

@@ -12,6 +12,9 @@ final class Loan {
     /** How long a holder is exempt from trims after a request, or after a trim that its demand prevented. */
     private static final long BUSY_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
+    /** A holder that owes a return for this long is regarded as unreachable. */
+    private static final long RETURN_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     final int holder;
     final int epoch;
 
@@ -34,6 +37,9 @@ final class Loan {
 
     /** The latest allocation that requires a return, or 0 once the holder has answered it. */
     private int lastCutNumber;
+
+    /** Since when the holder has owed a return and sent none. */
+    private long returnDueSinceNs;
 
     /** The allocation that the holder must answer before a withdrawal or a new limit is acknowledged, or 0. */
     int awaitedNumber;
@@ -58,6 +64,10 @@ final class Loan {
         return lastCutNumber != 0;
     }
 
+    boolean isUnreachable(long nowNs) {
+        return isFenced || (isReturnDue() && nowNs - returnDueSinceNs >= RETURN_TIMEOUT_NS);
+    }
+
     boolean canBeTrimmed(long nowNs) {
         return nowNs >= busyUntilNs && !isReturnDue();
     }
@@ -67,7 +77,7 @@ final class Loan {
     }
 
     /** Returns whether the holder must answer this allocation with a return. */
-    boolean recordAllocation(long amount, long newAllowance, boolean isTrim) {
+    boolean recordAllocation(long amount, long newAllowance, boolean isTrim, long nowNs) {
         allocationNumber++;
         grantedTotal += amount;
         // At allowance 0 the holder uses what it can of a grant at once. The rest counts as available until it answers.
@@ -75,6 +85,7 @@ final class Loan {
         boolean requiresReturn =
                 isTrim || isExactGrant || newAllowance < allowance || allocationNumber == awaitedNumber;
         if (requiresReturn) {
+            returnDueSinceNs = isReturnDue() ? returnDueSinceNs : nowNs;
             lastCutNumber = allocationNumber;
         }
         allowance = newAllowance;
@@ -89,6 +100,7 @@ final class Loan {
             awaitedNumber = 0;
         }
         if (seenNumber < lastCutNumber) {
+            returnDueSinceNs = nowNs;
             return;
         }
         if (isReturnDue() && keptAllowance > allowance / 2) {
@@ -118,6 +130,7 @@ final class Loan {
             output.writeLong(denialThreshold);
             output.writeInt(allocationNumber);
             output.writeInt(lastCutNumber);
+            output.writeLong(returnDueSinceNs);
             output.writeInt(awaitedNumber);
             output.writeBoolean(isFenced);
         }
@@ -136,6 +149,7 @@ final class Loan {
             loan.denialThreshold = input.readLong();
             loan.allocationNumber = input.readInt();
             loan.lastCutNumber = input.readInt();
+            loan.returnDueSinceNs = input.readLong();
             loan.awaitedNumber = input.readInt();
             loan.isFenced = input.readBoolean();
         }

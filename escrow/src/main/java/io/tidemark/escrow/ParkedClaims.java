@@ -96,12 +96,9 @@ final class ParkedClaims {
         resolvedClaims.add(claim);
     }
 
-    void expireClaims(long nowNs) {
-        while (!claimsByDeadline.isEmpty() && claimsByDeadline.first().deadlineNs <= nowNs) {
-            Claim claim = claimsByDeadline.first();
-            boolean isDenied = claim.slice.isBeyondShortageBudget(claim.amount, claim.arrivalNs);
-            resolveClaim(claim, isDenied ? ClaimResult.DENIED : ClaimResult.UNAVAILABLE);
-        }
+    @Nullable
+    Claim findExpiredClaim(long nowNs) {
+        return !claimsByDeadline.isEmpty() && getNextDeadlineNs() <= nowNs ? claimsByDeadline.first() : null;
     }
 
     void notifyListener(ClaimListener listener) {

@@ -34,8 +34,6 @@ public final class Pool {
     /** The peak claim of the latest holder with a grant: a smaller slice is of no use. */
     long claimSize;
 
-    long lastCutTimeNs;
-
     /** When a holder last returned credit without being asked. */
     long lastReleaseTimeNs;
 
@@ -164,19 +162,25 @@ public final class Pool {
 
     /**
      * Returns the most that the waiting claims behind {@code request} can get from the pool and the other holders. If the
-     * queues of all holders together need more than that, each has a part in proportion to its size.
+     * queues of all holders together need more than that, each has a part in proportion to its size. The credit of an
+     * unreachable holder is not divided, because no other queue will take it.
      */
-    long getAvailableBoundFor(WaitingRequest request) {
+    long getAvailableBoundFor(WaitingRequest request, long nowNs) {
         long bound = Math.max(0, getAvailableBound() - request.loan.getRecoverable());
         long requiredTotal = 0;
         for (WaitingRequest other : requests) {
             requiredTotal = SaturatingMath.add(requiredTotal, other.requiredAmount);
         }
-        if (bound == 0 || requiredTotal <= Math.max(bound, request.requiredAmount)) {
+        if (requiredTotal <= bound) {
             return bound;
         }
-        // Rounds up, so that the parts leave no unit unused.
-        return MarginMath.multiplyDivide(bound, request.requiredAmount, requiredTotal) + 1;
+        long reachable = bound;
+        for (Loan loan : loans) {
+            reachable -= loan.isUnreachable(nowNs) ? loan.getRecoverable() : 0;
+        }
+        return bound
+                - MarginMath.multiplyDivide(
+                        Math.max(0, reachable), requiredTotal - request.requiredAmount, requiredTotal);
     }
 
     /** Returns what the waiting claims of all holders lack. */
@@ -290,7 +294,6 @@ public final class Pool {
         output.writeLong(settledTarget);
         output.writeLong(hold);
         output.writeLong(claimSize);
-        output.writeLong(lastCutTimeNs);
         output.writeLong(lastReleaseTimeNs);
         output.writeLong(exhaustedUntilNs);
         output.writeInt(denialCount);
@@ -316,7 +319,6 @@ public final class Pool {
         pool.settledTarget = input.readLong();
         pool.hold = input.readLong();
         pool.claimSize = input.readLong();
-        pool.lastCutTimeNs = input.readLong();
         pool.lastReleaseTimeNs = input.readLong();
         pool.exhaustedUntilNs = input.readLong();
         pool.denialCount = input.readInt();

@@ -21,9 +21,6 @@ final class Rebalancer {
     /** How long a sweep waits for the answers to a trim, or for the next release. */
     private static final int SWEEP_DELAY_ROUND_TRIPS = 2;
 
-    /** How long the restoration of slices waits for the answers to a sweep, when some holder gives none. */
-    private static final long CUT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
-
     /** How long slices stay empty after a sweep that ended in a denial, which limits the rate of sweeps. */
     private static final long EXHAUSTED_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -43,6 +40,7 @@ final class Rebalancer {
 
     void beginEntry(long logTimeNs) {
         nowNs = logTimeNs;
+        holders.beginEntry(logTimeNs);
     }
 
     /** Reacts to any change of the pool. Returns when it must be called again without one, or {@code Long.MAX_VALUE}. */
@@ -162,7 +160,6 @@ final class Rebalancer {
     }
 
     private void emptySlice(Pool pool, Loan loan) {
-        pool.lastCutTimeNs = nowNs;
         holders.sendAllocation(pool, loan, /* amount= */ 0, /* allowance= */ 0);
     }
 
@@ -197,8 +194,7 @@ final class Rebalancer {
     }
 
     private boolean isCutComplete(Pool pool) {
-        return nowNs - pool.lastCutTimeNs >= CUT_TIMEOUT_NS
-                || pool.loans.stream().noneMatch(Loan::isCutUnanswered);
+        return pool.loans.stream().noneMatch(loan -> loan.isCutUnanswered() && !loan.isUnreachable(nowNs));
     }
 
     private static List<Loan> listStaleDenials(Pool pool) {

@@ -13,7 +13,7 @@ public final class Slice {
     /** The peak claim decays by 1/128 with each claim. */
     private static final int PEAK_DECAY_SHIFT = 7;
 
-    // The order path touches only the first nine fields, which the JVM lays out in this order.
+    // The order path touches only the first ten fields, which the JVM lays out in this order.
     long idle;
 
     /** An early request needs less idle than this. It falls with each short grant, which bounds their number. */
@@ -34,6 +34,9 @@ public final class Slice {
 
     long requestTimeNs = NO_REQUEST;
 
+    /** The sum of the announced claims that are queued behind parked ones. */
+    long queuedAmount;
+
     /** Set once, at the first use. */
     long resource;
 
@@ -48,9 +51,6 @@ public final class Slice {
 
     /** The waiting claims plus the forecast in the request in flight. */
     long requestedDemand;
-
-    /** The sum of the announced claims that are queued behind parked ones. */
-    long queuedAmount;
 
     /** Null unless the latest answer of the ledger showed a shortage. */
     @Nullable
@@ -73,7 +73,7 @@ public final class Slice {
 
     /** For prefetching: reads the first and the last field of the order path, and returns a meaningless sum. */
     public long loadFields() {
-        return idle + requestTimeNs;
+        return idle + demandWindow + resource;
     }
 
     /** Returns the number of requests sent to the ledger, in all epochs. */
@@ -104,11 +104,6 @@ public final class Slice {
     long getExpectedDemand(long currentWindow) {
         long trend = Math.max(0, getNetDemand(currentWindow) - peakClaim);
         return SaturatingMath.add(SaturatingMath.add(trend, trend), peakClaim);
-    }
-
-    /** Returns whether the claims ahead of this one have taken the credit that existed after it arrived. */
-    boolean isBeyondShortageBudget(long amount, long arrivalNs) {
-        return shortage != null && shortage.excludesClaim(amount, arrivalNs);
     }
 
     /** Returns down to half of the allowance, so that the next releases cause no further message. */

@@ -114,6 +114,21 @@ class EscrowTest {
     }
 
     @Test
+    void fillsOfOpeningSlicesNeedNoPoolAndSurviveARestartAndAReclaim() {
+        escrow.lender.settleLots(LIMIT, 1, 0, 30);
+        escrow.lender.settleLots(LIMIT, 2, 0, 5);
+        escrow.restartFromSnapshots();
+        escrow.runLenderEntry(pool -> escrow.lender.reclaimEpoch(2, 0));
+
+        assertThat(escrow.lender.hasPool(LIMIT)).isFalse();
+        assertThat(escrow.lender.getSettled(LIMIT)).isEqualTo(35);
+        Pool pool = escrow.lender.getPool(LIMIT);
+        assertThat(pool.getOutstanding(1)).isEqualTo(pool.getOutstanding(0) - 30);
+        assertThat(pool.getOutstanding(2)).isZero();
+        assertThat(pool.getFree() + pool.getOutstanding()).isEqualTo(CAPACITY - 35);
+    }
+
+    @Test
     void holdWaitsForEveryHolderEvenIfThePoolCoversIt() {
         escrow.unreachableHolders.set(2);
         escrow.runLenderEntry(pool -> escrow.lender.startHold(pool, 1));

@@ -260,7 +260,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
 
     /** Returns the pools that have been used. */
     public List<Pool> getPools() {
-        return shard.lender.getPools();
+        return shard.lender.listPools();
     }
 
     /** Returns the lots on one side of an account whose member this shard owns. */

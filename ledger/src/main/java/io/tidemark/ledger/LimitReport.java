@@ -76,8 +76,7 @@ final class LimitReport {
     }
 
     private void rankLimit(long resource) {
-        Pool pool = shard.lender.findPool(resource);
-        long heldLots = pool == null ? shard.opening.getSettled(resource) : pool.getSettled();
+        long heldLots = shard.lender.getSettled(resource);
         if (heldLots > 0 || query.id() != null) {
             mostUsed.add(new Usage(resource, LedgerLimit.computeHeldFraction(heldLots, limits.getLimit(resource))));
             if (mostUsed.size() > query.maxCount()) {

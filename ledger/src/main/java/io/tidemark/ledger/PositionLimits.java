@@ -44,8 +44,8 @@ final class PositionLimits {
                 .flatMapToLong(owner -> listSides(update.scope(), owner, product))
                 .filter(resource -> getLimit(resource) == update.limit())
                 // An unused pool reads the current limit when it is derived.
-                .filter(resource -> shard.lender.findPool(resource) != null
-                        || shard.opening.getCommitted(resource) > update.limit()));
+                .filter(resource ->
+                        shard.lender.hasPool(resource) || shard.opening.getCommitted(resource) > update.limit()));
     }
 
     /** Applies one owner's new limit and returns the resources being recalled. */
@@ -59,10 +59,8 @@ final class PositionLimits {
         if (shard.isOwnerOf(owner)) {
             ReferenceData referenceData = shard.getReferenceData();
             Contract contract = referenceData.getContract(fill.contract());
-            Pool pool = shard.lender.getPool(
-                    ResourceIds.getLimit(scope, owner, contract.product(), Members.isLongSide(fill)));
-            shard.lender.settleFill(
-                    pool,
+            shard.lender.settleLots(
+                    ResourceIds.getLimit(scope, owner, contract.product(), Members.isLongSide(fill)),
                     referenceData.getAccountGateway(fill.account()),
                     fill.epoch(),
                     Members.getPositionChange(fill) * contract.weight());

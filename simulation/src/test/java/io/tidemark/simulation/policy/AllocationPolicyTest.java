@@ -23,6 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AllocationPolicyTest {
     private static final int GATEWAY_COUNT = 8;
     private static final AllocationPolicy PRODUCTION = AllocationPolicy.createDefault();
+    private static final Duration ROUND_TRIP = Duration.ofMillis(3);
+
+    /** An answer from the slice then takes about 20 ms, and a refill 40 ms. */
+    private static final Duration SLOW_ROUND_TRIP = Duration.ofMillis(12);
 
     @ParameterizedTest
     @ValueSource(ints = {70, 90})
@@ -45,6 +49,32 @@ class AllocationPolicyTest {
                 .containsOnly(Reason.INSUFFICIENT_FUNDS);
         // A growing queue reaches 500 ms, the shortest lifetime of a quote.
         assertThat(trial.getAnswerLatency(100)).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void switchOfGatewayCostsAboutOneRefillOnASlowNetwork() {
+        PolicyTrial trial = runWorkload(createOptions(Scenario.MARKET_MAKER_DRAIN, 90), PRODUCTION, SLOW_ROUND_TRIP);
+
+        assertThat(countMarketMakerFalseRejects(trial)).isZero();
+        assertThat(trial.getAnswerLatency(99)).isLessThan(Duration.ofMillis(80));
+    }
+
+    @Test
+    void lateReleasesOfShortLivedQuotesCauseNoFalseRejects() {
+        var options = createOptions(Scenario.ORDINARY, 80).gatewayCount(16).quoteLifetime(Duration.ofMillis(200));
+        PolicyTrial trial = runWorkload(options, PRODUCTION, SLOW_ROUND_TRIP);
+
+        assertThat(countMarketMakerFalseRejects(trial)).isZero();
+    }
+
+    @Test
+    void tightLimitsCauseFewRequests() {
+        var options =
+                createOptions(Scenario.ORDINARY, 70).ordersPerSecond(4_000).limitRoomOrders(0);
+        PolicyTrial trial = runWorkload(options, PRODUCTION, ROUND_TRIP);
+
+        assertThat(trial.countFalseRejects().getTotal().falseRejectCount()).isZero();
+        assertThat(trial.getLedgerRequestCount()).isLessThan(170);
     }
 
     @Test
@@ -84,13 +114,24 @@ class AllocationPolicyTest {
         assertThat(trial.countFalseRejects().getTotal().falseRejectCount()).isZero();
     }
 
+    private static long countMarketMakerFalseRejects(PolicyTrial trial) {
+        return trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount();
+    }
+
     private static PolicyTrial runScenario(Scenario scenario, int utilizationPercent, AllocationPolicy policy) {
-        WorkloadOptions options = WorkloadOptions.builder(Preset.SMALL, scenario)
+        return runWorkload(createOptions(scenario, utilizationPercent), policy, ROUND_TRIP);
+    }
+
+    private static PolicyTrial runWorkload(
+            WorkloadOptions.Builder options, AllocationPolicy policy, Duration roundTrip) {
+        return PolicyTrial.runTrial(WorkloadGenerator.generate(options.build()), policy, roundTrip);
+    }
+
+    private static WorkloadOptions.Builder createOptions(Scenario scenario, int utilizationPercent) {
+        return WorkloadOptions.builder(Preset.SMALL, scenario)
                 .gatewayCount(GATEWAY_COUNT)
                 .ordersPerSecond(15_000)
                 .duration(Duration.ofSeconds(2))
-                .utilizationPercent(utilizationPercent)
-                .build();
-        return PolicyTrial.runTrial(WorkloadGenerator.generate(options), policy, Duration.ofMillis(3));
+                .utilizationPercent(utilizationPercent);
     }
 }
