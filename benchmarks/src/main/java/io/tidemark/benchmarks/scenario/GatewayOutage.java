@@ -6,7 +6,6 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
-import io.tidemark.protocol.admin.Page;
 import io.tidemark.workload.replay.Replay;
 import java.io.IOException;
 import java.time.Instant;
@@ -143,9 +142,7 @@ final class GatewayOutage implements Replay.ProgressListener {
     }
 
     private List<LedgerFunds> queryFunds() {
-        return run.queryGroups(Role.LEDGER, new LedgerRequest.ListFunds(null, Page.Cursor.START)).stream()
-                .flatMap(page -> page.rows().stream())
-                .toList();
+        return run.queryAllRows(Role.LEDGER, start -> new LedgerRequest.ListFunds(null, start));
     }
 
     /** Returns at the first fence, or when the repair is due. */

@@ -18,6 +18,7 @@ import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.CreditChecks;
+import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.workload.generate.Workload;
@@ -30,6 +31,7 @@ import io.tidemark.workload.replay.ReplayReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -178,6 +180,20 @@ final class ScenarioRun implements AutoCloseable {
                 .mapToObj(group -> operator.call(group, request, QUERY_TIMEOUT))
                 .toList();
         return answers.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Returns the rows of every page of all groups of {@code role}. */
+    <T> List<T> queryAllRows(Role role, Function<Page.Cursor, AdminRequest<Page<T>>> requestFactory) {
+        List<T> rows = new ArrayList<>();
+        operator.getLayout().listGroups(role).forEach(group -> {
+            for (Page.Cursor start = Page.Cursor.START; start != null; ) {
+                Page<T> page = operator.call(group, requestFactory.apply(start), QUERY_TIMEOUT)
+                        .join();
+                rows.addAll(page.rows());
+                start = page.next();
+            }
+        });
+        return rows;
     }
 
     LongSummaryStatistics queryCounter(Role role, String name) {
