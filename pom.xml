@@ -127,8 +127,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <!-- Agrona 2 reads jdk.internal.misc.Unsafe. -->
-            <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED -Xmx3g</argLine>
+            <!-- Agrona 2 reads jdk.internal.misc.Unsafe. The tests end before C2 pays off (journal/test-time.md). -->
+            <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED -Xmx3g -XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <!-- One JVM for every eight cores, and at least one. -->
             <forkCount>0.125C</forkCount>

@@ -6,6 +6,7 @@ import java.util.List;
 /** The JVM options of a node. {@code journal/node-processes.md} has the measurements behind them. */
 final class NodeJavaOptions {
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
+    private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
 
     private NodeJavaOptions() {}
 
@@ -14,9 +15,14 @@ final class NodeJavaOptions {
      * itself, so with few cores for each, the optimizing compiler takes more time than its code saves.
      */
     static List<String> listSharedMachineOptions(int nodeCount) {
-        return nodeCount > MAX_OPTIMIZED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        if (nodeCount <= MAX_OPTIMIZED_NODES_PER_CORE * coreCount) {
+            return List.of();
+        }
+        // Compiling early lowers the idle load, but delays the start (journal/test-time.md).
+        return coreCount > MAX_DEVELOPMENT_CORE_COUNT
                 ? List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1")
-                : List.of();
+                : List.of("-XX:TieredStopAtLevel=1");
     }
 
     /** The maximum heap stays at the JVM's default, a quarter of the memory, and is used only if the state needs it. */
@@ -33,8 +39,8 @@ final class NodeJavaOptions {
                 // The state is read at random, so most cache misses would also be TLB misses.
                 "-XX:+UseTransparentHugePages",
                 "-XX:CICompilerCount=2",
-// Code that runs once for each log entry would otherwise be compiled after the warm-up.
-"-XX:CompileThresholdScaling=0.3",
+                // Code that runs once for each log entry would otherwise be compiled after the warm-up.
+                "-XX:CompileThresholdScaling=0.3",
                 // A branch that the warm-up did not take would otherwise discard its compiled method at the open.
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:PerBytecodeTrapLimit=0",

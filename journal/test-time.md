@@ -1,0 +1,29 @@
+# `mvn verify` on two cores
+
+It took 10 min 15 s, and must take less than 10. No single test is to blame: the time goes to Error Prone, which used one core,
+and to starting node JVMs, about 1.8 core-seconds each and 3.4 with TLS.
+
+The variants of each table ran at the same time, once, on a 32-core virtual machine at load averages of 20 to 300. Compare
+figures within a table only.
+
+| `mvn test-compile` with the static checks | Wall, s | CPU, s |
+|---|---|---|
+| As it was | 196 | 228 |
+| A larger code cache, metaspace and young generation | 204 | 243 |
+| The same with the optimizing compiler | 205 | 386 |
+| The same sizes, and two modules at a time | 147 | 238 |
+
+| `mvn verify` without the system tests | CPU, s |
+|---|---|
+| As it was | 603 |
+| Two modules at a time | 643 |
+| And test JVMs with `-XX:TieredStopAtLevel=1 -XX:+UseSerialGC` | 543 |
+
+| Eleven system test classes and the first six cases of `FaultTest`, pinned to two cores | Wall, s |
+|---|---|
+| As they were | 454 |
+| The test JVM without the optimizing compiler, and a node builds only its own subcommand (not measured apart) | 393 |
+| And nodes without `-XX:CompileThresholdScaling=0.1`, which compiles start-up code that never runs again | 377 |
+
+Parallel modules and all the changes of the last two tables are in use. For a node's start, a shorter class path, no bytecode
+verification and a class-data archive gained nothing above the noise. No test was shortened or merged.
