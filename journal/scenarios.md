@@ -35,4 +35,4 @@ market maker's requests, cancelled while parked. A scenario uses one replay proc
 
 Three of the first seven runs, at a load average of 200, missed their targets because the benchmark never saw the cluster unfenced:
 it started to poll only after a query of all loans at second 10, and the fence can come at second 11. It now polls from the
-fault on, queries the loans on another thread, and checks that the fence outlasts the lease (8.8 to 9.4 s after the fault).
+fault on, queries the loans on another thread, and checks that the fence outlasts the lease (8.1 to 10.0 s after the fault).
