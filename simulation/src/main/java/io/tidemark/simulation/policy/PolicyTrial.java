@@ -110,7 +110,7 @@ public final class PolicyTrial {
                     Reason.NONE,
                     timeUs,
                     timeUs,
-                    account -> getMemberName(referenceData.requireAccount(account))));
+                    account -> account.isEmpty() ? "" : getMemberName(referenceData.requireAccount(account))));
         });
         recordNewEvents(tape.getTimeUs(tape.getRowCount() - 1));
         calls.stream()
