@@ -4,6 +4,7 @@ import static org.agrona.BufferUtil.NATIVE_BYTE_ORDER;
 
 import java.nio.ByteOrder;
 import java.util.Objects;
+import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
@@ -14,6 +15,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  * of the superclass, in fewer instructions ({@code journal/gateway-speed.md}).
  */
 public final class HeapBuffer extends UnsafeBuffer {
+    /** The compiler would remove a load whose value is not stored. */
+    @SuppressWarnings("UnusedVariable")
+    private int loadedValues;
+
     public HeapBuffer(byte[] bytes) {
         super(bytes);
     }
@@ -73,6 +78,19 @@ public final class HeapBuffer extends UnsafeBuffer {
         } else {
             super.putBytes(index, source, sourceIndex, length);
         }
+    }
+
+    /**
+     * Loads the part of a range that is within the buffer into the processor's cache, before it is written. The loads
+     * overlap, whereas each store that misses the cache would hold up all later ones.
+     */
+    public void prefetchRange(int index, int length) {
+        int endIndex = Math.min(index + length, capacity);
+        int sum = 0;
+        for (int lineIndex = index; lineIndex < endIndex; lineIndex += BitUtil.CACHE_LINE_LENGTH) {
+            sum += getByte(lineIndex);
+        }
+        loadedValues = sum;
     }
 
     private int toArrayIndex(int index, int length) {

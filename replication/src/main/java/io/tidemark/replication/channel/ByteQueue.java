@@ -11,6 +11,7 @@ import org.agrona.MutableDirectBuffer;
 public final class ByteQueue {
     private static final int MAX_LENGTH = 1 << 29;
     private static final int MAX_IDLE_CAPACITY = 8 << 20;
+    private static final int PREFETCH_BLOCK_LENGTH = 512;
     private static final byte[] EMPTY = {};
 
     private byte[] bytes = EMPTY;
@@ -47,7 +48,15 @@ public final class ByteQueue {
         }
         int offset = getOffset(endPosition);
         endPosition += length;
+        if ((offset & (PREFETCH_BLOCK_LENGTH - 1)) + length >= PREFETCH_BLOCK_LENGTH) {
+            buffer.prefetchRange(offset + length, 2 * PREFETCH_BLOCK_LENGTH);
+        }
         return offset;
+    }
+
+    /** Loads the next {@code length} bytes to be appended into the processor's cache. */
+    void prefetchTail(int length) {
+        buffer.prefetchRange(getOffset(endPosition), Math.min(length, bytes.length));
     }
 
     public void removeBefore(long position) {

@@ -13,6 +13,8 @@ public final class ChannelState implements Outbox {
     /** State machines observe this limit, so it is part of the log's meaning and cannot be configured per node. */
     static final int MAX_RESPONSIVE_BACKLOG_BYTES = 8 << 20;
 
+    private static final int PREFETCH_LENGTH = 256;
+
     private final ByteQueue[] backlogs;
     private final boolean[] stalled;
     private final long[] receivedPositions;
@@ -33,6 +35,17 @@ public final class ChannelState implements Outbox {
     @Override
     public boolean isResponsive(int group) {
         return !stalled[group] && backlogs[group].getLength() <= MAX_RESPONSIVE_BACKLOG_BYTES;
+    }
+
+    /** Loads where the next few messages to each group will be stored into the processor's cache. */
+    public void prefetchBacklogs() {
+        // The first loop loads the queues themselves, so that no branch of the second waits for a cache miss.
+        for (ByteQueue backlog : backlogs) {
+            backlog.prefetchTail(0);
+        }
+        for (ByteQueue backlog : backlogs) {
+            backlog.prefetchTail(PREFETCH_LENGTH);
+        }
     }
 
     /** Returns the length of the stream sent to {@code group}. */

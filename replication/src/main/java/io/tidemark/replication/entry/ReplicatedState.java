@@ -18,6 +18,9 @@ import org.agrona.DirectBuffer;
 public final class ReplicatedState<S extends StateMachine> {
     private static final int SNAPSHOT_VERSION = 1;
 
+    /** A shorter entry sends to few groups, so loading all backlogs would cost more than it saves. */
+    private static final int MIN_PREFETCHED_ENTRY_LENGTH = 1 << 10;
+
     private final InputCursor preview = new InputCursor();
     private final ChannelState channels;
     private final S stateMachine;
@@ -59,6 +62,9 @@ public final class ReplicatedState<S extends StateMachine> {
             stateMachine.onLeaderChange();
         }
         int recordOffset = offset + EntryFormat.HEADER_LENGTH;
+        if (length >= MIN_PREFETCHED_ENTRY_LENGTH) {
+            channels.prefetchBacklogs();
+        }
         stateMachine.previewInput(preview.wrapRecords(buffer, recordOffset, offset + length));
         while (recordOffset < offset + length) {
             int recordLength = EntryFormat.getRecordLength(buffer, recordOffset);

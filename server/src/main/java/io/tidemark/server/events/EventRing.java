@@ -1,5 +1,7 @@
 package io.tidemark.server.events;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
@@ -17,28 +19,27 @@ public final class EventRing {
 
     private static final int PREFETCH_EVENT_COUNT = 64;
 
+    private final int capacity;
     private final HeapBuffer events;
-    private final int[] members;
+    private final HeapBuffer members;
     private long startPosition;
     private long endPosition;
 
-    /** The compiler would remove a load whose value is not stored. */
-    @SuppressWarnings("UnusedVariable")
-    private long loadedValues;
-
     /** Rounds {@code capacity} up to a power of two. */
     public EventRing(int capacity) {
-        members = new int[BitUtil.findNextPositivePowerOfTwo(capacity)];
-        events = new HeapBuffer(new byte[members.length * EVENT_LENGTH]);
+        this.capacity = BitUtil.findNextPositivePowerOfTwo(capacity);
+        members = new HeapBuffer(new byte[this.capacity * Integer.BYTES]);
+        events = new HeapBuffer(new byte[this.capacity * EVENT_LENGTH]);
     }
 
     public void appendEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
         Invariant.check(length == EVENT_LENGTH, "an account event has a fixed length", length);
         continueAt(position);
         if ((position & (PREFETCH_EVENT_COUNT - 1)) == 0) {
-            prefetchSlots(position);
+            events.prefetchRange(getOffset(position), (PREFETCH_EVENT_COUNT + 1) * EVENT_LENGTH);
+            members.prefetchRange(getSlot(position) * Integer.BYTES, 2 * PREFETCH_EVENT_COUNT * Integer.BYTES);
         }
-        members[getSlot(position)] = member;
+        members.putInt(getSlot(position) * Integer.BYTES, member, LITTLE_ENDIAN);
         events.putBytes(getOffset(position), buffer, offset, length);
         endPosition++;
     }
@@ -52,12 +53,12 @@ public final class EventRing {
     }
 
     public int getCapacity() {
-        return members.length;
+        return capacity;
     }
 
     /** Returns the position of the oldest event. */
     public long getStartPosition() {
-        return Math.max(startPosition, endPosition - members.length);
+        return Math.max(startPosition, endPosition - capacity);
     }
 
     /** Returns the position of the next event to be appended. */
@@ -66,7 +67,7 @@ public final class EventRing {
     }
 
     public int getMember(long position) {
-        return members[getSlot(position)];
+        return members.getInt(getSlot(position) * Integer.BYTES, LITTLE_ENDIAN);
     }
 
     public UnsafeBuffer getBuffer() {
@@ -78,21 +79,7 @@ public final class EventRing {
         return getSlot(position) * EVENT_LENGTH;
     }
 
-    /** The ring exceeds the processor's cache, and loads that miss it overlap better than stores do. */
-    private void prefetchSlots(long firstPosition) {
-        byte[] bytes = events.byteArray();
-        int endOffset = Math.min(bytes.length, getOffset(firstPosition) + PREFETCH_EVENT_COUNT * EVENT_LENGTH);
-        long sum = 0;
-        for (int index = 0; index <= PREFETCH_EVENT_COUNT; index += BitUtil.CACHE_LINE_LENGTH / Integer.BYTES) {
-            sum += getMember(firstPosition + index);
-        }
-        for (int offset = getOffset(firstPosition); offset < endOffset; offset += BitUtil.CACHE_LINE_LENGTH) {
-            sum += bytes[offset];
-        }
-        loadedValues += sum;
-    }
-
     private int getSlot(long position) {
-        return (int) position & (members.length - 1);
+        return (int) position & (capacity - 1);
     }
 }
