@@ -2,6 +2,10 @@ package io.tidemark.gateway;
 
 import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.base.Invariant;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
 import org.agrona.BitUtil;
 
 /**
@@ -20,6 +24,7 @@ final class PositionTable {
 
     private static final long NO_KEY = 0;
     private static final int MIN_CAPACITY = 16;
+    private static final int SPARE_ROWS_PER_ACCOUNT = 4;
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     private final AccountTable accounts;
@@ -29,9 +34,10 @@ final class PositionTable {
 
     private int rowCount;
 
-    PositionTable(AccountTable accounts, int expectedRowCount) {
+    PositionTable(AccountTable accounts, int initialRowCount) {
         this.accounts = accounts;
-        rows = allocateRows(expectedRowCount);
+        rows = allocateRows(initialRowCount
+                + SPARE_ROWS_PER_ACCOUNT * accounts.getAccounts().size());
         clearAccountLists();
     }
 
@@ -61,11 +67,48 @@ final class PositionTable {
         rows[row + UNRESERVED_LOTS] = unreservedTotal;
     }
 
+    /** Adds lots that are held and unreserved. */
+    void addPosition(long key, long lots) {
+        if (lots > 0) {
+            addLots(key, lots, lots);
+        }
+    }
+
     void copyHeldLots(AccountState account, PositionStore target) {
-        for (int row = account.firstPositionRow; row != NO_ROW; row = (int) rows[row + NEXT_ROW_OF_ACCOUNT]) {
+        for (int row = account.firstPositionRow; row != NO_ROW; row = getNextRowOfAccount(row)) {
             long key = rows[row + KEY];
             target.addLots(account.index, toContract(key), (key & 1) != 0, rows[row + HELD_LOTS]);
         }
+    }
+
+    /** Writes the keys and held lots in key order, so the bytes do not depend on the table's history. */
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(countRowsWithLots());
+        long[] keys = new long[MIN_CAPACITY];
+        for (AccountState account : accounts.getAccounts()) {
+            int keyCount = 0;
+            for (int row = account.firstPositionRow; row != NO_ROW; row = getNextRowOfAccount(row)) {
+                if (rows[row + HELD_LOTS] > 0) {
+                    keys = keyCount < keys.length ? keys : Arrays.copyOf(keys, 2 * keyCount);
+                    keys[keyCount++] = rows[row + KEY];
+                }
+            }
+            Arrays.sort(keys, 0, keyCount);
+            for (int index = 0; index < keyCount; index++) {
+                output.writeLong(keys[index]);
+                output.writeLong(rows[findRow(keys[index]) + HELD_LOTS]);
+            }
+        }
+    }
+
+    /** Returns a table in which all lots are unreserved. */
+    static PositionTable readSnapshot(DataInput input, AccountTable accounts) throws IOException {
+        int rowCount = input.readInt();
+        PositionTable table = new PositionTable(accounts, rowCount);
+        for (int index = 0; index < rowCount; index++) {
+            table.addPosition(input.readLong(), input.readLong());
+        }
+        return table;
     }
 
     /** For {@link Prefetcher}: reads where the search for each key starts, and returns a meaningless sum. */
@@ -103,11 +146,7 @@ final class PositionTable {
     /** Drops the rows without lots, and leaves the table at most half full. */
     private void rebuildTable() {
         long[] oldRows = rows;
-        int keptRowCount = 0;
-        for (int row = 0; row < oldRows.length; row += ROW_LENGTH) {
-            keptRowCount += oldRows[row + HELD_LOTS] > 0 ? 1 : 0;
-        }
-        rows = allocateRows(Math.max(keptRowCount, oldRows.length / ROW_LENGTH / 2));
+        rows = allocateRows(Math.max(countRowsWithLots(), oldRows.length / ROW_LENGTH / 2));
         rowCount = 0;
         clearAccountLists();
         for (int row = 0; row < oldRows.length; row += ROW_LENGTH) {
@@ -115,6 +154,18 @@ final class PositionTable {
                 addLots(oldRows[row + KEY], oldRows[row + HELD_LOTS], oldRows[row + UNRESERVED_LOTS]);
             }
         }
+    }
+
+    private int countRowsWithLots() {
+        int count = 0;
+        for (int row = 0; row < rows.length; row += ROW_LENGTH) {
+            count += rows[row + HELD_LOTS] > 0 ? 1 : 0;
+        }
+        return count;
+    }
+
+    private int getNextRowOfAccount(int row) {
+        return (int) rows[row + NEXT_ROW_OF_ACCOUNT];
     }
 
     private void clearAccountLists() {

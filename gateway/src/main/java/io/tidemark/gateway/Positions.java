@@ -8,8 +8,6 @@ import java.io.IOException;
 
 /** The lots that this gateway's accounts hold, and the part of them that no closing order has reserved. */
 final class Positions {
-    private static final int SPARE_ROWS_PER_ACCOUNT = 4;
-
     private final AccountTable accounts;
     private PositionTable table;
 
@@ -47,19 +45,19 @@ final class Positions {
 
     void applyFill(Order order, int lots) {
         if (order.isOpening) {
-            table.addLots(toKey(order), lots, lots);
+            table.addPosition(toKey(order), lots);
         } else {
             table.addLots(toKey(order), -lots, 0);
         }
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        copyHeldLots().writeTo(output);
+        table.writeSnapshot(output);
     }
 
     /** The accounts and the orders must be restored first, because the reservations follow from them. */
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
-        table = createTable(accounts, PositionStore.readFrom(input));
+        table = PositionTable.readSnapshot(input, accounts);
         for (Order order : orders.listOrders()) {
             if (!order.isOpening) {
                 reserveLots(order, order.heldLots);
@@ -71,30 +69,19 @@ final class Positions {
         int entryCount = accounts.getAccounts().stream()
                 .mapToInt(account -> held.getEntryCount(account.index))
                 .sum();
-        PositionTable table = new PositionTable(
-                accounts,
-                entryCount + SPARE_ROWS_PER_ACCOUNT * accounts.getAccounts().size());
+        PositionTable table = new PositionTable(accounts, entryCount);
         for (AccountState account : accounts.getAccounts()) {
             int index = account.index;
             for (int entry = 0; entry < held.getEntryCount(index); entry++) {
                 int contract = held.getEntryContract(index, entry);
-                addUnreservedPosition(
-                        table,
-                        PositionTable.toKey(index, contract, /* isLong= */ true),
-                        held.getEntryLongLots(index, entry));
-                addUnreservedPosition(
-                        table,
+                table.addPosition(
+                        PositionTable.toKey(index, contract, /* isLong= */ true), held.getEntryLongLots(index, entry));
+                table.addPosition(
                         PositionTable.toKey(index, contract, /* isLong= */ false),
                         held.getEntryShortLots(index, entry));
             }
         }
         return table;
-    }
-
-    private static void addUnreservedPosition(PositionTable table, long key, long lots) {
-        if (lots > 0) {
-            table.addLots(key, lots, lots);
-        }
     }
 
     private static long toKey(Order order) {
