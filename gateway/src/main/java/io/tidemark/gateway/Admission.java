@@ -153,13 +153,15 @@ final class Admission {
         if (violation != Reason.NONE) {
             return violation;
         }
-        if (order.isBeingCancelled() || order.isImmediateOrCancel) {
+        if (order.isBeingCancelled() || order.isImmediateOrCancel()) {
             pendingRequests.appendRequest(
                     order, PendingRequest.Kind.LATE_REPLACE, request.requestId, (int) request.quantity, request.price);
             return Reason.NONE;
         }
-        int extraLots = exposure.computeFigures(order).computeLotsWith((int) request.quantity) - order.heldLots;
-        return order.isOpening
+        int extraLots =
+                exposure.computeFigures(order, pendingRequests.getFirst(order)).computeLotsWith((int) request.quantity)
+                        - order.getHeldLots();
+        return order.isOpening()
                 ? evaluateOpeningReplace(request, account, order, extraLots)
                 : evaluateClosingReplace(request, account, order, extraLots);
     }
@@ -167,21 +169,21 @@ final class Admission {
     private Reason validateReplace(Request request, AccountState account, Order order) {
         Reason violation = request.price == Messages.NO_PRICE
                 ? Reason.INVALID_PRICE
-                : contracts.validateTerms(order.contract, request.price, request.quantity);
+                : contracts.validateTerms(order.getContract(), request.price, request.quantity);
         if (violation != Reason.NONE) {
             return violation;
         }
-        if (request.quantity <= order.filledQuantity) {
+        if (request.quantity <= order.getFilledQuantity()) {
             return Reason.INVALID_QUANTITY;
         }
         // An order that was accepted before the maximum was lowered can still be reduced.
-        if (request.quantity > Math.max(order.quantity, contracts.getMaxOrderQuantity(order.contract))) {
+        if (request.quantity > Math.max(order.getQuantity(), contracts.getMaxOrderQuantity(order.getContract()))) {
             return Reason.MAX_ORDER_SIZE;
         }
         if (account.isBlocked) {
             return Reason.KILL_SWITCH;
         }
-        if (order.epoch != credit.getEpoch()) {
+        if (order.getEpoch() != credit.getEpoch()) {
             return Reason.GATEWAY_FENCED;
         }
         return pendingRequests.hasCapacity(order) ? Reason.NONE : Reason.OVERLOADED;
@@ -189,7 +191,8 @@ final class Admission {
 
     private Reason evaluateClosingReplace(Request request, AccountState account, Order order, int extraLots) {
         if (extraLots > 0
-                && extraLots > positions.getUnreservedLots(order.account, order.contract, order.isLongSide())) {
+                && extraLots
+                        > positions.getUnreservedLots(order.getAccount(), order.getContract(), order.isLongSide())) {
             return Reason.INSUFFICIENT_POSITION;
         }
         lifecycle.amendOrder(request, account, order, 0, extraLots, 0);
@@ -197,10 +200,10 @@ final class Admission {
     }
 
     private Reason evaluateOpeningReplace(Request request, AccountState account, Order order, int extraLots) {
-        request.freezePrice = contracts.selectFreezePrice(order.contract, request.price);
-        long lotMargin = contracts.computeLotMargin(order.contract, request.freezePrice);
+        request.freezePrice = contracts.selectFreezePrice(order.getContract(), request.price);
+        long lotMargin = contracts.computeLotMargin(order.getContract(), request.freezePrice);
         long cents = exposure.computeCentsWith((int) request.quantity, lotMargin);
-        long extraCents = cents - order.frozen;
+        long extraCents = cents - order.getFrozen();
         if (extraLots == 0
                 && (extraCents == 0 || exposure.isCoveredAtLatestFreeze((int) request.quantity, request.price))) {
             passReducingReplace(request, account, order, lotMargin, extraCents);
@@ -209,11 +212,11 @@ final class Admission {
         if (cents > Money.MAX_CENTS) {
             return Reason.INVALID_QUANTITY;
         }
-        if (!engines.isResponsive(order.contract)) {
+        if (!engines.isResponsive(order.getContract())) {
             return Reason.ENGINE_UNAVAILABLE;
         }
-        Contract contract = contracts.getContract(order.contract);
-        Reason outcome = credit.acquireCredit(request, account, contract, order.isBuy, extraLots, extraCents);
+        Contract contract = contracts.getContract(order.getContract());
+        Reason outcome = credit.acquireCredit(request, account, contract, order.isBuy(), extraLots, extraCents);
         if (outcome == Reason.NONE) {
             lifecycle.amendOrder(request, account, order, lotMargin, extraLots, extraCents);
         }

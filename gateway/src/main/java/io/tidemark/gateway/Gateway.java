@@ -378,7 +378,7 @@ public final class Gateway implements StateMachine {
 
         @Override
         public @Nullable OrderState findOrder(int account, long orderId) {
-            return orders.findOrder(account, orderId);
+            return orders.inspectOrder(account, orderId);
         }
 
         @Override

@@ -27,17 +27,17 @@ public record LiveOrder(
         int epoch) {
     static LiveOrder copyOf(Order order) {
         return new LiveOrder(
-                order.account,
-                order.orderId,
-                order.contract,
+                order.getAccount(),
+                order.getOrderId(),
+                order.getContract(),
                 order.getSide(),
                 order.getEffect(),
                 order.getTimeInForce(),
-                order.price,
-                order.quantity,
-                order.filledQuantity,
-                order.heldLots,
-                order.frozen,
-                order.epoch);
+                order.getPrice(),
+                order.getQuantity(),
+                order.getFilledQuantity(),
+                order.getHeldLots(),
+                order.getFrozen(),
+                order.getEpoch());
     }
 }

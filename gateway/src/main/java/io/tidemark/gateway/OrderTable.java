@@ -26,7 +26,9 @@ final class OrderTable {
     static final int MAX_ORDER_COUNT = (1 << SLOT_BITS) - 1;
     private static final int MAX_ORDERS_PER_FREE_SLOT = 7;
 
-    private static final int CHUNK_LENGTH = 1 << 10;
+    private static final int CHUNK_BITS = 10;
+    private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
+    private static final int RECORD_WORD_COUNT = Order.RECORD_LENGTH / Long.BYTES;
     /** The hash table starts small enough for the processor's cache, and grows in few steps. */
     private static final int INITIAL_BUCKET_COUNT = 1 << 14;
 
@@ -42,7 +44,9 @@ final class OrderTable {
 
     private final AccountTable accounts;
     // By slot.
-    private Order[] orders = {};
+    private final long[][] chunks = new long[(MAX_ORDER_COUNT + 1) / CHUNK_LENGTH][];
+    private final Order current = new Order();
+    private final Order other = new Order();
     private short[] members = {};
 
     private int[] buckets = new int[INITIAL_BUCKET_COUNT];
@@ -85,9 +89,9 @@ final class OrderTable {
         reserveBuckets(orderCount);
         int slot = takeSlot();
         Order order = getBySlot(slot);
-        order.key = ++lastOrderNumber << SLOT_BITS | slot;
-        order.account = account.index;
-        order.orderId = orderId;
+        order.setKey(++lastOrderNumber << SLOT_BITS | slot);
+        order.setAccount(account.index);
+        order.setOrderId(orderId);
         linkOrder(order, account.member);
         return order;
     }
@@ -95,28 +99,38 @@ final class OrderTable {
     /** Returns the order that an engine reports on. An engine reports nothing after an order's end. */
     Order getByKey(long key) {
         Order order = getBySlot(toSlot(key));
-        Invariant.check(order.key == key, "an engine reports on a live order", key);
+        Invariant.check(order.getKey() == key, "an engine reports on a live order", key);
         return order;
     }
 
     @Nullable
     Order findOrder(int account, long orderId) {
+        return findOrder(current, account, orderId);
+    }
+
+    /** Like {@link #findOrder}, but leaves the order that is being changed valid. */
+    @Nullable
+    Order inspectOrder(int account, long orderId) {
+        return findOrder(other, account, orderId);
+    }
+
+    private @Nullable Order findOrder(Order view, int account, long orderId) {
         for (int slot = buckets[toBucket(account, orderId)]; slot != NO_SLOT; ) {
-            Order order = getBySlot(slot);
-            if (order.orderId == orderId && order.account == account) {
+            Order order = moveView(view, slot);
+            if (order.getOrderId() == orderId && order.getAccount() == account) {
                 return order;
             }
-            slot = order.nextInBucket;
+            slot = order.getNextInBucket();
         }
         return null;
     }
 
     /** Returns the order to the pool. */
     void removeOrder(Order order, MemberState member) {
-        int slot = toSlot(order.key);
+        int slot = toSlot(order.getKey());
         unlinkFromBucket(order, slot);
         members[slot] = NO_MEMBER;
-        order.key = 0;
+        order.setKey(0);
         freeSlots.pushInt(slot);
         member.orderCount--;
         orderCount--;
@@ -158,17 +172,24 @@ final class OrderTable {
     long loadOrders(int[] slots, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += members[slots[index]] + (orders[slots[index]] == null ? 1 : 0);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += orders[slots[index]].loadFields();
+            int slot = slots[index];
+            long[] chunk = chunks[slot >>> CHUNK_BITS];
+            int start = (slot & (CHUNK_LENGTH - 1)) * RECORD_WORD_COUNT;
+            sum += members[slot]
+                    + chunk[start]
+                    + chunk[start + RECORD_WORD_COUNT / 2]
+                    + chunk[start + RECORD_WORD_COUNT - 1];
         }
         return sum;
     }
 
     /** Returns the order in {@code slot}, which may be free. */
     Order getBySlot(int slot) {
-        return orders[slot];
+        return moveView(current, slot);
+    }
+
+    private Order moveView(Order view, int slot) {
+        return view.moveTo(chunks[slot >>> CHUNK_BITS], slot & (CHUNK_LENGTH - 1));
     }
 
     /** Includes the free list, because it decides the keys of later orders. */
@@ -181,7 +202,7 @@ final class OrderTable {
         }
         output.writeInt(orderCount);
         for (Order order : listOrders()) {
-            output.writeLong(order.key);
+            output.writeLong(order.getKey());
             order.writeSnapshot(output);
         }
     }
@@ -198,9 +219,9 @@ final class OrderTable {
         for (int remaining = restoredCount; remaining > 0; remaining--) {
             long key = input.readLong();
             Order order = getBySlot(toSlot(key));
-            order.key = key;
+            order.setKey(key);
             order.readSnapshot(input);
-            linkOrder(order, accounts.getAccount(order.account).member);
+            linkOrder(order, accounts.getAccount(order.getAccount()).member);
         }
     }
 
@@ -208,7 +229,7 @@ final class OrderTable {
         List<Order> selection = new ArrayList<>();
         for (int slot = 0; slot <= highestUsedSlot; slot++) {
             if (members[slot] >= firstMember && members[slot] <= lastMember) {
-                selection.add(orders[slot]);
+                selection.add(moveView(new Order(), slot));
             }
         }
         return selection;
@@ -223,14 +244,15 @@ final class OrderTable {
     }
 
     private void allocateChunks(int lastSlot) {
-        if (lastSlot >= orders.length) {
+        if (lastSlot >= members.length) {
             int capacity = Math.max(CHUNK_LENGTH, BitUtil.findNextPositivePowerOfTwo(lastSlot + 1));
-            orders = Arrays.copyOf(orders, capacity);
             members = Arrays.copyOf(members, capacity);
             freeSlots.ensureCapacity(capacity);
         }
         for (; allocatedSlotCount < BitUtil.align(lastSlot + 1, CHUNK_LENGTH); allocatedSlotCount++) {
-            orders[allocatedSlotCount] = new Order();
+            if (allocatedSlotCount % CHUNK_LENGTH == 0) {
+                chunks[allocatedSlotCount >>> CHUNK_BITS] = new long[CHUNK_LENGTH * RECORD_WORD_COUNT];
+            }
             members[allocatedSlotCount] = NO_MEMBER;
         }
     }
@@ -244,28 +266,28 @@ final class OrderTable {
 
     private void linkOrder(Order order, MemberState member) {
         linkToBucket(order);
-        members[toSlot(order.key)] = (short) member.index;
+        members[toSlot(order.getKey())] = (short) member.index;
         member.orderCount++;
         orderCount++;
     }
 
     private void linkToBucket(Order order) {
-        int bucket = toBucket(order.account, order.orderId);
-        order.nextInBucket = buckets[bucket];
-        buckets[bucket] = toSlot(order.key);
+        int bucket = toBucket(order.getAccount(), order.getOrderId());
+        order.setNextInBucket(buckets[bucket]);
+        buckets[bucket] = toSlot(order.getKey());
     }
 
     private void unlinkFromBucket(Order order, int slot) {
-        int bucket = toBucket(order.account, order.orderId);
+        int bucket = toBucket(order.getAccount(), order.getOrderId());
         if (buckets[bucket] == slot) {
-            buckets[bucket] = order.nextInBucket;
+            buckets[bucket] = order.getNextInBucket();
             return;
         }
-        Order previous = getBySlot(buckets[bucket]);
-        while (previous.nextInBucket != slot) {
-            previous = getBySlot(previous.nextInBucket);
+        Order previous = moveView(other, buckets[bucket]);
+        while (previous.getNextInBucket() != slot) {
+            previous = moveView(other, previous.getNextInBucket());
         }
-        previous.nextInBucket = order.nextInBucket;
+        previous.setNextInBucket(order.getNextInBucket());
     }
 
     static int toSlot(long key) {

@@ -13,6 +13,8 @@ final class PendingRequest {
         LATE_CANCEL
     }
 
+    final int index;
+
     Kind kind = Kind.AMENDMENT;
     long requestId;
     long price;
@@ -22,4 +24,8 @@ final class PendingRequest {
 
     @Nullable
     PendingRequest next;
+
+    PendingRequest(int index) {
+        this.index = index;
+    }
 }

@@ -23,7 +23,10 @@ class OrderTableTest {
             if (expected.isEmpty() || random.nextInt(3) > 0) {
                 int account = random.nextInt(GatewayFixture.REMOTE_ACCOUNT);
                 orderId += random.nextBoolean() ? 1 : 1L << random.nextInt(12);
-                expected.add(new Entry(account, orderId, orders.addOrder(accounts.getAccount(account), orderId).key));
+                expected.add(new Entry(
+                        account,
+                        orderId,
+                        orders.addOrder(accounts.getAccount(account), orderId).getKey()));
             } else {
                 Entry entry = expected.remove(random.nextInt(expected.size()));
                 orders.removeOrder(orders.getByKey(entry.key()), accounts.getAccount(entry.account()).member);
@@ -31,8 +34,13 @@ class OrderTableTest {
             }
         }
 
-        assertThat(expected).allMatch(entry -> orders.findOrder(entry.account(), entry.orderId()).key == entry.key());
-        assertThat(orders.listOrders().stream().map(order -> order.key).sorted().toList())
+        assertThat(expected)
+                .allMatch(entry ->
+                        orders.findOrder(entry.account(), entry.orderId()).getKey() == entry.key());
+        assertThat(orders.listOrders().stream()
+                        .map(order -> order.getKey())
+                        .sorted()
+                        .toList())
                 .isEqualTo(expected.stream().map(Entry::key).toList());
     }
 
