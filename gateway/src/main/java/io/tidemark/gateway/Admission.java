@@ -153,15 +153,13 @@ final class Admission {
         if (violation != Reason.NONE) {
             return violation;
         }
-        if (order.isBeingCancelled() || order.isImmediateOrCancel()) {
+        if (order.isBeingCancelled() || order.isImmediateOrCancel) {
             pendingRequests.appendRequest(
                     order, PendingRequest.Kind.LATE_REPLACE, request.requestId, (int) request.quantity, request.price);
             return Reason.NONE;
         }
-        int extraLots =
-                exposure.computeFigures(order, pendingRequests.getFirst(order)).computeLotsWith((int) request.quantity)
-                        - order.getHeldLots();
-        return order.isOpening()
+        int extraLots = exposure.computeFigures(order).computeLotsWith((int) request.quantity) - order.heldLots;
+        return order.isOpening
                 ? evaluateOpeningReplace(request, account, order, extraLots)
                 : evaluateClosingReplace(request, account, order, extraLots);
     }
@@ -169,21 +167,21 @@ final class Admission {
     private Reason validateReplace(Request request, AccountState account, Order order) {
         Reason violation = request.price == Messages.NO_PRICE
                 ? Reason.INVALID_PRICE
-                : contracts.validateTerms(order.getContract(), request.price, request.quantity);
+                : contracts.validateTerms(order.contract, request.price, request.quantity);
         if (violation != Reason.NONE) {
             return violation;
         }
-        if (request.quantity <= order.getFilledQuantity()) {
+        if (request.quantity <= order.filledQuantity) {
             return Reason.INVALID_QUANTITY;
         }
         // An order that was accepted before the maximum was lowered can still be reduced.
-        if (request.quantity > Math.max(order.getQuantity(), contracts.getMaxOrderQuantity(order.getContract()))) {
+        if (request.quantity > Math.max(order.quantity, contracts.getMaxOrderQuantity(order.contract))) {
             return Reason.MAX_ORDER_SIZE;
         }
         if (account.isBlocked) {
             return Reason.KILL_SWITCH;
         }
-        if (order.getEpoch() != credit.getEpoch()) {
+        if (order.epoch != credit.getEpoch()) {
             return Reason.GATEWAY_FENCED;
         }
         return pendingRequests.hasCapacity(order) ? Reason.NONE : Reason.OVERLOADED;
@@ -191,8 +189,7 @@ final class Admission {
 
     private Reason evaluateClosingReplace(Request request, AccountState account, Order order, int extraLots) {
         if (extraLots > 0
-                && extraLots
-                        > positions.getUnreservedLots(order.getAccount(), order.getContract(), order.isLongSide())) {
+                && extraLots > positions.getUnreservedLots(order.account, order.contract, order.isLongSide())) {
             return Reason.INSUFFICIENT_POSITION;
         }
         lifecycle.amendOrder(request, account, order, 0, extraLots, 0);
@@ -200,10 +197,10 @@ final class Admission {
     }
 
     private Reason evaluateOpeningReplace(Request request, AccountState account, Order order, int extraLots) {
-        request.freezePrice = contracts.selectFreezePrice(order.getContract(), request.price);
-        long lotMargin = contracts.computeLotMargin(order.getContract(), request.freezePrice);
+        request.freezePrice = contracts.selectFreezePrice(order.contract, request.price);
+        long lotMargin = contracts.computeLotMargin(order.contract, request.freezePrice);
         long cents = exposure.computeCentsWith((int) request.quantity, lotMargin);
-        long extraCents = cents - order.getFrozen();
+        long extraCents = cents - order.frozen;
         if (extraLots == 0
                 && (extraCents == 0 || exposure.isCoveredAtLatestFreeze((int) request.quantity, request.price))) {
             passReducingReplace(request, account, order, lotMargin, extraCents);
@@ -212,11 +209,11 @@ final class Admission {
         if (cents > Money.MAX_CENTS) {
             return Reason.INVALID_QUANTITY;
         }
-        if (!engines.isResponsive(order.getContract())) {
+        if (!engines.isResponsive(order.contract)) {
             return Reason.ENGINE_UNAVAILABLE;
         }
-        Contract contract = contracts.getContract(order.getContract());
-        Reason outcome = credit.acquireCredit(request, account, contract, order.isBuy(), extraLots, extraCents);
+        Contract contract = contracts.getContract(order.contract);
+        Reason outcome = credit.acquireCredit(request, account, contract, order.isBuy, extraLots, extraCents);
         if (outcome == Reason.NONE) {
             lifecycle.amendOrder(request, account, order, lotMargin, extraLots, extraCents);
         }

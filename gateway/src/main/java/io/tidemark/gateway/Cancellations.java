@@ -44,7 +44,7 @@ final class Cancellations {
         if (order == null) {
             events.emitCancelRejected(account, orderId, null, requestId, Reason.UNKNOWN_ORDER);
         } else if (!order.isBeingCancelled()) {
-            order.setCancelRequestId(requestId);
+            order.cancelRequestId = requestId;
             lifecycle.requestRemoval(order, Reason.CANCEL_REQUESTED);
         } else if (pendingRequests.hasCapacity(order)) {
             pendingRequests.appendRequest(order, PendingRequest.Kind.LATE_CANCEL, requestId, 0, Messages.NO_PRICE);
@@ -72,7 +72,7 @@ final class Cancellations {
         Long2LongHashMap keyBounds = new Long2LongHashMap(/* missingValue= */ 0);
         keyBounds.putAll(keyBoundsByClient);
         for (Order order : orders.listOrders()) {
-            if (order.getKey() < keyBounds.get(order.getClientId())) {
+            if (order.key < keyBounds.get(order.clientId)) {
                 lifecycle.requestRemoval(order, Reason.DISCONNECTED);
             }
         }
@@ -88,13 +88,13 @@ final class Cancellations {
             return;
         }
         List<Order> candidates = orders.listOrders(member).stream()
-                .filter(order -> order.getFrozen() > 0 && !order.isBeingCancelled() && order.getEpoch() == epoch)
-                .sorted(Comparator.<Order>comparingLong(order -> order.getKey()).reversed())
+                .filter(order -> order.frozen > 0 && !order.isBeingCancelled() && order.epoch == epoch)
+                .sorted(Comparator.<Order>comparingLong(order -> order.key).reversed())
                 .toList();
-        long frozen = candidates.stream().mapToLong(order -> order.getFrozen()).sum();
+        long frozen = candidates.stream().mapToLong(order -> order.frozen).sum();
         for (int index = 0; index < candidates.size() && frozen > maxFrozen; index++) {
             lifecycle.requestRemoval(candidates.get(index), Reason.SHORTFALL);
-            frozen -= candidates.get(index).getFrozen();
+            frozen -= candidates.get(index).frozen;
         }
     }
 
@@ -109,7 +109,7 @@ final class Cancellations {
     }
 
     private boolean matchesOrder(OrderFilter filter, Order order) {
-        return filter.matches(accounts.getAccount(order.getAccount()), order.getContract(), order.isBuy());
+        return filter.matches(accounts.getAccount(order.account), order.contract, order.isBuy);
     }
 
     private boolean matchesRequest(OrderFilter filter, AccountState account, Request request) {

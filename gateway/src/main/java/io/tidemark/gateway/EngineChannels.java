@@ -28,30 +28,30 @@ final class EngineChannels {
 
     void sendPlace(Order order) {
         place.getEncoder()
-                .orderKey(order.getKey())
-                .price(order.getPrice())
-                .lotMargin(order.getLotMargin())
-                .account(order.getAccount())
-                .contract(order.getContract())
-                .quantity(order.getQuantity())
-                .epoch(order.getEpoch())
+                .orderKey(order.key)
+                .price(order.price)
+                .lotMargin(order.lotMargin)
+                .account(order.account)
+                .contract(order.contract)
+                .quantity(order.quantity)
+                .epoch(order.epoch)
                 .side(order.getSide())
                 .effect(order.getEffect())
                 .timeInForce(order.getTimeInForce());
-        place.sendTo(contracts.getEngineGroup(order.getContract()));
+        place.sendTo(contracts.getEngineGroup(order.contract));
     }
 
     void sendAmend(Order order, PendingRequest version) {
         amend.getEncoder()
-                .orderKey(order.getKey())
+                .orderKey(order.key)
                 .price(version.price)
                 .lotMargin(version.lotMargin)
                 .quantity(version.quantity);
-        amend.sendTo(contracts.getEngineGroup(order.getContract()));
+        amend.sendTo(contracts.getEngineGroup(order.contract));
     }
 
     void sendRemove(Order order) {
-        remove.getEncoder().orderKey(order.getKey());
-        remove.sendTo(contracts.getEngineGroup(order.getContract()));
+        remove.getEncoder().orderKey(order.key);
+        remove.sendTo(contracts.getEngineGroup(order.contract));
     }
 }

@@ -42,7 +42,7 @@ final class EventWriter {
 
     void emitFilled(AccountState account, Order order, OrderFilledDecoder fill) {
         counters.fillCount++;
-        putOrder(order.getOrderId(), order);
+        putOrder(order.orderId, order);
         putValues(
                 fill.quantity(),
                 fill.price(),
@@ -53,8 +53,8 @@ final class EventWriter {
     }
 
     void emitCancelled(AccountState account, Order order, long requestId, Reason reason) {
-        putOrder(order.getOrderId(), order);
-        putValues(order.getOpenQuantity(), order.getLimitPrice(), order.getFrozen(), Messages.NO_PRICE);
+        putOrder(order.orderId, order);
+        putValues(order.getOpenQuantity(), order.getLimitPrice(), order.frozen, Messages.NO_PRICE);
         emitEvent(account, EventType.CANCELLED, requestId, reason);
     }
 
@@ -83,22 +83,22 @@ final class EventWriter {
 
     void emitPendingRejected(AccountState account, Order order, PendingRequest pending, Reason reason) {
         boolean isCancel = pending.kind == PendingRequest.Kind.LATE_CANCEL;
-        putOrder(order.getOrderId(), order);
+        putOrder(order.orderId, order);
         putValues(pending.quantity, pending.price, 0, Messages.NO_PRICE);
         emitEvent(
                 account, isCancel ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED, pending.requestId, reason);
     }
 
     private void emitVersion(AccountState account, Order order, EventType type, long requestId) {
-        putOrder(order.getOrderId(), order);
-        putValues(order.getQuantity(), order.getLimitPrice(), order.getFrozen(), order.getFreezePrice());
+        putOrder(order.orderId, order);
+        putValues(order.quantity, order.getLimitPrice(), order.frozen, order.freezePrice);
         emitEvent(account, type, requestId, Reason.NONE);
     }
 
     private void putOrder(long orderId, @Nullable Order order) {
         event.orderId(orderId);
         if (order != null) {
-            event.contract(order.getContract())
+            event.contract(order.contract)
                     .side(order.getSide())
                     .effect(order.getEffect())
                     .timeInForce(order.getTimeInForce());

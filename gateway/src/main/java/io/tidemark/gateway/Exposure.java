@@ -1,7 +1,6 @@
 package io.tidemark.gateway;
 
 import io.tidemark.margin.MarginMath;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the most that an order can still spend while the engine has not confirmed all of its versions.
@@ -23,13 +22,13 @@ final class Exposure {
     private int lots;
 
     /** Computes the figures of {@code order}, which replace those of the previous call. */
-    Exposure computeFigures(Order order, @Nullable PendingRequest firstPending) {
-        filledQuantity = order.getFilledQuantity();
+    Exposure computeFigures(Order order) {
+        filledQuantity = order.filledQuantity;
         maxLotMargin = 0;
         cents = 0;
         lots = 0;
-        addVersion(order.getQuantity(), order.getLotMargin(), order.getFreezePrice());
-        for (PendingRequest pending = firstPending; pending != null; pending = pending.next) {
+        addVersion(order.quantity, order.lotMargin, order.freezePrice);
+        for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
             if (pending.kind == PendingRequest.Kind.AMENDMENT) {
                 addVersion(pending.quantity, pending.lotMargin, pending.freezePrice);
             }

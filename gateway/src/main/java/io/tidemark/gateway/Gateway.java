@@ -378,7 +378,7 @@ public final class Gateway implements StateMachine {
 
         @Override
         public @Nullable OrderState findOrder(int account, long orderId) {
-            return orders.inspectOrder(account, orderId);
+            return orders.findOrder(account, orderId);
         }
 
         @Override

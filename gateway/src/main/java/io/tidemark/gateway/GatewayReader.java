@@ -27,9 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads a gateway's state between entries, without changing it. */
 public final class GatewayReader implements GroupView.GatewayView {
     /** Ids compare as unsigned, so the negative ones of FIX orders come after {@link Page.Cursor#START}. */
-    private static final Comparator<Order> BY_ACCOUNT_AND_ID = Comparator.<Order>comparingInt(
-                    order -> order.getAccount())
-            .thenComparing(order -> order.getOrderId(), Long::compareUnsigned);
+    private static final Comparator<Order> BY_ACCOUNT_AND_ID = Comparator.<Order>comparingInt(order -> order.account)
+            .thenComparing(order -> order.orderId, Long::compareUnsigned);
 
     private final ExchangeSettings settings;
     private final AccountTable accounts;
@@ -183,8 +182,7 @@ public final class GatewayReader implements GroupView.GatewayView {
         IntPredicate isSelected = createAccountFilter(member, query.account());
         List<Order> selection = selectOrders(
                 member,
-                order -> isSelected.test(order.getAccount())
-                        && isAtOrAfter(query.start(), order.getAccount(), order.getOrderId()),
+                order -> isSelected.test(order.account) && isAtOrAfter(query.start(), order.account, order.orderId),
                 Page.MAX_ROW_COUNT + 1);
         Order next = selection.size() > Page.MAX_ROW_COUNT ? selection.get(Page.MAX_ROW_COUNT) : null;
         return new Page<>(
@@ -192,7 +190,7 @@ public final class GatewayReader implements GroupView.GatewayView {
                         .limit(Page.MAX_ROW_COUNT)
                         .map(this::toOpenOrder)
                         .toList(),
-                next == null ? null : new Page.Cursor(next.getAccount(), next.getOrderId()));
+                next == null ? null : new Page.Cursor(next.account, next.orderId));
     }
 
     @Override
@@ -252,16 +250,16 @@ public final class GatewayReader implements GroupView.GatewayView {
 
     private GatewayQuery.OpenOrder toOpenOrder(Order order) {
         return new GatewayQuery.OpenOrder(
-                settings.getReferenceData().getAccountName(order.getAccount()),
-                order.getOrderId(),
-                contracts.getContract(order.getContract()).name(),
+                settings.getReferenceData().getAccountName(order.account),
+                order.orderId,
+                contracts.getContract(order.contract).name(),
                 order.getSide(),
                 order.getEffect(),
                 order.getTimeInForce(),
-                order.getPrice(),
-                order.getQuantity(),
-                order.getFilledQuantity(),
-                order.getFrozen());
+                order.price,
+                order.quantity,
+                order.filledQuantity,
+                order.frozen);
     }
 
     private static boolean isAtOrAfter(Page.Cursor start, int account, long key) {

@@ -27,17 +27,17 @@ public record LiveOrder(
         int epoch) {
     static LiveOrder copyOf(Order order) {
         return new LiveOrder(
-                order.getAccount(),
-                order.getOrderId(),
-                order.getContract(),
+                order.account,
+                order.orderId,
+                order.contract,
                 order.getSide(),
                 order.getEffect(),
                 order.getTimeInForce(),
-                order.getPrice(),
-                order.getQuantity(),
-                order.getFilledQuantity(),
-                order.getHeldLots(),
-                order.getFrozen(),
-                order.getEpoch());
+                order.price,
+                order.quantity,
+                order.filledQuantity,
+                order.heldLots,
+                order.frozen,
+                order.epoch);
     }
 }

@@ -9,346 +9,178 @@ import io.tidemark.protocol.wire.TimeInForce;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Objects;
-import org.agrona.BufferUtil;
-import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
-/** A movable view of the record of an accepted order that has not ended. */
+/**
+ * An accepted order that has not ended. Instances are pooled and refer to each other by slot, so the order path stores
+ * no references that the garbage collector would have to track.
+ */
 final class Order implements OrderEntry.OrderState {
-    static final int RECORD_LENGTH = 120;
-    private static final long KEY = 0;
-    private static final long ORDER_ID = 8;
-    private static final long ACCOUNT = 16;
-    private static final long NEXT_IN_BUCKET = 20;
-    private static final long CANCEL_REQUEST_ID = 24;
-    private static final long CONTRACT = 32;
-    private static final long FIRST_PENDING_INDEX = 36;
-    private static final long CANCEL_REASON_CODE = 40;
-    private static final long IS_BUY = 42;
-    private static final long IS_OPENING = 43;
-    private static final long IS_MARKET = 44;
-    private static final long IS_IMMEDIATE_OR_CANCEL = 45;
-    private static final long CLIENT_ID = 48;
-    private static final long PRICE = 56;
-    private static final long FREEZE_PRICE = 64;
-    private static final long LOT_MARGIN = 72;
-    private static final long FROZEN = 80;
-    private static final long QUANTITY = 88;
-    private static final long FILLED_QUANTITY = 92;
-    private static final long HELD_LOTS = 96;
-    private static final long EPOCH = 100;
-    private static final long AVERAGE_PRICE_FLOOR = 104;
-    private static final long AVERAGE_PRICE_REMAINDER = 112;
+    /** Identifies the order at its engine. A later order has a larger key. */
+    long key;
 
-    private long[] chunk = {};
-    private long offset;
+    long orderId;
+    long clientId;
 
-    Order moveTo(long[] chunk, int index) {
-        this.chunk = chunk;
-        offset = BufferUtil.ARRAY_BASE_OFFSET + (long) index * RECORD_LENGTH;
-        return this;
-    }
+    // The version that the engine has confirmed. The price of a market order is the daily limit.
+    long price;
+    long freezePrice;
+    long lotMargin;
+    int quantity;
 
-    private long[] getChunk() {
-        return Objects.requireNonNull(chunk);
-    }
+    int filledQuantity;
 
-    long getKey() {
-        return UnsafeApi.getLong(getChunk(), offset + KEY);
-    }
+    /** The cents that the order holds, for the confirmed version and the unconfirmed ones. */
+    long frozen;
 
-    void setKey(long value) {
-        UnsafeApi.putLong(getChunk(), offset + KEY, value);
-    }
+    /** The lots that the order holds: of the position limits if it opens, and of the position if it closes. */
+    int heldLots;
 
-    long getOrderId() {
-        return UnsafeApi.getLong(getChunk(), offset + ORDER_ID);
-    }
+    int account;
+    int contract;
+    int epoch;
+    boolean isBuy;
+    boolean isOpening;
+    boolean isMarket;
+    boolean isImmediateOrCancel;
 
-    void setOrderId(long value) {
-        UnsafeApi.putLong(getChunk(), offset + ORDER_ID, value);
-    }
+    /** The client's cancel that the {@code cancelled} event will answer, or 0. */
+    long cancelRequestId;
 
-    int getAccount() {
-        return UnsafeApi.getInt(getChunk(), offset + ACCOUNT);
-    }
+    /** The requests that wait for the engine, oldest first. */
+    @Nullable
+    PendingRequest firstPending;
 
-    void setAccount(int value) {
-        UnsafeApi.putInt(getChunk(), offset + ACCOUNT, value);
-    }
+    /** A slot, owned by {@link OrderTable}. */
+    int nextInBucket;
 
-    int getNextInBucket() {
-        return UnsafeApi.getInt(getChunk(), offset + NEXT_IN_BUCKET);
-    }
+    private short cancelReason;
 
-    void setNextInBucket(int value) {
-        UnsafeApi.putInt(getChunk(), offset + NEXT_IN_BUCKET, value);
-    }
+    // The value of the fills can exceed 64 bits, so it is kept as its quotient and remainder by filledQuantity.
+    private long averagePriceFloor;
+    private int averagePriceRemainder;
 
-    long getCancelRequestId() {
-        return UnsafeApi.getLong(getChunk(), offset + CANCEL_REQUEST_ID);
-    }
-
-    void setCancelRequestId(long value) {
-        UnsafeApi.putLong(getChunk(), offset + CANCEL_REQUEST_ID, value);
-    }
-
-    int getContract() {
-        return UnsafeApi.getInt(getChunk(), offset + CONTRACT);
-    }
-
-    void setContract(int value) {
-        UnsafeApi.putInt(getChunk(), offset + CONTRACT, value);
-    }
-
-    int getFirstPendingIndex() {
-        return UnsafeApi.getInt(getChunk(), offset + FIRST_PENDING_INDEX);
-    }
-
-    void setFirstPendingIndex(int value) {
-        UnsafeApi.putInt(getChunk(), offset + FIRST_PENDING_INDEX, value);
-    }
-
-    short getCancelReasonCode() {
-        return UnsafeApi.getShort(getChunk(), offset + CANCEL_REASON_CODE);
-    }
-
-    void setCancelReasonCode(short value) {
-        UnsafeApi.putShort(getChunk(), offset + CANCEL_REASON_CODE, value);
-    }
-
-    boolean isBuy() {
-        return UnsafeApi.getBoolean(getChunk(), offset + IS_BUY);
-    }
-
-    void setBuy(boolean value) {
-        UnsafeApi.putBoolean(getChunk(), offset + IS_BUY, value);
-    }
-
-    boolean isOpening() {
-        return UnsafeApi.getBoolean(getChunk(), offset + IS_OPENING);
-    }
-
-    void setOpening(boolean value) {
-        UnsafeApi.putBoolean(getChunk(), offset + IS_OPENING, value);
-    }
-
-    boolean isMarket() {
-        return UnsafeApi.getBoolean(getChunk(), offset + IS_MARKET);
-    }
-
-    void setMarket(boolean value) {
-        UnsafeApi.putBoolean(getChunk(), offset + IS_MARKET, value);
-    }
-
-    boolean isImmediateOrCancel() {
-        return UnsafeApi.getBoolean(getChunk(), offset + IS_IMMEDIATE_OR_CANCEL);
-    }
-
-    void setImmediateOrCancel(boolean value) {
-        UnsafeApi.putBoolean(getChunk(), offset + IS_IMMEDIATE_OR_CANCEL, value);
-    }
-
-    long getClientId() {
-        return UnsafeApi.getLong(getChunk(), offset + CLIENT_ID);
-    }
-
-    void setClientId(long value) {
-        UnsafeApi.putLong(getChunk(), offset + CLIENT_ID, value);
-    }
-
-    long getPrice() {
-        return UnsafeApi.getLong(getChunk(), offset + PRICE);
-    }
-
-    void setPrice(long value) {
-        UnsafeApi.putLong(getChunk(), offset + PRICE, value);
-    }
-
-    long getFreezePrice() {
-        return UnsafeApi.getLong(getChunk(), offset + FREEZE_PRICE);
-    }
-
-    void setFreezePrice(long value) {
-        UnsafeApi.putLong(getChunk(), offset + FREEZE_PRICE, value);
-    }
-
-    long getLotMargin() {
-        return UnsafeApi.getLong(getChunk(), offset + LOT_MARGIN);
-    }
-
-    void setLotMargin(long value) {
-        UnsafeApi.putLong(getChunk(), offset + LOT_MARGIN, value);
-    }
-
-    long getFrozen() {
-        return UnsafeApi.getLong(getChunk(), offset + FROZEN);
-    }
-
-    void setFrozen(long value) {
-        UnsafeApi.putLong(getChunk(), offset + FROZEN, value);
-    }
-
-    @Override
-    public int getQuantity() {
-        return UnsafeApi.getInt(getChunk(), offset + QUANTITY);
-    }
-
-    void setQuantity(int value) {
-        UnsafeApi.putInt(getChunk(), offset + QUANTITY, value);
-    }
-
-    @Override
-    public int getFilledQuantity() {
-        return UnsafeApi.getInt(getChunk(), offset + FILLED_QUANTITY);
-    }
-
-    void setFilledQuantity(int value) {
-        UnsafeApi.putInt(getChunk(), offset + FILLED_QUANTITY, value);
-    }
-
-    int getHeldLots() {
-        return UnsafeApi.getInt(getChunk(), offset + HELD_LOTS);
-    }
-
-    void setHeldLots(int value) {
-        UnsafeApi.putInt(getChunk(), offset + HELD_LOTS, value);
-    }
-
-    int getEpoch() {
-        return UnsafeApi.getInt(getChunk(), offset + EPOCH);
-    }
-
-    void setEpoch(int value) {
-        UnsafeApi.putInt(getChunk(), offset + EPOCH, value);
-    }
-
-    long getAveragePriceFloor() {
-        return UnsafeApi.getLong(getChunk(), offset + AVERAGE_PRICE_FLOOR);
-    }
-
-    void setAveragePriceFloor(long value) {
-        UnsafeApi.putLong(getChunk(), offset + AVERAGE_PRICE_FLOOR, value);
-    }
-
-    int getAveragePriceRemainder() {
-        return UnsafeApi.getInt(getChunk(), offset + AVERAGE_PRICE_REMAINDER);
-    }
-
-    void setAveragePriceRemainder(int value) {
-        UnsafeApi.putInt(getChunk(), offset + AVERAGE_PRICE_REMAINDER, value);
+    /** For {@link Prefetcher}: reads the start, the middle and the end of the object, and returns a meaningless sum. */
+    long loadFields() {
+        return key + cancelRequestId + cancelReason;
     }
 
     void clearFills() {
-        setFilledQuantity(0);
-        setAveragePriceFloor(0);
-        setAveragePriceRemainder(0);
+        filledQuantity = 0;
+        averagePriceFloor = 0;
+        averagePriceRemainder = 0;
     }
 
     void addFill(int lots, long fillPrice) {
-        setFilledQuantity(getFilledQuantity() + lots);
-        long difference = fillPrice - getAveragePriceFloor();
-        long remainder = (long) Math.floorMod(difference, getFilledQuantity()) * lots + getAveragePriceRemainder();
-        setAveragePriceFloor(getAveragePriceFloor()
-                + Math.floorDiv(difference, getFilledQuantity()) * lots
-                + remainder / getFilledQuantity());
-        setAveragePriceRemainder((int) (remainder % getFilledQuantity()));
+        filledQuantity += lots;
+        long difference = fillPrice - averagePriceFloor;
+        long remainder = (long) Math.floorMod(difference, filledQuantity) * lots + averagePriceRemainder;
+        averagePriceFloor += Math.floorDiv(difference, filledQuantity) * lots + remainder / filledQuantity;
+        averagePriceRemainder = (int) (remainder % filledQuantity);
     }
 
     @Override
     public long getAveragePrice() {
-        return getAveragePriceFloor() < 0 && getAveragePriceRemainder() > 0
-                ? getAveragePriceFloor() + 1
-                : getAveragePriceFloor();
+        return averagePriceFloor < 0 && averagePriceRemainder > 0 ? averagePriceFloor + 1 : averagePriceFloor;
+    }
+
+    @Override
+    public int getQuantity() {
+        return quantity;
+    }
+
+    @Override
+    public int getFilledQuantity() {
+        return filledQuantity;
     }
 
     /** Returns why the gateway has asked the engine to remove the order, or {@code NONE}. */
     Reason getCancelReason() {
-        return Reason.get(getCancelReasonCode());
+        return Reason.get(cancelReason);
     }
 
     void setCancelReason(Reason reason) {
-        setCancelReasonCode(reason.value());
+        cancelReason = reason.value();
     }
 
     boolean isBeingCancelled() {
-        return getCancelReasonCode() != Reason.NONE.value();
+        return cancelReason != Reason.NONE.value();
     }
 
     /** Returns whether the order opens or closes long lots. */
     boolean isLongSide() {
-        return isBuy() == isOpening();
+        return isBuy == isOpening;
     }
 
     int getOpenQuantity() {
-        return getQuantity() - getFilledQuantity();
+        return quantity - filledQuantity;
     }
 
     @Override
     public long getLimitPrice() {
-        return isMarket() ? Messages.NO_PRICE : getPrice();
+        return isMarket ? Messages.NO_PRICE : price;
     }
 
     Side getSide() {
-        return isBuy() ? Side.BUY : Side.SELL;
+        return isBuy ? Side.BUY : Side.SELL;
     }
 
     Effect getEffect() {
-        return isOpening() ? Effect.OPEN : Effect.CLOSE;
+        return isOpening ? Effect.OPEN : Effect.CLOSE;
     }
 
     TimeInForce getTimeInForce() {
-        return isImmediateOrCancel() ? TimeInForce.IOC : TimeInForce.DAY;
+        return isImmediateOrCancel ? TimeInForce.IOC : TimeInForce.DAY;
     }
 
     /** Writes all but the key, the links and the pending requests. */
     void writeSnapshot(DataOutput output) throws IOException {
-        output.writeLong(getOrderId());
-        output.writeLong(getClientId());
-        output.writeLong(getPrice());
-        output.writeLong(getFreezePrice());
-        output.writeLong(getLotMargin());
-        output.writeInt(getQuantity());
-        output.writeInt(getFilledQuantity());
-        output.writeLong(getFrozen());
-        output.writeInt(getHeldLots());
-        output.writeInt(getAccount());
-        output.writeInt(getContract());
-        output.writeInt(getEpoch());
-        output.writeBoolean(isBuy());
-        output.writeBoolean(isOpening());
-        output.writeBoolean(isMarket());
-        output.writeBoolean(isImmediateOrCancel());
-        output.writeLong(getCancelRequestId());
-        output.writeShort(getCancelReasonCode());
-        if (getFilledQuantity() > 0) {
-            output.writeLong(getAveragePriceFloor());
-            output.writeInt(getAveragePriceRemainder());
+        output.writeLong(orderId);
+        output.writeLong(clientId);
+        output.writeLong(price);
+        output.writeLong(freezePrice);
+        output.writeLong(lotMargin);
+        output.writeInt(quantity);
+        output.writeInt(filledQuantity);
+        output.writeLong(frozen);
+        output.writeInt(heldLots);
+        output.writeInt(account);
+        output.writeInt(contract);
+        output.writeInt(epoch);
+        output.writeBoolean(isBuy);
+        output.writeBoolean(isOpening);
+        output.writeBoolean(isMarket);
+        output.writeBoolean(isImmediateOrCancel);
+        output.writeLong(cancelRequestId);
+        output.writeShort(cancelReason);
+        if (filledQuantity > 0) {
+            output.writeLong(averagePriceFloor);
+            output.writeInt(averagePriceRemainder);
         }
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        setOrderId(input.readLong());
-        setClientId(input.readLong());
-        setPrice(input.readLong());
-        setFreezePrice(input.readLong());
-        setLotMargin(input.readLong());
-        setQuantity(input.readInt());
-        setFilledQuantity(input.readInt());
-        setFrozen(input.readLong());
-        setHeldLots(input.readInt());
-        setAccount(input.readInt());
-        setContract(input.readInt());
-        setEpoch(input.readInt());
-        setBuy(input.readBoolean());
-        setOpening(input.readBoolean());
-        setMarket(input.readBoolean());
-        setImmediateOrCancel(input.readBoolean());
-        setCancelRequestId(input.readLong());
-        setCancelReasonCode(input.readShort());
-        if (getFilledQuantity() > 0) {
-            setAveragePriceFloor(input.readLong());
-            setAveragePriceRemainder(input.readInt());
+        orderId = input.readLong();
+        clientId = input.readLong();
+        price = input.readLong();
+        freezePrice = input.readLong();
+        lotMargin = input.readLong();
+        quantity = input.readInt();
+        filledQuantity = input.readInt();
+        frozen = input.readLong();
+        heldLots = input.readInt();
+        account = input.readInt();
+        contract = input.readInt();
+        epoch = input.readInt();
+        isBuy = input.readBoolean();
+        isOpening = input.readBoolean();
+        isMarket = input.readBoolean();
+        isImmediateOrCancel = input.readBoolean();
+        cancelRequestId = input.readLong();
+        cancelReason = input.readShort();
+        if (filledQuantity > 0) {
+            averagePriceFloor = input.readLong();
+            averagePriceRemainder = input.readInt();
         }
     }
 }

@@ -43,21 +43,21 @@ final class OrderLifecycle {
     /** Starts an order. For an opening order the caller has taken the credit. */
     void acceptOrder(Request request, AccountState account, long lotMargin) {
         Order order = orders.addOrder(account, request.orderId);
-        order.setClientId(request.clientId);
-        order.setContract(request.contract);
-        order.setEpoch(holder.getEpoch());
-        order.setBuy(request.isBuy);
-        order.setOpening(request.isOpening);
-        order.setImmediateOrCancel(request.isImmediateOrCancel);
-        order.setMarket(request.price == Messages.NO_PRICE);
-        order.setPrice(order.isMarket() ? getDailyLimit(order) : request.price);
-        order.setFreezePrice(request.freezePrice);
-        order.setLotMargin(lotMargin);
-        order.setQuantity((int) request.quantity);
+        order.clientId = request.clientId;
+        order.contract = request.contract;
+        order.epoch = holder.getEpoch();
+        order.isBuy = request.isBuy;
+        order.isOpening = request.isOpening;
+        order.isImmediateOrCancel = request.isImmediateOrCancel;
+        order.isMarket = request.price == Messages.NO_PRICE;
+        order.price = order.isMarket ? getDailyLimit(order) : request.price;
+        order.freezePrice = request.freezePrice;
+        order.lotMargin = lotMargin;
+        order.quantity = (int) request.quantity;
         order.clearFills();
-        order.setCancelRequestId(0);
+        order.cancelRequestId = 0;
         order.setCancelReason(Reason.NONE);
-        holdExposure(order, account, order.getQuantity(), Math.multiplyExact(lotMargin, order.getQuantity()));
+        holdExposure(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
         account.lastOrderId = Math.max(account.lastOrderId, request.orderId);
         engines.sendPlace(order);
         events.emitAccepted(account, order, request.requestId);
@@ -84,15 +84,14 @@ final class OrderLifecycle {
 
     void onAmended(OrderAmendedDecoder report) {
         Order order = orders.getByKey(report.orderKey());
-        AccountState account = accounts.getAccount(order.getAccount());
+        AccountState account = accounts.getAccount(order.account);
         PendingRequest version = pendingRequests.removeFirst(order);
-        Invariant.check(
-                version.kind == PendingRequest.Kind.AMENDMENT, "an engine answers an amendment", order.getKey());
+        Invariant.check(version.kind == PendingRequest.Kind.AMENDMENT, "an engine answers an amendment", order.key);
         if (report.reason() == Reason.NONE) {
-            order.setQuantity(version.quantity);
-            order.setPrice(version.price);
-            order.setFreezePrice(version.freezePrice);
-            order.setLotMargin(version.lotMargin);
+            order.quantity = version.quantity;
+            order.price = version.price;
+            order.freezePrice = version.freezePrice;
+            order.lotMargin = version.lotMargin;
             releaseExcess(order, account);
             events.emitReplaced(account, order, version.requestId);
         } else {
@@ -103,15 +102,14 @@ final class OrderLifecycle {
 
     void onFilled(OrderFilledDecoder fill) {
         Order order = orders.getByKey(fill.orderKey());
-        AccountState account = accounts.getAccount(order.getAccount());
+        AccountState account = accounts.getAccount(order.account);
         int lots = fill.quantity();
-        Invariant.check(
-                lots > 0 && lots <= order.getOpenQuantity(), "a fill fits the open quantity", order.getKey(), lots);
+        Invariant.check(lots > 0 && lots <= order.getOpenQuantity(), "a fill fits the open quantity", order.key, lots);
         order.addFill(lots, fill.price());
-        order.setHeldLots(order.getHeldLots() - lots);
+        order.heldLots -= lots;
         addFrozen(order, account, -fill.frozenAmount());
         positions.applyFill(order, lots);
-        if (order.isOpening()) {
+        if (order.isOpening) {
             releaseExcess(order, account);
         } else {
             releaseLimits(order, account, lots);
@@ -125,10 +123,10 @@ final class OrderLifecycle {
 
     void onRemoved(OrderRemovedDecoder report) {
         Order order = orders.getByKey(report.orderKey());
-        AccountState account = accounts.getAccount(order.getAccount());
+        AccountState account = accounts.getAccount(order.account);
         if (report.reason() == Reason.NONE) {
-            events.emitCancelled(account, order, order.getCancelRequestId(), order.getCancelReason());
-            order.setCancelRequestId(0);
+            events.emitCancelled(account, order, order.cancelRequestId, order.getCancelReason());
+            order.cancelRequestId = 0;
         } else {
             events.emitCancelled(account, order, 0, report.reason());
         }
@@ -137,24 +135,23 @@ final class OrderLifecycle {
 
     /** Releases all that the order holds, and answers the requests that the engine will ignore. */
     private void endOrder(Order order, AccountState account) {
-        releaseExposure(order, account, order.getHeldLots(), order.getFrozen());
+        releaseExposure(order, account, order.heldLots, order.frozen);
         // In order of arrival: the amendments precede the first cancel, and the late requests follow it.
-        while (pendingRequests.startsWithAmendment(order)) {
+        while (order.firstPending != null && order.firstPending.kind == PendingRequest.Kind.AMENDMENT) {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
-        if (order.getCancelRequestId() != 0) {
-            events.emitCancelRejected(
-                    account, order.getOrderId(), order, order.getCancelRequestId(), Reason.UNKNOWN_ORDER);
+        if (order.cancelRequestId != 0) {
+            events.emitCancelRejected(account, order.orderId, order, order.cancelRequestId, Reason.UNKNOWN_ORDER);
         }
-        while (pendingRequests.getFirst(order) != null) {
+        while (order.firstPending != null) {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
         orders.removeOrder(order, account.member);
     }
 
     private void holdExposure(Order order, AccountState account, int lots, long cents) {
-        order.setHeldLots(order.getHeldLots() + lots);
-        if (order.isOpening()) {
+        order.heldLots += lots;
+        if (order.isOpening) {
             addFrozen(order, account, cents);
         } else {
             positions.reserveLots(order, lots);
@@ -162,17 +159,16 @@ final class OrderLifecycle {
     }
 
     private void releaseExcess(Order order, AccountState account) {
-        exposure.computeFigures(order, pendingRequests.getFirst(order));
-        releaseExposure(
-                order, account, order.getHeldLots() - exposure.getLots(), order.getFrozen() - exposure.getCents());
+        exposure.computeFigures(order);
+        releaseExposure(order, account, order.heldLots - exposure.getLots(), order.frozen - exposure.getCents());
     }
 
     private void releaseExposure(Order order, AccountState account, int lots, long cents) {
         Invariant.check(lots >= 0 && cents >= 0, "an order holds at least its exposure", lots, cents);
-        order.setHeldLots(order.getHeldLots() - lots);
-        if (order.isOpening()) {
+        order.heldLots -= lots;
+        if (order.isOpening) {
             addFrozen(order, account, -cents);
-            holder.releaseCredit(account.member.getFundsSlice(), cents, order.getEpoch());
+            holder.releaseCredit(account.member.getFundsSlice(), cents, order.epoch);
             releaseLimits(order, account, lots);
         } else {
             positions.releaseLots(order, lots);
@@ -183,22 +179,22 @@ final class OrderLifecycle {
         if (lots == 0) {
             return;
         }
-        int product = contracts.getProduct(order.getContract());
-        long weightedLots = (long) lots * contracts.getWeight(order.getContract());
+        int product = contracts.getProduct(order.contract);
+        long weightedLots = (long) lots * contracts.getWeight(order.contract);
         boolean isLong = order.isLongSide();
-        holder.releaseCredit(account.member.limits.getSlice(product, isLong), weightedLots, order.getEpoch());
+        holder.releaseCredit(account.member.limits.getSlice(product, isLong), weightedLots, order.epoch);
         if (account.groupLimits != null) {
-            holder.releaseCredit(account.groupLimits.getSlice(product, isLong), weightedLots, order.getEpoch());
+            holder.releaseCredit(account.groupLimits.getSlice(product, isLong), weightedLots, order.epoch);
         }
     }
 
     private long getDailyLimit(Order order) {
-        Contract contract = contracts.getContract(order.getContract());
-        return order.isBuy() ? contract.upperLimit() : contract.lowerLimit();
+        Contract contract = contracts.getContract(order.contract);
+        return order.isBuy ? contract.upperLimit() : contract.lowerLimit();
     }
 
     private static void addFrozen(Order order, AccountState account, long cents) {
-        order.setFrozen(order.getFrozen() + cents);
+        order.frozen += cents;
         account.member.frozen = Math.addExact(account.member.frozen, cents);
     }
 }

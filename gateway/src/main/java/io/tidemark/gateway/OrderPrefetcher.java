@@ -47,8 +47,8 @@ final class OrderPrefetcher {
         int remainingCount = 0;
         for (int index = 0; index < liveOrderCount; index++) {
             Order order = orders.getBySlot(slots[index]);
-            if (order.getOrderId() != liveOrderIds[index] && order.getNextInBucket() != OrderTable.NO_SLOT) {
-                slots[remainingCount] = order.getNextInBucket();
+            if (order.orderId != liveOrderIds[index] && order.nextInBucket != OrderTable.NO_SLOT) {
+                slots[remainingCount] = order.nextInBucket;
                 liveOrderIds[remainingCount++] = liveOrderIds[index];
             }
         }

@@ -26,9 +26,7 @@ final class OrderTable {
     static final int MAX_ORDER_COUNT = (1 << SLOT_BITS) - 1;
     private static final int MAX_ORDERS_PER_FREE_SLOT = 7;
 
-    private static final int CHUNK_BITS = 10;
-    private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
-    private static final int RECORD_WORD_COUNT = Order.RECORD_LENGTH / Long.BYTES;
+    private static final int CHUNK_LENGTH = 1 << 10;
     /** The hash table starts small enough for the processor's cache, and grows in few steps. */
     private static final int INITIAL_BUCKET_COUNT = 1 << 14;
 
@@ -44,9 +42,7 @@ final class OrderTable {
 
     private final AccountTable accounts;
     // By slot.
-    private final long[][] chunks = new long[(MAX_ORDER_COUNT + 1) / CHUNK_LENGTH][];
-    private final Order current = new Order();
-    private final Order other = new Order();
+    private Order[] orders = {};
     private short[] members = {};
 
     private int[] buckets = new int[INITIAL_BUCKET_COUNT];
@@ -89,9 +85,9 @@ final class OrderTable {
         reserveBuckets(orderCount);
         int slot = takeSlot();
         Order order = getBySlot(slot);
-        order.setKey(++lastOrderNumber << SLOT_BITS | slot);
-        order.setAccount(account.index);
-        order.setOrderId(orderId);
+        order.key = ++lastOrderNumber << SLOT_BITS | slot;
+        order.account = account.index;
+        order.orderId = orderId;
         linkOrder(order, account.member);
         return order;
     }
@@ -99,38 +95,28 @@ final class OrderTable {
     /** Returns the order that an engine reports on. An engine reports nothing after an order's end. */
     Order getByKey(long key) {
         Order order = getBySlot(toSlot(key));
-        Invariant.check(order.getKey() == key, "an engine reports on a live order", key);
+        Invariant.check(order.key == key, "an engine reports on a live order", key);
         return order;
     }
 
     @Nullable
     Order findOrder(int account, long orderId) {
-        return findOrder(current, account, orderId);
-    }
-
-    /** Like {@link #findOrder}, but leaves the order that is being changed valid. */
-    @Nullable
-    Order inspectOrder(int account, long orderId) {
-        return findOrder(other, account, orderId);
-    }
-
-    private @Nullable Order findOrder(Order view, int account, long orderId) {
         for (int slot = buckets[toBucket(account, orderId)]; slot != NO_SLOT; ) {
-            Order order = moveView(view, slot);
-            if (order.getOrderId() == orderId && order.getAccount() == account) {
+            Order order = getBySlot(slot);
+            if (order.orderId == orderId && order.account == account) {
                 return order;
             }
-            slot = order.getNextInBucket();
+            slot = order.nextInBucket;
         }
         return null;
     }
 
     /** Returns the order to the pool. */
     void removeOrder(Order order, MemberState member) {
-        int slot = toSlot(order.getKey());
+        int slot = toSlot(order.key);
         unlinkFromBucket(order, slot);
         members[slot] = NO_MEMBER;
-        order.setKey(0);
+        order.key = 0;
         freeSlots.pushInt(slot);
         member.orderCount--;
         orderCount--;
@@ -172,24 +158,17 @@ final class OrderTable {
     long loadOrders(int[] slots, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            int slot = slots[index];
-            long[] chunk = chunks[slot >>> CHUNK_BITS];
-            int start = (slot & (CHUNK_LENGTH - 1)) * RECORD_WORD_COUNT;
-            sum += members[slot]
-                    + chunk[start]
-                    + chunk[start + RECORD_WORD_COUNT / 2]
-                    + chunk[start + RECORD_WORD_COUNT - 1];
+            sum += members[slots[index]] + (orders[slots[index]] == null ? 1 : 0);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += orders[slots[index]].loadFields();
         }
         return sum;
     }
 
     /** Returns the order in {@code slot}, which may be free. */
     Order getBySlot(int slot) {
-        return moveView(current, slot);
-    }
-
-    private Order moveView(Order view, int slot) {
-        return view.moveTo(chunks[slot >>> CHUNK_BITS], slot & (CHUNK_LENGTH - 1));
+        return orders[slot];
     }
 
     /** Includes the free list, because it decides the keys of later orders. */
@@ -202,7 +181,7 @@ final class OrderTable {
         }
         output.writeInt(orderCount);
         for (Order order : listOrders()) {
-            output.writeLong(order.getKey());
+            output.writeLong(order.key);
             order.writeSnapshot(output);
         }
     }
@@ -219,9 +198,9 @@ final class OrderTable {
         for (int remaining = restoredCount; remaining > 0; remaining--) {
             long key = input.readLong();
             Order order = getBySlot(toSlot(key));
-            order.setKey(key);
+            order.key = key;
             order.readSnapshot(input);
-            linkOrder(order, accounts.getAccount(order.getAccount()).member);
+            linkOrder(order, accounts.getAccount(order.account).member);
         }
     }
 
@@ -229,7 +208,7 @@ final class OrderTable {
         List<Order> selection = new ArrayList<>();
         for (int slot = 0; slot <= highestUsedSlot; slot++) {
             if (members[slot] >= firstMember && members[slot] <= lastMember) {
-                selection.add(moveView(new Order(), slot));
+                selection.add(orders[slot]);
             }
         }
         return selection;
@@ -244,15 +223,14 @@ final class OrderTable {
     }
 
     private void allocateChunks(int lastSlot) {
-        if (lastSlot >= members.length) {
+        if (lastSlot >= orders.length) {
             int capacity = Math.max(CHUNK_LENGTH, BitUtil.findNextPositivePowerOfTwo(lastSlot + 1));
+            orders = Arrays.copyOf(orders, capacity);
             members = Arrays.copyOf(members, capacity);
             freeSlots.ensureCapacity(capacity);
         }
         for (; allocatedSlotCount < BitUtil.align(lastSlot + 1, CHUNK_LENGTH); allocatedSlotCount++) {
-            if (allocatedSlotCount % CHUNK_LENGTH == 0) {
-                chunks[allocatedSlotCount >>> CHUNK_BITS] = new long[CHUNK_LENGTH * RECORD_WORD_COUNT];
-            }
+            orders[allocatedSlotCount] = new Order();
             members[allocatedSlotCount] = NO_MEMBER;
         }
     }
@@ -266,28 +244,28 @@ final class OrderTable {
 
     private void linkOrder(Order order, MemberState member) {
         linkToBucket(order);
-        members[toSlot(order.getKey())] = (short) member.index;
+        members[toSlot(order.key)] = (short) member.index;
         member.orderCount++;
         orderCount++;
     }
 
     private void linkToBucket(Order order) {
-        int bucket = toBucket(order.getAccount(), order.getOrderId());
-        order.setNextInBucket(buckets[bucket]);
-        buckets[bucket] = toSlot(order.getKey());
+        int bucket = toBucket(order.account, order.orderId);
+        order.nextInBucket = buckets[bucket];
+        buckets[bucket] = toSlot(order.key);
     }
 
     private void unlinkFromBucket(Order order, int slot) {
-        int bucket = toBucket(order.getAccount(), order.getOrderId());
+        int bucket = toBucket(order.account, order.orderId);
         if (buckets[bucket] == slot) {
-            buckets[bucket] = order.getNextInBucket();
+            buckets[bucket] = order.nextInBucket;
             return;
         }
-        Order previous = moveView(other, buckets[bucket]);
-        while (previous.getNextInBucket() != slot) {
-            previous = moveView(other, previous.getNextInBucket());
+        Order previous = getBySlot(buckets[bucket]);
+        while (previous.nextInBucket != slot) {
+            previous = getBySlot(previous.nextInBucket);
         }
-        previous.setNextInBucket(order.getNextInBucket());
+        previous.nextInBucket = order.nextInBucket;
     }
 
     static int toSlot(long key) {

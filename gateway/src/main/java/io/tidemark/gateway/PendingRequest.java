@@ -13,8 +13,6 @@ final class PendingRequest {
         LATE_CANCEL
     }
 
-    final int index;
-
     Kind kind = Kind.AMENDMENT;
     long requestId;
     long price;
@@ -24,8 +22,4 @@ final class PendingRequest {
 
     @Nullable
     PendingRequest next;
-
-    PendingRequest(int index) {
-        this.index = index;
-    }
 }

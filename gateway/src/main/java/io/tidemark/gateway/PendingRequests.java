@@ -6,8 +6,6 @@ import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The pool of {@link PendingRequest}s, and the operations on an order's list of them. */
@@ -17,18 +15,17 @@ final class PendingRequests {
     private static final int INITIAL_FREE_COUNT = 1 << 9;
 
     private @Nullable PendingRequest firstFree;
-    private final List<PendingRequest> requests = new ArrayList<>();
     private int count;
 
     PendingRequests() {
         for (int index = 0; index < INITIAL_FREE_COUNT; index++) {
-            addToFreeList(createRequest());
+            addToFreeList(new PendingRequest());
         }
     }
 
     boolean hasCapacity(Order order) {
         int orderCount = 0;
-        for (PendingRequest pending = getFirst(order); pending != null; pending = pending.next) {
+        for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
             orderCount++;
         }
         return orderCount < MAX_COUNT_PER_ORDER && count < MAX_COUNT;
@@ -36,7 +33,7 @@ final class PendingRequests {
 
     /** Appends a request that freezes nothing. */
     PendingRequest appendRequest(Order order, PendingRequest.Kind kind, long requestId, int quantity, long price) {
-        PendingRequest pending = firstFree != null ? firstFree : createRequest();
+        PendingRequest pending = firstFree != null ? firstFree : new PendingRequest();
         firstFree = pending.next;
         count++;
         pending.kind = kind;
@@ -47,9 +44,9 @@ final class PendingRequests {
         pending.lotMargin = 0;
         pending.next = null;
 
-        PendingRequest last = getFirst(order);
+        PendingRequest last = order.firstPending;
         if (last == null) {
-            order.setFirstPendingIndex(pending.index);
+            order.firstPending = pending;
         } else {
             while (last.next != null) {
                 last = last.next;
@@ -61,11 +58,11 @@ final class PendingRequests {
 
     /** Removes the order's oldest request, which stays readable until the next {@link #appendRequest}. */
     PendingRequest removeFirst(Order order) {
-        PendingRequest pending = getFirst(order);
+        PendingRequest pending = order.firstPending;
         if (pending == null) {
-            throw Invariant.createViolation("order " + order.getKey() + " has a pending request");
+            throw Invariant.createViolation("order " + order.key + " has a pending request");
         }
-        order.setFirstPendingIndex(pending.next == null ? 0 : pending.next.index);
+        order.firstPending = pending.next;
         addToFreeList(pending);
         count--;
         return pending;
@@ -74,8 +71,8 @@ final class PendingRequests {
     void writeSnapshot(DataOutput output, OrderTable orders) throws IOException {
         output.writeInt(count);
         for (Order order : orders.listOrders()) {
-            for (PendingRequest pending = getFirst(order); pending != null; pending = pending.next) {
-                output.writeLong(order.getKey());
+            for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
+                output.writeLong(order.key);
                 output.writeUTF(pending.kind.name());
                 output.writeLong(pending.requestId);
                 output.writeInt(pending.quantity);
@@ -94,22 +91,6 @@ final class PendingRequests {
             pending.freezePrice = input.readLong();
             pending.lotMargin = input.readLong();
         });
-    }
-
-    @Nullable
-    PendingRequest getFirst(Order order) {
-        return order.getFirstPendingIndex() == 0 ? null : requests.get(order.getFirstPendingIndex() - 1);
-    }
-
-    boolean startsWithAmendment(Order order) {
-        PendingRequest first = getFirst(order);
-        return first != null && first.kind == PendingRequest.Kind.AMENDMENT;
-    }
-
-    private PendingRequest createRequest() {
-        var request = new PendingRequest(requests.size() + 1);
-        requests.add(request);
-        return request;
     }
 
     private void addToFreeList(PendingRequest pending) {

@@ -44,7 +44,7 @@ final class Positions {
     }
 
     void applyFill(Order order, int lots) {
-        if (order.isOpening()) {
+        if (order.isOpening) {
             table.addPosition(toKey(order), lots);
         } else {
             table.addLots(toKey(order), -lots, 0);
@@ -59,8 +59,8 @@ final class Positions {
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
         table = PositionTable.readSnapshot(input, accounts);
         for (Order order : orders.listOrders()) {
-            if (!order.isOpening()) {
-                reserveLots(order, order.getHeldLots());
+            if (!order.isOpening) {
+                reserveLots(order, order.heldLots);
             }
         }
     }
@@ -85,6 +85,6 @@ final class Positions {
     }
 
     private static long toKey(Order order) {
-        return PositionTable.toKey(order.getAccount(), order.getContract(), order.isLongSide());
+        return PositionTable.toKey(order.account, order.contract, order.isLongSide());
     }
 }

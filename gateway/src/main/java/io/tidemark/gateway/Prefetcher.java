@@ -108,10 +108,10 @@ final class Prefetcher {
         loadedValues += orders.loadOrders(reportedSlots, reportCount);
         for (int index = 0; index < reportCount; index++) {
             Order order = orders.getBySlot(reportedSlots[index]);
-            orderPrefetcher.addLiveOrder(order.getAccount(), order.getOrderId());
-            accountPrefetcher.addOrder(order.getAccount(), order.getContract(), order.isLongSide());
-            if (!order.isOpening() || isFillByReport[index]) {
-                accountPrefetcher.addPosition(order.getAccount(), order.getContract(), order.isLongSide());
+            orderPrefetcher.addLiveOrder(order.account, order.orderId);
+            accountPrefetcher.addOrder(order.account, order.contract, order.isLongSide());
+            if (!order.isOpening || isFillByReport[index]) {
+                accountPrefetcher.addPosition(order.account, order.contract, order.isLongSide());
             }
         }
         loadedValues += orderPrefetcher.loadWindow() + accountPrefetcher.loadWindow();

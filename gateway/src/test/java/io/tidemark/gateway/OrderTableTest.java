@@ -23,10 +23,7 @@ class OrderTableTest {
             if (expected.isEmpty() || random.nextInt(3) > 0) {
                 int account = random.nextInt(GatewayFixture.REMOTE_ACCOUNT);
                 orderId += random.nextBoolean() ? 1 : 1L << random.nextInt(12);
-                expected.add(new Entry(
-                        account,
-                        orderId,
-                        orders.addOrder(accounts.getAccount(account), orderId).getKey()));
+                expected.add(new Entry(account, orderId, orders.addOrder(accounts.getAccount(account), orderId).key));
             } else {
                 Entry entry = expected.remove(random.nextInt(expected.size()));
                 orders.removeOrder(orders.getByKey(entry.key()), accounts.getAccount(entry.account()).member);
@@ -34,13 +31,8 @@ class OrderTableTest {
             }
         }
 
-        assertThat(expected)
-                .allMatch(entry ->
-                        orders.findOrder(entry.account(), entry.orderId()).getKey() == entry.key());
-        assertThat(orders.listOrders().stream()
-                        .map(order -> order.getKey())
-                        .sorted()
-                        .toList())
+        assertThat(expected).allMatch(entry -> orders.findOrder(entry.account(), entry.orderId()).key == entry.key());
+        assertThat(orders.listOrders().stream().map(order -> order.key).sorted().toList())
                 .isEqualTo(expected.stream().map(Entry::key).toList());
     }
 

@@ -14,7 +14,7 @@ class OrderTest {
     @Test
     void averagePriceIsExactForAllPricesAndQuantities() {
         SplittableRandom random = new SplittableRandom(1);
-        Order order = new Order().moveTo(new long[Order.RECORD_LENGTH / Long.BYTES], 0);
+        Order order = new Order();
         for (int trial = 0; trial < 2_000; trial++) {
             order.clearFills();
             BigInteger value = BigInteger.ZERO;
@@ -26,7 +26,7 @@ class OrderTest {
 
                 value = value.add(BigInteger.valueOf(price).multiply(BigInteger.valueOf(lots)));
                 assertThat(order.getAveragePrice())
-                        .isEqualTo(value.divide(BigInteger.valueOf(order.getFilledQuantity()))
+                        .isEqualTo(value.divide(BigInteger.valueOf(order.filledQuantity))
                                 .longValueExact());
             }
         }
