@@ -81,6 +81,9 @@ public final class FixAcceptor {
 
     /** Receives each {@code AccountEvent} of the gateway. */
     public void onAccountEvent(int member, DirectBuffer buffer, int offset) {
+        if (sessions.isEmpty()) {
+            return;
+        }
         List<FixSession> memberSessions = sessions.getSessions(member);
         if (!memberSessions.isEmpty()) {
             eventRouter.routeEvent(memberSessions, Messages.wrapDecoder(event, buffer, offset));

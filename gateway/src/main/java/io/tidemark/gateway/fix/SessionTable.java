@@ -25,6 +25,10 @@ final class SessionTable {
     private final Long2ObjectHashMap<FixSession> sessionsByConnection = new Long2ObjectHashMap<>();
     private long lastClientId;
 
+    boolean isEmpty() {
+        return sessionsByMember.isEmpty();
+    }
+
     List<FixSession> getSessions() {
         return sessions;
     }

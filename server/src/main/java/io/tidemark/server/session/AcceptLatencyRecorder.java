@@ -42,8 +42,11 @@ final class AcceptLatencyRecorder implements EventStream.EventObserver {
 
     @Override
     public void onEventSent(DirectBuffer buffer, int offset, long nowNs) {
-        long requestId = Messages.wrapDecoder(event, buffer, offset).requestId();
-        if (event.eventType() != EventType.ACCEPTED || requestId < startRequestId || requestId >= endRequestId) {
+        if (Messages.wrapDecoder(event, buffer, offset).eventTypeRaw() != EventType.ACCEPTED.value()) {
+            return;
+        }
+        long requestId = event.requestId();
+        if (requestId < startRequestId || requestId >= endRequestId) {
             return;
         }
         long oldestBatch = Math.max(0, batchCount - BATCH_CAPACITY);

@@ -4,7 +4,6 @@ import static io.tidemark.server.session.ProtocolViolationException.createMalfor
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.wire.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
@@ -24,21 +23,7 @@ final class FrameChecks {
     /** Wraps a message whose template id has been read, after checking its header and that its fixed fields are there. */
     static <D extends MessageDecoderFlyweight> D wrapMessage(D decoder, DirectBuffer buffer, int offset, int length)
             throws ProtocolViolationException {
-        if (buffer.getLong(offset, LITTLE_ENDIAN) != Messages.encodeHeader(decoder)) {
-            MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(buffer, offset);
-            throw createMalformed("%s has blockLength %d, schemaId %d and version %d; expected %d, %d and %d"
-                    .formatted(
-                            getMessageName(decoder),
-                            header.blockLength(),
-                            header.schemaId(),
-                            header.version(),
-                            decoder.sbeBlockLength(),
-                            decoder.sbeSchemaId(),
-                            decoder.sbeSchemaVersion()));
-        }
-        if (length < Messages.HEADER_LENGTH + decoder.sbeBlockLength()) {
-            throw createMalformed(getMessageName(decoder) + " is truncated after " + length + " bytes");
-        }
+        new MessageShape(decoder).checkMessage(buffer, offset, length);
         return Messages.wrapDecoder(decoder, buffer, offset);
     }
 
@@ -74,7 +59,7 @@ final class FrameChecks {
         return value;
     }
 
-    private static String getMessageName(MessageDecoderFlyweight decoder) {
+    static String getMessageName(MessageDecoderFlyweight decoder) {
         return decoder.getClass().getSimpleName().replace("Decoder", "");
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.server.session;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
@@ -19,11 +20,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Another member's account is reported as unknown, so that its existence is not revealed.
  */
 final class OrderChecker implements BatchIntake.RequestChecker {
+    private static final MessageShape NEW_ORDER = new MessageShape(new NewOrderDecoder());
+    private static final MessageShape CANCEL = new MessageShape(new CancelOrderDecoder());
+    private static final MessageShape REPLACE = new MessageShape(new ReplaceOrderDecoder());
+
     private final RoleService service;
     private final Identity identity;
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
-    private final CancelOrderDecoder cancel = new CancelOrderDecoder();
-    private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
     private final MassCancelDecoder massCancel = new MassCancelDecoder();
 
     OrderChecker(RoleService service, Identity identity) {
@@ -34,21 +37,22 @@ final class OrderChecker implements BatchIntake.RequestChecker {
     @Override
     public Reason checkRequest(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException {
         int templateId = FrameChecks.readTemplateId(buffer, offset, length);
+        int fieldsOffset = offset + Messages.HEADER_LENGTH;
         return switch (templateId) {
             case NewOrderDecoder.TEMPLATE_ID -> {
-                FrameChecks.wrapMessage(newOrder, buffer, offset, length);
-                int accountOffset = newOrder.offset() + NewOrderDecoder.accountEncodingOffset();
-                yield hasValidEnums(newOrder)
+                NEW_ORDER.checkMessage(buffer, offset, length);
+                int accountOffset = fieldsOffset + NewOrderDecoder.accountEncodingOffset();
+                yield hasValidEnums(Messages.wrapDecoder(newOrder, buffer, offset))
                         ? checkAccount(buffer, accountOffset)
                         : refuseRequest(buffer, accountOffset, Reason.INVALID_FIELD);
             }
             case CancelOrderDecoder.TEMPLATE_ID -> {
-                FrameChecks.wrapMessage(cancel, buffer, offset, length);
-                yield checkAccount(buffer, cancel.offset() + CancelOrderDecoder.accountEncodingOffset());
+                CANCEL.checkMessage(buffer, offset, length);
+                yield checkAccount(buffer, fieldsOffset + CancelOrderDecoder.accountEncodingOffset());
             }
             case ReplaceOrderDecoder.TEMPLATE_ID -> {
-                FrameChecks.wrapMessage(replace, buffer, offset, length);
-                yield checkAccount(buffer, replace.offset() + ReplaceOrderDecoder.accountEncodingOffset());
+                REPLACE.checkMessage(buffer, offset, length);
+                yield checkAccount(buffer, fieldsOffset + ReplaceOrderDecoder.accountEncodingOffset());
             }
             case MassCancelDecoder.TEMPLATE_ID ->
                 checkMassCancel(buffer, FrameChecks.wrapMessage(massCancel, buffer, offset, length));
