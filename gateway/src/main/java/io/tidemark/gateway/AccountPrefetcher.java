@@ -7,6 +7,7 @@ final class AccountPrefetcher {
     private final AccountTable accounts;
     private final Contracts contracts;
     private final Positions positions;
+    private final LimitSlices limits;
 
     private final int[] accountIndexes = new int[WINDOW_LENGTH];
     private int accountCount;
@@ -18,7 +19,6 @@ final class AccountPrefetcher {
     private int orderCount;
 
     // Their position limits: that of the member, and that of the group if there is one.
-    private final LimitSlices[] limitOwners = new LimitSlices[2 * WINDOW_LENGTH];
     private final int[] limitIndexes = new int[2 * WINDOW_LENGTH];
 
     private final long[] positionKeys = new long[WINDOW_LENGTH];
@@ -28,6 +28,7 @@ final class AccountPrefetcher {
         this.accounts = accounts;
         this.contracts = contracts;
         this.positions = positions;
+        limits = accounts.getLimitSlices();
     }
 
     void addAccount(int account) {
@@ -70,14 +71,12 @@ final class AccountPrefetcher {
                 continue;
             }
             sum += account.member.loadFunds();
-            int limitIndex = LimitSlices.toIndex(contracts.getProduct(orderContracts[index]), isLongByOrder[index]);
-            limitOwners[limitCount] = account.member.limits;
-            limitIndexes[limitCount++] = limitIndex;
-            if (account.groupLimits != null) {
-                limitOwners[limitCount] = account.groupLimits;
-                limitIndexes[limitCount++] = limitIndex;
+            int product = contracts.getProduct(orderContracts[index]);
+            limitIndexes[limitCount++] = limits.toIndex(account.member.limitRow, product, isLongByOrder[index]);
+            if (account.hasGroup()) {
+                limitIndexes[limitCount++] = limits.toIndex(account.groupLimitRow, product, isLongByOrder[index]);
             }
         }
-        return sum + LimitSlices.loadSlices(limitOwners, limitIndexes, limitCount);
+        return sum + limits.loadSlices(limitIndexes, limitCount);
     }
 }

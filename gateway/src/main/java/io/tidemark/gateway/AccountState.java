@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.margin.ReferenceData;
 import org.jspecify.annotations.Nullable;
 
 /** An account whose home is this gateway. */
@@ -7,8 +8,12 @@ final class AccountState {
     final int index;
     final MemberState member;
 
-    /** Null for an account that belongs to no group. */
-    final @Nullable LimitSlices groupLimits;
+    /** The index of its account group, or {@link ReferenceData#NO_GROUP}. */
+    final int group;
+
+    // Valid only if the account has a group: the ledger shard that lends its limits, and its row in LimitSlices.
+    final int groupShard;
+    final int groupLimitRow;
 
     long lastSequence;
 
@@ -25,10 +30,16 @@ final class AccountState {
     @Nullable
     RequestQueue queue;
 
-    AccountState(int index, MemberState member, @Nullable LimitSlices groupLimits) {
+    AccountState(int index, MemberState member, int group, int groupShard, int groupLimitRow) {
         this.index = index;
         this.member = member;
-        this.groupLimits = groupLimits;
+        this.group = group;
+        this.groupShard = groupShard;
+        this.groupLimitRow = groupLimitRow;
+    }
+
+    boolean hasGroup() {
+        return group != ReferenceData.NO_GROUP;
     }
 
     /** For {@link Prefetcher}: reads the start and the end of the object, and returns a meaningless sum. */

@@ -2,7 +2,6 @@ package io.tidemark.gateway;
 
 import io.tidemark.escrow.Holder;
 import io.tidemark.margin.ExchangeSettings;
-import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import java.io.DataInput;
@@ -23,9 +22,10 @@ final class AccountTable {
     private final GroupLayout layout;
     private final ExchangeSettings settings;
     private final Holder holder;
+    private final LimitSlices limits;
     private final List<AccountState> accounts = new ArrayList<>();
     private final Map<Integer, MemberState> members = new TreeMap<>();
-    private final Map<Integer, LimitSlices> limitsByGroup = new HashMap<>();
+    private final Map<Integer, Integer> limitRowsByGroup = new HashMap<>();
 
     /** By exchange-wide index, with null for the accounts of other gateways. */
     private AccountState[] accountsByIndex = {};
@@ -35,6 +35,7 @@ final class AccountTable {
         this.layout = layout;
         this.settings = settings;
         this.holder = holder;
+        limits = new LimitSlices(holder, settings.getReferenceData().getProductCount());
         applySettings();
     }
 
@@ -82,10 +83,14 @@ final class AccountTable {
         return members.values();
     }
 
+    LimitSlices getLimitSlices() {
+        return limits;
+    }
+
     /** Returns the number of funds and position limits that the accounts can use. */
     long countResources() {
         return members.size()
-                + 2L * settings.getReferenceData().getProductCount() * (members.size() + limitsByGroup.size());
+                + 2L * settings.getReferenceData().getProductCount() * (members.size() + limitRowsByGroup.size());
     }
 
     /** Adds the accounts that are new in the settings, and copies the state of the kill switches. */
@@ -135,18 +140,12 @@ final class AccountTable {
 
     private void addAccount(int index, int memberIndex, int group) {
         MemberState member = members.computeIfAbsent(
-                memberIndex, owner -> new MemberState(owner, createLimitSlices(LimitScope.MEMBER, owner), holder));
-        LimitSlices groupLimits = group == ReferenceData.NO_GROUP
-                ? null
-                : limitsByGroup.computeIfAbsent(group, owner -> createLimitSlices(LimitScope.GROUP, owner));
-        AccountState account = new AccountState(index, member, groupLimits);
+                memberIndex, owner -> new MemberState(owner, layout.getOwnerShard(owner), limits.addRow(), holder));
+        int groupLimitRow =
+                group == ReferenceData.NO_GROUP ? 0 : limitRowsByGroup.computeIfAbsent(group, owner -> limits.addRow());
+        AccountState account = new AccountState(index, member, group, layout.getOwnerShard(group), groupLimitRow);
         accountsByIndex[index] = account;
         accounts.add(account);
         member.accounts.add(account);
-    }
-
-    private LimitSlices createLimitSlices(LimitScope scope, int owner) {
-        int productCount = settings.getReferenceData().getProductCount();
-        return new LimitSlices(holder, scope, owner, layout.getOwnerShard(owner), productCount);
     }
 }

@@ -4,7 +4,6 @@ import static io.tidemark.gateway.Pins.FUNDS;
 import static io.tidemark.gateway.Pins.GROUP_LIMIT;
 import static io.tidemark.gateway.Pins.MEMBER_LIMIT;
 import static io.tidemark.gateway.Pins.STAGE_COUNT;
-import static java.util.Objects.requireNonNull;
 
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
@@ -32,12 +31,14 @@ final class CreditCheck {
     static final long LEASE_WAIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Holder holder;
+    private final LimitSlices limits;
     private final Leases leases;
     private final GatewayCounters counters;
     private final BitSet membersInMarginCall = new BitSet();
 
-    CreditCheck(Holder holder, Leases leases, GatewayCounters counters) {
+    CreditCheck(Holder holder, LimitSlices limits, Leases leases, GatewayCounters counters) {
         this.holder = holder;
+        this.limits = limits;
         this.leases = leases;
         this.counters = counters;
     }
@@ -145,7 +146,7 @@ final class CreditCheck {
 
     private Reason pinResources(Request request, AccountState account, long weightedLots, long cents) {
         Reason outcome = pinCredit(request, account, MEMBER_LIMIT, weightedLots);
-        if (outcome == Reason.NONE && account.groupLimits != null) {
+        if (outcome == Reason.NONE && account.hasGroup()) {
             outcome = pinCredit(request, account, GROUP_LIMIT, weightedLots);
         }
         if (outcome != Reason.NONE) {
@@ -183,20 +184,20 @@ final class CreditCheck {
         }
     }
 
-    private static void visitAnnouncedClaims(
+    private void visitAnnouncedClaims(
             Request request, AccountState account, Contract contract, ObjLongConsumer<Slice> visitor) {
         long weightedLots = request.quantity * contract.weight();
-        visitor.accept(account.member.limits.getSlice(contract.product(), request.isBuy), weightedLots);
-        if (account.groupLimits != null) {
-            visitor.accept(account.groupLimits.getSlice(contract.product(), request.isBuy), weightedLots);
+        visitor.accept(limits.getMemberSlice(account, contract.product(), request.isBuy), weightedLots);
+        if (account.hasGroup()) {
+            visitor.accept(limits.getGroupSlice(account, contract.product(), request.isBuy), weightedLots);
         }
         visitor.accept(account.member.getFundsSlice(), request.announcedCents);
     }
 
-    private static Slice getSlice(Pins pins, AccountState account, int stage) {
+    private Slice getSlice(Pins pins, AccountState account, int stage) {
         return switch (stage) {
-            case MEMBER_LIMIT -> account.member.limits.getSlice(pins.product, pins.isLong);
-            case GROUP_LIMIT -> requireNonNull(account.groupLimits).getSlice(pins.product, pins.isLong);
+            case MEMBER_LIMIT -> limits.getMemberSlice(account, pins.product, pins.isLong);
+            case GROUP_LIMIT -> limits.getGroupSlice(account, pins.product, pins.isLong);
             default -> account.member.getFundsSlice();
         };
     }

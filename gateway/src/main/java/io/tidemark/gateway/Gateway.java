@@ -112,7 +112,7 @@ public final class Gateway implements StateMachine {
         contracts = new Contracts(settings, layout);
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
-        credit = new CreditCheck(holder, leases, counters);
+        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, counters);
         var engines = new EngineChannels(contracts, outbox);
         fixAcceptor = new FixAcceptor(index, new FixOrderEntry(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);

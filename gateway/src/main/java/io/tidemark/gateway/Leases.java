@@ -56,15 +56,14 @@ final class Leases {
 
     /** Returns whether the leases of the account's member and group are held. */
     boolean areHeld(AccountState account) {
-        return isHeld(account.member.limits.shard)
-                && (account.groupLimits == null || isHeld(account.groupLimits.shard));
+        return isHeld(account.member.shard) && (!account.hasGroup() || isHeld(account.groupShard));
     }
 
     /** Returns whether the account's missing leases can still arrive before {@code deadlineNs}. */
     boolean areExpected(AccountState account, long deadlineNs) {
         return nowNs < deadlineNs
-                && isHeldOrExpected(account.member.limits.shard)
-                && (account.groupLimits == null || isHeldOrExpected(account.groupLimits.shard));
+                && isHeldOrExpected(account.member.shard)
+                && (!account.hasGroup() || isHeldOrExpected(account.groupShard));
     }
 
     /**

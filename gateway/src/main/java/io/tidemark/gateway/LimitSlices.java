@@ -3,63 +3,73 @@ package io.tidemark.gateway;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.Slice;
-import io.tidemark.margin.LimitScope;
+import java.util.Arrays;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Caches the position limit slices of one member or account group, so that the order path needs no hash lookup. */
+/**
+ * A direct-mapped cache of the position limit slices, so that the order path needs no hash lookup. Each member and each
+ * account group has a row, with an element for each product and side. Rows overlap only if the cache has reached its
+ * maximum length.
+ */
 final class LimitSlices {
-    private static final Slice[] NO_SLICES = {};
-    private static final int MAX_EAGER_PRODUCT_COUNT = 128;
-
-    /** The ledger shard that lends these slices. */
-    final int shard;
+    static final int MAX_LENGTH = 1 << 21;
 
     private final Holder holder;
-    private final LimitScope scope;
-    private final int owner;
-    private final int productCount;
+    private final int rowLength;
+    private @Nullable Slice[] slices = new Slice[1];
+    private int rowCount;
 
-    /** By product and side. With many products it is allocated on first use. */
-    private Slice[] slices;
-
-    LimitSlices(Holder holder, LimitScope scope, int owner, int shard, int productCount) {
+    LimitSlices(Holder holder, int productCount) {
         this.holder = holder;
-        this.scope = scope;
-        this.owner = owner;
-        this.shard = shard;
-        this.productCount = productCount;
-        slices = productCount <= MAX_EAGER_PRODUCT_COUNT ? new Slice[2 * productCount] : NO_SLICES;
+        rowLength = 2 * productCount;
     }
 
-    /** For {@link Prefetcher}: reads one slice of each owner if it is cached, and returns a meaningless sum. */
-    static long loadSlices(LimitSlices[] owners, int[] sliceIndexes, int count) {
+    /** Returns the row for a further member or account group. */
+    int addRow() {
+        long requiredLength = Math.min((rowCount + 1L) * rowLength, MAX_LENGTH);
+        if (requiredLength > slices.length) {
+            slices = Arrays.copyOf(slices, BitUtil.findNextPositivePowerOfTwo((int) requiredLength));
+        }
+        return rowCount++;
+    }
+
+    Slice getMemberSlice(AccountState account, int product, boolean isLong) {
+        MemberState member = account.member;
+        return getSlice(
+                toIndex(member.limitRow, product, isLong), ResourceIds.getMemberLimit(member.index, product, isLong));
+    }
+
+    /** The account must belong to a group. */
+    Slice getGroupSlice(AccountState account, int product, boolean isLong) {
+        return getSlice(
+                toIndex(account.groupLimitRow, product, isLong),
+                ResourceIds.getGroupLimit(account.group, product, isLong));
+    }
+
+    int toIndex(int row, int product, boolean isLong) {
+        return (row * rowLength + 2 * product + (isLong ? 1 : 0)) & (slices.length - 1);
+    }
+
+    /** For {@link Prefetcher}: reads the slices that are cached at {@code indexes}, and returns a meaningless sum. */
+    long loadSlices(int[] indexes, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += owners[index].findSlice(sliceIndexes[index]) == null ? 1 : 0;
+            sum += slices[indexes[index]] == null ? 1 : 0;
         }
         for (int index = 0; index < count; index++) {
-            Slice slice = owners[index].findSlice(sliceIndexes[index]);
-            sum += slice == null ? 0 : slice.loadFields();
+            Slice slice = slices[indexes[index]];
+            sum += slice == null ? 0 : slice.loadFields() + slice.getResource();
         }
         return sum;
     }
 
-    static int toIndex(int product, boolean isLong) {
-        return 2 * product + (isLong ? 1 : 0);
-    }
-
-    Slice getSlice(int product, boolean isLong) {
-        int index = toIndex(product, isLong);
-        if (slices.length == 0) {
-            slices = new Slice[2 * productCount];
+    private Slice getSlice(int index, long resource) {
+        Slice slice = slices[index];
+        if (slice == null || slice.getResource() != resource) {
+            slice = holder.getSlice(resource);
+            slices[index] = slice;
         }
-        if (slices[index] == null) {
-            slices[index] = holder.getSlice(ResourceIds.getLimit(scope, owner, product, isLong));
-        }
-        return slices[index];
-    }
-
-    private @Nullable Slice findSlice(int index) {
-        return index < slices.length ? slices[index] : null;
+        return slice;
     }
 }

@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** A member that has accounts on this gateway. */
 final class MemberState {
     final int index;
-    final LimitSlices limits;
+
+    /** The ledger shard that lends its funds and limits. */
+    final int shard;
+
+    /** Its row in {@link LimitSlices}. */
+    final int limitRow;
 
     /** In index order. */
     final List<AccountState> accounts = new ArrayList<>();
@@ -31,9 +36,10 @@ final class MemberState {
     private final Holder holder;
     private @Nullable Slice funds;
 
-    MemberState(int index, LimitSlices limits, Holder holder) {
+    MemberState(int index, int shard, int limitRow, Holder holder) {
         this.index = index;
-        this.limits = limits;
+        this.shard = shard;
+        this.limitRow = limitRow;
         this.holder = holder;
     }
 

@@ -17,6 +17,7 @@ final class OrderLifecycle {
     private final OrderTable orders;
     private final PendingRequests pendingRequests;
     private final Holder holder;
+    private final LimitSlices limits;
     private final EngineChannels engines;
     private final EventWriter events;
     private final Exposure exposure = new Exposure();
@@ -36,6 +37,7 @@ final class OrderLifecycle {
         this.orders = orders;
         this.pendingRequests = pendingRequests;
         this.holder = holder;
+        limits = accounts.getLimitSlices();
         this.engines = engines;
         this.events = events;
     }
@@ -182,9 +184,9 @@ final class OrderLifecycle {
         int product = contracts.getProduct(order.contract);
         long weightedLots = (long) lots * contracts.getWeight(order.contract);
         boolean isLong = order.isLongSide();
-        holder.releaseCredit(account.member.limits.getSlice(product, isLong), weightedLots, order.epoch);
-        if (account.groupLimits != null) {
-            holder.releaseCredit(account.groupLimits.getSlice(product, isLong), weightedLots, order.epoch);
+        holder.releaseCredit(limits.getMemberSlice(account, product, isLong), weightedLots, order.epoch);
+        if (account.hasGroup()) {
+            holder.releaseCredit(limits.getGroupSlice(account, product, isLong), weightedLots, order.epoch);
         }
     }
 
