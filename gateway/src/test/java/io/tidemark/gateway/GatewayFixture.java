@@ -29,6 +29,7 @@ import io.tidemark.protocol.wire.ReplaceOrderEncoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.replication.entry.InputCursor;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -252,7 +253,14 @@ abstract class GatewayFixture {
     }
 
     void applyCommand(byte[] command) {
-        applyEntry(replica -> replica.onCommand(new UnsafeBuffer(command), 0, command.length));
+        applyEntry(replica -> {
+            var buffer = new UnsafeBuffer(command);
+            // The restored copy gets no preview, so each test also checks that prefetching changes nothing.
+            if (replica == gateway) {
+                replica.previewInput(new InputCursor().wrapPayload(InputCursor.NO_GROUP, buffer, 0, command.length));
+            }
+            replica.onCommand(buffer, 0, command.length);
+        });
     }
 
     <E extends MessageEncoderFlyweight> void sendFromShard(E encoder, Consumer<E> fields) {

@@ -16,7 +16,7 @@ public final class InputCursor {
     private int offset;
     private int endOffset;
 
-    /** Visits one command, or the {@link MessageFrames} of one group. */
+    /** Starts before one command, or before the {@link MessageFrames} of one group. */
     public InputCursor wrapPayload(int sourceGroup, DirectBuffer buffer, int startOffset, int endOffset) {
         wrapRecords(buffer, endOffset, endOffset);
         startPayload(sourceGroup, startOffset);

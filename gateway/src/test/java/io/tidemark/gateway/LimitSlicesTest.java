@@ -1,0 +1,26 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.ResourceIds;
+import org.junit.jupiter.api.Test;
+
+class LimitSlicesTest extends GatewayFixture {
+    @Test
+    void ownersWhoseRowsOverlapGetTheirOwnSlices() {
+        placeOrder(GROUP_ACCOUNT, 1, 1, 100);
+        Holder holder = gateway.getHolder();
+        var limits = new LimitSlices(holder, LimitSlices.MAX_LENGTH / 2);
+        var member = new MemberState(MEMBER, 0, limits.addRow(), holder);
+        var account = new AccountState(GROUP_ACCOUNT, member, 0, 0, limits.addRow());
+        assertThat(limits.toIndex(member.limitRow, 0, true)).isEqualTo(limits.toIndex(account.groupLimitRow, 0, true));
+
+        for (int repetition = 0; repetition < 2; repetition++) {
+            assertThat(limits.getMemberSlice(account, 0, true))
+                    .isSameAs(holder.getSlice(ResourceIds.getMemberLimit(MEMBER, 0, true)));
+            assertThat(limits.getGroupSlice(account, 0, true))
+                    .isSameAs(holder.getSlice(ResourceIds.getGroupLimit(0, 0, true)));
+        }
+    }
+}
