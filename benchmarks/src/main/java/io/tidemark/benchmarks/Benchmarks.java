@@ -2,6 +2,7 @@ package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.channels.ChannelsCommand;
 import io.tidemark.benchmarks.check.CheckCommand;
+import io.tidemark.benchmarks.check.ColdEntriesCommand;
 import io.tidemark.benchmarks.correction.CorrectionCommand;
 import io.tidemark.benchmarks.failover.FailoverCommand;
 import io.tidemark.benchmarks.fix.FixCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
             KillSwitchCommand.class,
             FloorCommand.class,
             CheckCommand.class,
+            ColdEntriesCommand.class,
             PeerCommand.class,
             ChannelsCommand.class,
             PoliciesCommand.class,

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.agrona.IoUtil;
-import org.openjdk.jmh.profile.GCProfiler;
 import org.openjdk.jmh.runner.Runner;
 import org.openjdk.jmh.runner.RunnerException;
 import org.openjdk.jmh.runner.options.OptionsBuilder;
@@ -53,8 +52,7 @@ public final class CheckCommand implements Callable<Integer> {
             new Runner(new OptionsBuilder()
                             .include(GatewayBenchmark.class.getName())
                             .param("recordingDirectory", directory.toString())
-                            .addProfiler(CheckTimeProfiler.class)
-                            .addProfiler(GCProfiler.class)
+                            .addProfiler(CheckProfiler.class)
                             .forks(forkCount)
                             .jvmArgs(
                                     "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",

@@ -8,17 +8,22 @@ import org.openjdk.jmh.results.AggregationPolicy;
 import org.openjdk.jmh.results.IterationResult;
 import org.openjdk.jmh.results.ScalarResult;
 
-/** Reports the part of an iteration of {@link GatewayBenchmark} that was spent deciding new orders. */
-public final class CheckTimeProfiler implements InternalProfiler {
+/**
+ * Reports the part of an iteration of {@link GatewayBenchmark} that was spent deciding new orders, and what the gateway
+ * allocated for all of its input. JMH's own profiler would add the 6 KB that JMH allocates for an iteration.
+ */
+public final class CheckProfiler implements InternalProfiler {
     private static volatile long checkTimeNs;
+    private static volatile long allocatedByteCount;
 
-    static void recordTime(long timeNs) {
+    static void recordIteration(long timeNs, long byteCount) {
+        allocatedByteCount = byteCount;
         checkTimeNs = timeNs;
     }
 
     @Override
     public String getDescription() {
-        return "Time spent deciding new orders";
+        return "Time spent deciding new orders, and bytes allocated";
     }
 
     @Override
@@ -27,7 +32,16 @@ public final class CheckTimeProfiler implements InternalProfiler {
     @Override
     public List<ScalarResult> afterIteration(
             BenchmarkParams benchmark, IterationParams iteration, IterationResult result) {
-        return List.of(new ScalarResult(
-                "check", (double) checkTimeNs / benchmark.getOpsPerInvocation(), "ns/op", AggregationPolicy.AVG));
+        return List.of(
+                new ScalarResult(
+                        "check",
+                        (double) checkTimeNs / benchmark.getOpsPerInvocation(),
+                        "ns/op",
+                        AggregationPolicy.AVG),
+                new ScalarResult(
+                        "allocation",
+                        (double) allocatedByteCount / benchmark.getOpsPerInvocation(),
+                        "B/op",
+                        AggregationPolicy.AVG));
     }
 }

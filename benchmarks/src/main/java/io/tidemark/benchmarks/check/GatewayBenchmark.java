@@ -1,14 +1,12 @@
 package io.tidemark.benchmarks.check;
 
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.OpeningAllocation;
+import com.sun.management.ThreadMXBean;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
-import io.tidemark.margin.Exchange;
-import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.Outbox;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -32,8 +30,7 @@ import org.openjdk.jmh.annotations.Warmup;
  * all other input: cancels, replaces, engine reports, marks and allocations. The secondary result {@code check} is the
  * part from a new order's arrival to its event and its message to the engine.
  *
- * <p>A segment can be applied only once, so each iteration has its own gateway. All are prepared before the first
- * iteration, because the allocation profiler would count the set-up of an iteration.
+ * <p>A segment can be applied only once, so each iteration has its own gateway.
  */
 @State(Scope.Benchmark)
 @BenchmarkMode(Mode.SingleShotTime)
@@ -47,6 +44,7 @@ public class GatewayBenchmark {
     static final int ITERATION_COUNT = 8;
     private static final long JIT_WARMUP_NS = TimeUnit.SECONDS.toNanos(3);
     private static final int OUTPUT_RING_LENGTH = 1 << 18;
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     public enum Segment {
         /** The open, where slices are derived on first use and the order pool grows. */
@@ -89,18 +87,17 @@ public class GatewayBenchmark {
     @OperationsPerInvocation(SEGMENT_ORDER_COUNT)
     public long applyOrders() {
         Gateway gateway = gateways.remove();
-        CheckTimeProfiler.recordTime(entries.applyEntries(gateway, startOffset, endOffset));
+        long startByteCount = THREADS.getCurrentThreadAllocatedBytes();
+        long checkTimeNs = entries.applyEntries(gateway, startOffset, endOffset);
+        CheckProfiler.recordIteration(checkTimeNs, THREADS.getCurrentThreadAllocatedBytes() - startByteCount);
         return gateway.getEventPosition();
     }
 
     private Supplier<Gateway> createGatewayFactory(GatewayRecording recording) {
-        Exchange exchange = recording.exchange();
-        GroupLayout layout = LockstepExchange.createLayout(exchange);
-        AllocationPolicy policy = AllocationPolicy.createDefault();
-        OpeningAllocation opening = new OpeningAllocation(exchange, layout, policy);
+        var factory = new StateMachineFactory(recording.exchange());
         Outbox outbox = new ResponsiveOutbox((group, buffer, offset, length) -> copyOutput(buffer, offset, length));
         GatewayListener listener = (position, member, buffer, offset, length) -> copyOutput(buffer, offset, length);
-        return () -> new Gateway(recording.gateway(), layout, exchange, opening, policy, outbox, listener);
+        return () -> (Gateway) factory.createStateMachine(recording.gateway(), outbox, listener);
     }
 
     /** Copies each message and event once, as a node's channels and event ring do. */

@@ -2,8 +2,6 @@ package io.tidemark.benchmarks.check;
 
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.simulation.Request;
-import io.tidemark.simulation.TapeRequests;
 import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.tape.Action;
 import io.tidemark.workload.tape.Tape;
@@ -16,7 +14,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -28,37 +25,23 @@ import java.util.stream.IntStream;
 record GatewayRecording(Exchange exchange, int gateway, InputLog entries, int firstSegmentEnd, int lastSegmentStart) {
     private static final long STEP_US = 1_000;
 
-    /** Lets the gateways obtain their leases before the first order. */
-    private static final long TAPE_START_US = 5 * STEP_US;
-
     private static final String EXCHANGE_FILE_NAME = "exchange.bin";
     private static final String ENTRIES_FILE_NAME = "entries.bin";
 
     /** Plays the workload through a whole exchange, and prints what the recording holds. */
     static GatewayRecording recordWorkload(Workload workload, int segmentOrderCount, PrintWriter output) {
-        Tape tape = workload.tape();
-        ReferenceData referenceData = workload.exchange().referenceData();
-        int gateway = findBusiestGateway(tape, referenceData);
-        LockstepExchange exchange = new LockstepExchange(workload.exchange(), gateway);
+        int gateway = findBusiestGateway(workload.tape(), workload.exchange().referenceData());
+        var exchange = new LockstepExchange(new StateMachineFactory(workload.exchange()), gateway);
         NavigableMap<Integer, Integer> offsetsByOrderCount = new TreeMap<>();
-        int orderCount = 0;
-        int requestCount = 0;
-        int row = 0;
-        for (long nowUs = 0; row < tape.getRowCount(); nowUs += STEP_US) {
-            for (; row < tape.getRowCount() && TAPE_START_US + tape.getTimeUs(row) <= nowUs; row++) {
-                if (TapeRequests.createRequest(tape, row, referenceData) instanceof Request.OrderRequest request) {
-                    int homeGateway = referenceData.getAccountGateway(request.account());
-                    exchange.addRequest(homeGateway, request);
-                    requestCount += homeGateway == gateway ? 1 : 0;
-                    orderCount += homeGateway == gateway && request instanceof Request.NewOrder ? 1 : 0;
-                }
-            }
-            exchange.runStep(TimeUnit.MICROSECONDS.toNanos(nowUs));
-            offsetsByOrderCount.put(orderCount, exchange.getRecordedEntries().getLength());
-        }
+        exchange.playWorkload(
+                workload,
+                STEP_US,
+                count -> offsetsByOrderCount.put(
+                        count, exchange.getRecordedEntries().getLength()));
+        int orderCount = offsetsByOrderCount.lastKey();
         output.printf(
-                "Recorded %d requests of gateway %d: %s%n",
-                requestCount, gateway, exchange.getRecordedGateway().getView().getCounters());
+                "Recorded gateway %d: %s%n",
+                gateway, exchange.getRecordedGateway().getView().getCounters());
         return new GatewayRecording(
                 workload.exchange(),
                 gateway,

@@ -4,9 +4,12 @@ import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.MessageFrames;
 import io.tidemark.replication.entry.InputCursor;
+import io.tidemark.replication.entry.PendingRecords;
 import io.tidemark.replication.entry.ReplicatedState;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** Inputs of one state machine, in order. A record is {@code [int source][int length][bytes]}. */
@@ -20,6 +23,7 @@ final class InputLog {
 
     private static final int ENTRY_END = -4;
     private static final int RECORD_HEADER_LENGTH = 2 * Integer.BYTES;
+    private static final int MAX_LOG_ENTRY_LENGTH = 1 << 20;
 
     private final HeapBuffer records;
     private final HeapBuffer currentBatch = new HeapBuffer(new byte[0]);
@@ -78,6 +82,32 @@ final class InputLog {
             offset = applyRecord(machine, offset);
         }
         return newOrderTimeNs;
+    }
+
+    /** Returns the entries in the format of a replica's log. */
+    List<byte[]> encodeLogEntries(int groupCount) {
+        List<byte[]> logEntries = new ArrayList<>();
+        var pending = new PendingRecords();
+        var entry = new HeapBuffer(new byte[MAX_LOG_ENTRY_LENGTH]);
+        long[] channelPositions = new long[groupCount];
+        long logTimeNs = 0;
+        for (int offset = RECORD_HEADER_LENGTH; offset <= length; ) {
+            int source = records.getInt(offset - RECORD_HEADER_LENGTH);
+            int inputLength = records.getInt(offset - Integer.BYTES);
+            switch (source) {
+                case ENTRY_START -> logTimeNs = records.getLong(offset);
+                case ENTRY_END ->
+                    logEntries.add(Arrays.copyOf(
+                            entry.byteArray(), pending.buildEntry(entry, /* isFirst= */ false, logTimeNs, 0)));
+                case NEW_ORDERS, CANCELS_AND_REPLACES -> pending.addCommand(records, offset, inputLength);
+                default -> {
+                    pending.addMessages(source, channelPositions[source], records, offset, inputLength);
+                    channelPositions[source] += inputLength;
+                }
+            }
+            offset += inputLength + RECORD_HEADER_LENGTH;
+        }
+        return logEntries;
     }
 
     /** Returns the offset of the next record. */

@@ -1,21 +1,22 @@
 package io.tidemark.benchmarks.check;
 
-import io.tidemark.engine.Engine;
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.gateway.Gateway;
-import io.tidemark.ledger.Ledger;
-import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.simulation.Request;
+import io.tidemark.simulation.TapeRequests;
+import io.tidemark.workload.generate.Workload;
+import io.tidemark.workload.tape.Tape;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -23,7 +24,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * orders. In each step, every group applies one entry with the input that it has received.
  */
 final class LockstepExchange {
-    private static final int SHARD_COUNT = 4;
+    /** Lets the gateways obtain their leases before the first order. */
+    private static final int LEASE_STEP_COUNT = 5;
+
     private static final long CLIENT_ID = 1;
 
     private final class Group {
@@ -33,26 +36,17 @@ final class LockstepExchange {
         final List<Request.OrderRequest> otherRequests = new ArrayList<>();
         final StateMachine machine;
         long nextRequestId = CLIENT_ID;
+        int orderCount;
 
-        Group(int group, Exchange exchange, OpeningAllocation opening, AllocationPolicy policy) {
-            int index = layout.getIndexInRole(group);
+        Group(int group, StateMachineFactory factory) {
             Outbox outbox = new ResponsiveOutbox((destination, buffer, offset, length) ->
-                    groups.get(destination).inputs.addMessage(group, buffer, offset, length));
-            machine = switch (layout.getRole(group)) {
-                case GATEWAY ->
-                    new Gateway(
-                            index,
-                            layout,
-                            exchange,
-                            opening,
-                            policy,
-                            outbox,
-                            (position, member, buffer, offset, length) -> {});
-                case ENGINE ->
-                    new Engine(index, layout, exchange, opening, policy, outbox, (clientId, requestId, reason) -> {});
-                case LEDGER ->
-                    new Ledger(index, layout, exchange, opening, policy, outbox, (buffer, offset, length) -> {});
-            };
+                    groups.get(destination).receiveMessage(group, buffer, offset, length));
+            machine = factory.createStateMachine(group, outbox, (position, member, buffer, offset, length) -> {});
+        }
+
+        void receiveMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
+            inputs.addMessage(sourceGroup, buffer, offset, length);
+            orderCount += Messages.getTemplateId(buffer, offset) == PlaceOrderDecoder.TEMPLATE_ID ? 1 : 0;
         }
 
         void submitBatch(int source, List<Request.OrderRequest> requests) {
@@ -70,23 +64,30 @@ final class LockstepExchange {
         }
     }
 
-    private final GroupLayout layout;
     private final List<Group> groups = new ArrayList<>();
     private final Group recordedGroup;
 
-    LockstepExchange(Exchange exchange, int recordedGateway) {
-        layout = createLayout(exchange);
-        AllocationPolicy policy = AllocationPolicy.createDefault();
-        OpeningAllocation opening = new OpeningAllocation(exchange, layout, policy);
-        for (int group = 0; group < layout.getGroupCount(); group++) {
-            groups.add(new Group(group, exchange, opening, policy));
+    LockstepExchange(StateMachineFactory factory, int recordedGroup) {
+        for (int group = 0; group < factory.getLayout().getGroupCount(); group++) {
+            groups.add(new Group(group, factory));
         }
-        recordedGroup = groups.get(recordedGateway);
+        this.recordedGroup = groups.get(recordedGroup);
     }
 
-    static GroupLayout createLayout(Exchange exchange) {
-        ReferenceData referenceData = exchange.referenceData();
-        return new GroupLayout(referenceData.getGatewayCount(), referenceData.getEngineCount(), SHARD_COUNT);
+    /** After each step, passes the number of new orders that the recorded group has received to {@code stepListener}. */
+    void playWorkload(Workload workload, long stepUs, IntConsumer stepListener) {
+        Tape tape = workload.tape();
+        ReferenceData referenceData = workload.exchange().referenceData();
+        int row = 0;
+        for (long nowUs = 0; row < tape.getRowCount(); nowUs += stepUs) {
+            for (; row < tape.getRowCount() && LEASE_STEP_COUNT * stepUs + tape.getTimeUs(row) <= nowUs; row++) {
+                if (TapeRequests.createRequest(tape, row, referenceData) instanceof Request.OrderRequest request) {
+                    addRequest(referenceData.getAccountGateway(request.account()), request);
+                }
+            }
+            runStep(TimeUnit.MICROSECONDS.toNanos(nowUs));
+            stepListener.accept(recordedGroup.orderCount);
+        }
     }
 
     InputLog getRecordedEntries() {
@@ -97,14 +98,15 @@ final class LockstepExchange {
         return (Gateway) recordedGroup.machine;
     }
 
-    void addRequest(int gateway, Request.OrderRequest request) {
+    private void addRequest(int gateway, Request.OrderRequest request) {
         Group group = groups.get(gateway);
         (request instanceof Request.NewOrder ? group.newOrders : group.otherRequests).add(request);
     }
 
     /** New orders travel in a batch of their own, so that they can be timed apart. */
-    void runStep(long logTimeNs) {
+    private void runStep(long logTimeNs) {
         for (Group group : groups) {
+            group.orderCount += group.newOrders.size();
             group.submitBatch(InputLog.NEW_ORDERS, group.newOrders);
             group.submitBatch(InputLog.CANCELS_AND_REPLACES, group.otherRequests);
             if (group != recordedGroup) {
