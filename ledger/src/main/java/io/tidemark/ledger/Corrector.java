@@ -48,6 +48,9 @@ final class Corrector {
     /** Large moves shorten the interval by this factor, so that erratic trades cannot occupy the shard. */
     private static final int LARGE_MOVE_INTERVAL_DIVISOR = 8;
 
+    /** The marks of one move arrive from all engines within about this time. */
+    private static final long MARK_BURST_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final long NO_NOTICE = -1;
 
     private final Shard shard;
@@ -130,9 +133,7 @@ final class Corrector {
         }
         isUrgent = true;
         if (revaluation == null || revaluation.member != member || revaluation.target.version < version) {
-            queue.remove(member);
-            queue.addFirst(member);
-            queuedMembers.set(member.index);
+            enqueueMemberFirst(member);
         }
         return false;
     }
@@ -259,6 +260,13 @@ final class Corrector {
 
     /** Members that a running pass has not reached keep their position, so a stream of marks starves none. */
     private void startPass() {
+        if (revaluation != null
+                && revaluation.target.version < noticeVersion
+                && shard.getNowNs() - noticeArrivalNs < MARK_BURST_NS) {
+            // The member would be summed again at the new marks.
+            enqueueMemberFirst(revaluation.member);
+            revaluation = null;
+        }
         members.listMembers().forEach(this::enqueueMember);
         isUrgent |= hasOperatorChange || hasLargeMove;
         hasOperatorChange = false;
@@ -277,6 +285,12 @@ final class Corrector {
             shard.getCounter(LedgerCounter.CORRECTION_PASS_MICROSECONDS)
                     .set(TimeUnit.NANOSECONDS.toMicros(shard.getNowNs() - passStartNs));
         }
+    }
+
+    private void enqueueMemberFirst(MemberState member) {
+        queue.remove(member);
+        queue.addFirst(member);
+        queuedMembers.set(member.index);
     }
 
     private void enqueueMember(MemberState member) {

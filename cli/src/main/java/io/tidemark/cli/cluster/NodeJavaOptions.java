@@ -1,6 +1,9 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.protocol.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 
 /** The JVM options of a node. {@code journal/node-processes.md} has the measurements behind them. */
@@ -8,21 +11,37 @@ final class NodeJavaOptions {
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
     private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
 
+    private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+
+    /** A compiler directive that limits the optimizing compiler to the loop of a correction. */
+    private static final String LEDGER_DIRECTIVES = """
+            [{match: ["io/tidemark/margin/PortfolioCalculator.*", "io/tidemark/ledger/Revaluation.*"], c2: {Exclude: false, Enable: true}},
+             {match: "*.*", c2: {Exclude: true}}]
+            """;
+
     private NodeJavaOptions() {}
 
     /**
      * Returns the further options for {@code nodeCount} nodes on this machine. Every JVM compiles the same code by
      * itself, so with few cores for each, the optimizing compiler takes more time than its code saves.
+     *
+     * @param directivesFile is written for a ledger node
      */
-    static List<String> listSharedMachineOptions(int nodeCount) {
+    static List<String> prepareSharedMachineOptions(int nodeCount, Role role, Path directivesFile) throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
         if (nodeCount <= MAX_OPTIMIZED_NODES_PER_CORE * coreCount) {
             return List.of();
         }
+        if (coreCount <= MAX_DEVELOPMENT_CORE_COUNT) {
+            return List.of("-XX:CompileThresholdScaling=1", QUICK_COMPILER_ONLY);
+        }
         // Compiling early lowers the idle load, but delays the start (journal/test-time.md).
-        return coreCount > MAX_DEVELOPMENT_CORE_COUNT
-                ? List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1")
-                : List.of("-XX:TieredStopAtLevel=1");
+        String lowThresholds = "-XX:CompileThresholdScaling=0.1";
+        if (role != Role.LEDGER) {
+            return List.of(lowThresholds, QUICK_COMPILER_ONLY);
+        }
+        Files.writeString(directivesFile, LEDGER_DIRECTIVES);
+        return List.of(lowThresholds, "-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + directivesFile);
     }
 
     /** The maximum heap stays at the JVM's default, a quarter of the memory, and is used only if the state needs it. */

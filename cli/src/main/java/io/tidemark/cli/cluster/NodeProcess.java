@@ -1,6 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.Tidemark;
+import io.tidemark.protocol.Role;
 import io.tidemark.server.config.NodeConfig;
 import java.io.File;
 import java.io.IOException;
@@ -62,19 +63,22 @@ public final class NodeProcess {
 
     /** Returns the pid. */
     long start(ProcessLauncher launcher, List<String> extraJavaOptions, List<String> nodeOptions) throws IOException {
+        Files.createDirectories(getLogFile().getParent());
+        Files.createDirectories(getPidFile().getParent());
+        Role role = cluster.topology().layout().getRole(node.getGroup());
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(NodeJavaOptions.listOptions(cluster.topology().layout().getRole(node.getGroup())));
-        command.addAll(NodeJavaOptions.listSharedMachineOptions(
-                cluster.topology().nodes().size()));
+        command.addAll(NodeJavaOptions.listOptions(role));
+        command.addAll(NodeJavaOptions.prepareSharedMachineOptions(
+                cluster.topology().nodes().size(),
+                role,
+                getPidFile().toAbsolutePath().resolveSibling(node.name() + ".directives")));
         command.add("--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED");
         command.addAll(extraJavaOptions);
         command.add(Tidemark.class.getName());
         command.addAll(listNodeArguments());
         command.addAll(nodeOptions);
 
-        Files.createDirectories(getLogFile().getParent());
-        Files.createDirectories(getPidFile().getParent());
         long pid = launcher.startProcess(command, getLogFile().toAbsolutePath());
         Files.writeString(getPidFile(), pid + "\n");
         ProcessHandle.of(pid).ifPresent(NodeProcess::awaitExec);

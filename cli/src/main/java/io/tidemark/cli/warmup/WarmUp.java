@@ -14,11 +14,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
-import io.tidemark.workload.generate.Preset;
-import io.tidemark.workload.generate.Scenario;
 import io.tidemark.workload.generate.Workload;
-import io.tidemark.workload.generate.WorkloadGenerator;
-import io.tidemark.workload.generate.WorkloadOptions;
 import io.tidemark.workload.replay.ClosedLoopReplay;
 import io.tidemark.workload.tape.Tape;
 import java.io.IOException;
@@ -53,7 +49,6 @@ public final class WarmUp {
     private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
     private static final int CONNECT_TIMEOUT_MS = 200;
     private static final int ACCOUNTS_PER_CPU_SECOND = 200;
-    private static final int ORDERS_PER_CPU_SECOND = 10_000;
 
     /** A gateway with at least this budget spends a fraction of it on FIX. */
     private static final Duration MIN_BUDGET_WITH_FIX = Duration.ofSeconds(10);
@@ -163,16 +158,7 @@ public final class WarmUp {
     private static void tradeOnScratchCluster(Path directory, Duration cpuBudget, boolean usesTls, TapePlayer player)
             throws IOException {
 
-        Workload workload = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.TRANSFERS)
-                .gatewayCount(1)
-                .engineCount(1)
-                .ordersPerSecond(ORDERS_PER_CPU_SECOND)
-                // Tight credit, so that orders also wait for the ledger.
-                .utilizationPercent(90)
-                .limitRoomOrders(0)
-                .quoteLifetime(Duration.ofMillis(100))
-                .duration(cpuBudget)
-                .build());
+        Workload workload = WarmUpWorkload.generateWorkload(cpuBudget);
         IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
         DataDirectoryLock.createDirectoryDurably(directory);
         // The scratch nodes' elections would read like those of real nodes in this process's log.

@@ -86,6 +86,16 @@ public final class WorkloadScript {
                         lots * ProductCatalog.ISOLATED_LOT_MARGIN_CENTS));
     }
 
+    /** Marks every generated contract at {@code factor} times its settlement price. */
+    public void addMarks(long timeMs, int factor) {
+        scheduleRow(timeMs, timeUs -> {
+            for (int index = 0; index < base.exchange().referenceData().getContractCount(); index++) {
+                tape.addMark(
+                        timeUs, index, factor * referenceData.getContract(index).settlementPrice());
+            }
+        });
+    }
+
     /** Merges the requests with the generated ones. Call it once. */
     public Workload build() {
         for (int row = 0; row < base.tape().getRowCount(); row++) {

@@ -1,0 +1,39 @@
+package io.tidemark.cli.warmup;
+
+import io.tidemark.workload.generate.Preset;
+import io.tidemark.workload.generate.Scenario;
+import io.tidemark.workload.generate.Workload;
+import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.generate.WorkloadScript;
+import java.time.Duration;
+import java.util.Map;
+
+/** Traffic for a {@link ScratchCluster} that also takes the rare paths: waits for credit, transfers and margin calls. */
+final class WarmUpWorkload {
+    private static final int ORDERS_PER_CPU_SECOND = 10_000;
+    private static final long FIRST_MOVE_MS = 200;
+    private static final long MOVE_DURATION_MS = 250;
+    private static final long MOVE_INTERVAL_MS = 4_000;
+
+    private WarmUpWorkload() {}
+
+    static Workload generateWorkload(Duration cpuBudget) {
+        var script = new WorkloadScript(
+                WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.TRANSFERS)
+                        .gatewayCount(1)
+                        .engineCount(1)
+                        .ordersPerSecond(ORDERS_PER_CPU_SECOND)
+                        .utilizationPercent(90)
+                        .limitRoomOrders(0)
+                        .quoteLifetime(Duration.ofMillis(100))
+                        .duration(cpuBudget)
+                        .build()),
+                Map.of());
+        for (long timeMs = FIRST_MOVE_MS; timeMs < cpuBudget.toMillis(); timeMs += MOVE_INTERVAL_MS) {
+            script.addMarks(timeMs, 3);
+            script.addMarks(timeMs + MOVE_DURATION_MS, 1);
+        }
+        return script.build();
+    }
+}
