@@ -62,3 +62,13 @@ and settlements; 60 seeds of 300 requests stopped no group, and four of them run
 Eleven faults were planted in the ledger, one at a time, and its tests caught nine. Paying a withdrawal without the final
 revaluation went unnoticed, and has a test now. The other renews the lease of a gateway whose channel is unresponsive; in
 the tests' partitions such a gateway also stops asking, so the rule is not exercised.
+
+## On 204 processes
+
+With ledger entries every 7 ms, one run took 145 ms to recompute, 269 ms to the slowest gateway, and doubled the accept p99
+of that second. After three changes, measured only together, the next took 83 and 171 ms, at 0.84 times the usual p99:
+
+- The marks of 16 engines arrive in several entries. A member that was being summed at the first of them was finished, and
+  then summed again. Within 50 ms of the first mark it now starts over.
+- The portfolio loop gets the optimizing compiler, which the other code of a crowded host does without.
+- The warm-up has a price move, so that no node first runs the code of a margin call during a real one.

@@ -37,3 +37,28 @@ A pid file alone can name another program after a reboot. A process counts as a 
 cluster's topology file and the node's name. That also treats an unreaped process as stopped, which matters in a
 container without an init process. The class path travels in the environment, because `ProcessHandle` reads only the
 first page of a command line.
+
+## Compilers side by side
+
+One full-size cluster at 300,000 orders/s gave each of eight sets of six gateways other options, so that all saw the same
+noise. Cores in user mode, scaled to 48 gateways, 10 s into the tape:
+
+| JDK, compiler | Leaders | Primaries | Standbys | CPU seconds of a standby until then |
+|---|---:|---:|---:|---:|
+| 17, quick | 4.9 | 2.8 | 1.4 | 9 |
+| 17, quick, inlining up to 50 bytes | 4.9 | 2.7 | 1.3 | 9 |
+| 17, quick, inlining up to 100 bytes | 5.1 | 2.6 | 1.1 | 15 |
+| 25, quick | 5.0 | 2.8 | 1.5 | 9 |
+| 17, optimizing | 3.1 | 2.1 | 0.8 | 25 |
+| 17, optimizing, after a longer warm-up | 3.6 | 2.0 | 1.0 | 36 |
+| 17, optimizing, with less inlining | 3.3 | 1.9 | 0.8 | 17 |
+| 25, optimizing, compact headers | 3.5 | 1.8 | 0.8 | 28 |
+
+The optimizing compiler saves a third of the user time, but a start within 90 s allows a node 14 CPU seconds. What it had not
+compiled by then, it compiled at the open, with a p99 of 1.4 s. So only ledger nodes use it, and only for the portfolio loop.
+
+## One session
+
+Each node had its own session, and Linux (`sched_autogroup_enabled`) makes a scheduler group of each. One shell now starts
+them all; [shared-disk.md](shared-disk.md) has the gain. The cost is that a busy program in another session gets as much CPU
+time as the whole cluster.

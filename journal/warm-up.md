@@ -32,3 +32,17 @@ Even after 20 CPU seconds, the optimizing compilers of 15 nodes use 2.7 cores in
 traps are off so that a branch that the warm-up missed discards no code; that was not measured alone, and neither was JDK 25.
 
 A tiny exchange then took 20 s to start instead of 3, so the budget is one second for every 200 accounts.
+
+## The compiler was starved
+
+The scratch cluster has a dozen busy threads, so on one core the compiler got a small part of the budget. Methods in
+optimized code after 13 CPU seconds on one core:
+
+| Warm-up | Methods | The log's `poll` among them |
+|---|---:|---|
+| Trading without a pause | 592 | No |
+| Trading pauses while the process stays busy | 767 | Yes |
+| ... and thresholds scaled by 0.3 | 951 | Yes |
+| ... and less inlining; not kept, as its peak speed was not measured | 1,359 | Yes |
+
+That may also be why lower thresholds had lost before: they only lengthened the compiler's queue.

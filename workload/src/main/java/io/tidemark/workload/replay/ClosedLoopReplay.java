@@ -44,8 +44,9 @@ public final class ClosedLoopReplay implements ReplayTarget.Listener {
                 target.openDriver(IntStream.range(0, laneCount).toArray(), listener)) {
             int row = 0;
             while (row < tape.getRowCount() && !shouldStop.getAsBoolean()) {
-                int endRow = Math.min(
-                        tape.getRowCount(), listener.answeredCount + (1 << random.nextInt(MAX_WINDOW_BITS + 1)));
+                // Mostly small windows, so that the code that runs once for each log entry becomes hot too.
+                int windowBits = random.nextInt(random.nextInt(MAX_WINDOW_BITS + 1) + 1);
+                int endRow = Math.min(tape.getRowCount(), listener.answeredCount + (1 << windowBits));
                 for (; row < endRow; row++) {
                     if (target.getLane(row) == ReplayTarget.NO_LANE) {
                         listener.answeredCount++;
