@@ -21,6 +21,9 @@ final class Granter {
     /** This part of the collected margin stays in the pool, so that a small price change causes no deficit and no sweep. */
     private static final int PRICE_RESERVE_DIVISOR = 64;
 
+    /** The reserve is at most this part of the remaining funds, because a leveraged member has few. */
+    private static final int MAX_RESERVE_DIVISOR = 256;
+
     private static final Comparator<WaitingRequest> OLDEST_CLAIM_FIRST =
             Comparator.comparingLong(WaitingRequest::getClaimTimeNs);
     private static final Comparator<WaitingRequest> SMALLEST_DEMAND_FIRST =
@@ -73,7 +76,10 @@ final class Granter {
         if (ResourceIds.isFunds(pool.resource)) {
             long backlog = pool.getBacklog();
             long coveredBacklog = backlog <= unplanned ? backlog : 0;
-            unplanned = Math.max(coveredBacklog, unplanned - pool.getSettled() / PRICE_RESERVE_DIVISOR);
+            long reserve = Math.min(
+                    pool.getSettled() / PRICE_RESERVE_DIVISOR,
+                    (pool.getCapacity() - pool.getSettled()) / MAX_RESERVE_DIVISOR);
+            unplanned = Math.max(coveredBacklog, unplanned - reserve);
         }
     }
 

@@ -213,6 +213,16 @@ public final class Holder {
         } while (!dirtySlices.isEmpty());
     }
 
+    /**
+     * Learns the refill time from the answer to another message that was sent to the ledger at {@code sendTimeNs}, so
+     * that it is known before the first miss. An answer that an outage has delayed is ignored.
+     */
+    public void recordLedgerRoundTrip(long sendTimeNs) {
+        if (nowNs - sendTimeNs < AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS) {
+            refillTime.addSample(nowNs - sendTimeNs);
+        }
+    }
+
     public long getParkTimeoutNs() {
         return refillTime.extendTimeoutNs(policy.parkTimeoutNs());
     }

@@ -12,6 +12,11 @@ final class RefillTime {
     /** A request, a trim and a sweep take one round trip each. The fourth allows for the slowest holder. */
     private static final int ROUND_TRIPS_PER_DECISION = 4;
 
+    /** A cancel, its return and the grant take two round trips. The rest allows for jitter. */
+    private static final int ROUND_TRIPS_UNTIL_OVERDUE = 5;
+
+    private static final long MIN_OVERDUE_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private long meanNs;
     private long demandWindow;
     private long windowStartNs;
@@ -44,7 +49,7 @@ final class RefillTime {
 
     /** Returns whether the credit of all cancels that preceded a claim has had time to arrive within {@code waitNs}. */
     boolean isOverdue(long waitNs) {
-        return waitNs >= extendTimeoutNs(AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS);
+        return waitNs >= MIN_OVERDUE_NS + ROUND_TRIPS_UNTIL_OVERDUE * meanNs;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {

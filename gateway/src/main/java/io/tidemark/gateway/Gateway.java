@@ -302,6 +302,7 @@ public final class Gateway implements StateMachine {
             case LeaseGrantDecoder.TEMPLATE_ID -> {
                 LeaseGrantDecoder grant = wrapDecoder(new LeaseGrantDecoder(), buffer, offset);
                 leases.onGrant(layout.getIndexInRole(sourceGroup), grant.requestTimeNs());
+                holder.recordLedgerRoundTrip(grant.requestTimeNs());
                 parkedRequests.retryLeaseWaits();
             }
             case EpochFencedDecoder.TEMPLATE_ID -> onEpochFenced(wrapDecoder(new EpochFencedDecoder(), buffer, offset));
