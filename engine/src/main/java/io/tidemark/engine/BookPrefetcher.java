@@ -9,6 +9,8 @@ import io.tidemark.protocol.wire.Side;
 
 /** The part of {@link OrderPrefetcher} that loads where new orders will rest or trade. */
 final class BookPrefetcher {
+    private final OrderPool pool;
+    private final Order maker;
     private final Books books;
     private final ExchangeSettings settings;
 
@@ -19,7 +21,9 @@ final class BookPrefetcher {
     private final PriceLevel[] levels = new PriceLevel[WINDOW_LENGTH];
     private int orderCount;
 
-    BookPrefetcher(Books books, ExchangeSettings settings) {
+    BookPrefetcher(OrderPool pool, Books books, ExchangeSettings settings) {
+        this.pool = pool;
+        maker = new Order(pool);
         this.books = books;
         this.settings = settings;
     }
@@ -40,10 +44,12 @@ final class BookPrefetcher {
         long sum = 0;
         for (int index = 0; index < orderCount; index++) {
             levels[index] = books.getCachedLevel(contracts[index], isBuyByOrder[index], prices[index]);
-            sum += levels[index].loadFields() + books.loadSide(contracts[index], !isBuyByOrder[index]);
+            sum += levels[index].sideIndex
+                    + levels[index].lastSlot
+                    + books.loadSide(contracts[index], !isBuyByOrder[index]);
         }
         for (int index = 0; index < orderCount; index++) {
-            sum += levels[index].loadLastOrder();
+            sum += Order.loadLinks(pool, levels[index].lastSlot);
         }
         sum += loadTrades();
         orderCount = 0;
@@ -54,10 +60,12 @@ final class BookPrefetcher {
         ReferenceData referenceData = settings.getReferenceData();
         long sum = 0;
         for (int index = 0; index < orderCount; index++) {
-            Order maker = books.findMaker(contracts[index], isBuyByOrder[index], prices[index]);
-            if (maker != null) {
-                sum += maker.loadFields() + Order.loadLinks(maker.next);
-                sum += referenceData.getAccountMember(maker.account) + referenceData.getAccountMember(accounts[index]);
+            int slot = books.findMakerSlot(contracts[index], isBuyByOrder[index], prices[index]);
+            if (slot != OrderPool.NO_SLOT) {
+                sum += Order.loadFields(pool, slot)
+                        + Order.loadLinks(pool, maker.moveTo(slot).getNext());
+                sum += referenceData.getAccountMember(maker.getAccount())
+                        + referenceData.getAccountMember(accounts[index]);
             }
         }
         return sum;

@@ -1,9 +1,7 @@
 package io.tidemark.engine;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The bids or the offers of one contract, in price-time priority. Levels sit in a sorted array with the best price last,
@@ -37,13 +35,12 @@ final class BookSide {
         return bestRank;
     }
 
-    /** Returns the order with the highest priority, or null if no order has at least {@code minRank}. */
-    @Nullable
-    Order findBestOrder(long minRank) {
-        return bestRank >= minRank && levelCount > 0 ? levels[levelCount - 1].first : null;
+    /** Returns the slot of the order with the highest priority, or {@code NO_SLOT} if no order has at least {@code minRank}. */
+    int findBestSlot(long minRank) {
+        return bestRank >= minRank && levelCount > 0 ? levels[levelCount - 1].firstSlot : OrderPool.NO_SLOT;
     }
 
-    /** Returns the level at the price of {@code order}, to which the caller must append it. */
+    /** Returns the level at the price of {@code order}. If it is new, the caller must append the order. */
     PriceLevel getOrAddLevel(Order order) {
         int index = searchLevel(order);
         if (index < 0) {
@@ -64,15 +61,8 @@ final class BookSide {
         bestRank = levelCount == 0 ? Long.MIN_VALUE : ranks[levelCount - 1];
     }
 
-    /** Returns the orders in a sequence in which adding them restores their priority. */
-    List<Order> listOrders() {
-        List<Order> orders = new ArrayList<>();
-        for (int index = 0; index < levelCount; index++) {
-            for (Order order = levels[index].first; order != null; order = order.next) {
-                orders.add(order);
-            }
-        }
-        return orders;
+    List<PriceLevel> listLevels() {
+        return Arrays.asList(levels).subList(0, levelCount);
     }
 
     private void insertLevel(int index, Order order) {
@@ -81,16 +71,16 @@ final class BookSide {
             levels = Arrays.copyOf(levels, 2 * levelCount);
         }
         PriceLevel level = levels[levelCount] != null ? levels[levelCount] : new PriceLevel(sideIndex);
-        level.price = order.price;
+        level.price = order.getPrice();
         System.arraycopy(ranks, index, ranks, index + 1, levelCount - index);
         System.arraycopy(levels, index, levels, index + 1, levelCount - index);
-        ranks[index] = toRank(order.isBuy, order.price);
+        ranks[index] = toRank(order.isBuy(), order.getPrice());
         levels[index] = level;
         levelCount++;
         bestRank = ranks[levelCount - 1];
     }
 
     private int searchLevel(Order order) {
-        return Arrays.binarySearch(ranks, 0, levelCount, toRank(order.isBuy, order.price));
+        return Arrays.binarySearch(ranks, 0, levelCount, toRank(order.isBuy(), order.getPrice()));
     }
 }

@@ -1,12 +1,12 @@
 package io.tidemark.engine;
 
+import static io.tidemark.engine.OrderPool.NO_SLOT;
+
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,42 +18,69 @@ final class Books {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     private final BookSide[] sides;
+    private final Order maker;
+    private final Order neighbour;
+    private int orderCount;
 
     /** An element is valid only if it is not empty and has the expected side and price, because levels are reused. */
     private final PriceLevel[] cachedLevels = new PriceLevel[1 << LEVEL_CACHE_BITS];
 
-    Books(int contractCount) {
+    Books(OrderPool pool, int contractCount) {
+        maker = new Order(pool);
+        neighbour = new Order(pool);
         sides = new BookSide[2 * contractCount];
         Arrays.setAll(sides, BookSide::new);
         Arrays.fill(cachedLevels, new PriceLevel(/* sideIndex= */ -1));
     }
 
     void addOrder(Order order) {
-        int sideIndex = toSideIndex(order.contract, order.isBuy);
-        int cacheIndex = toCacheIndex(sideIndex, order.price);
-        if (!cachedLevels[cacheIndex].hasOrdersAt(sideIndex, order.price)) {
-            cachedLevels[cacheIndex] = sides[sideIndex].getOrAddLevel(order);
+        PriceLevel level = getOrAddLevel(order);
+        order.setResting(true);
+        order.setPrevious(level.lastSlot);
+        order.setNext(NO_SLOT);
+        if (level.lastSlot == NO_SLOT) {
+            level.firstSlot = order.getSlot();
+        } else {
+            neighbour.moveTo(level.lastSlot).setNext(order.getSlot());
         }
-        cachedLevels[cacheIndex].appendOrder(order);
+        level.lastSlot = order.getSlot();
+        orderCount++;
     }
 
+    /** Reads the level only if the order is at one of its ends. */
     void removeOrder(Order order) {
-        PriceLevel level = Objects.requireNonNull(order.level);
-        level.removeOrder(order);
-        if (level.first == null) {
-            sides[level.sideIndex].removeLevel(order);
+        int previous = order.getPrevious();
+        int next = order.getNext();
+        if (previous != NO_SLOT) {
+            neighbour.moveTo(previous).setNext(next);
         }
+        if (next != NO_SLOT) {
+            neighbour.moveTo(next).setPrevious(previous);
+        }
+        if (previous == NO_SLOT || next == NO_SLOT) {
+            PriceLevel level = getOrAddLevel(order);
+            level.firstSlot = previous == NO_SLOT ? next : level.firstSlot;
+            level.lastSlot = next == NO_SLOT ? previous : level.lastSlot;
+            if (level.firstSlot == NO_SLOT) {
+                sides[level.sideIndex].removeLevel(order);
+            }
+        }
+        order.setResting(false);
+        orderCount--;
     }
 
-    /** Returns the resting order with which {@code taker} trades next, or null if it does not cross the book. */
+    /**
+     * Returns the resting order with which {@code taker} trades next, or null if it does not cross the book. The next call
+     * moves the view.
+     */
     @Nullable
     Order findMaker(Order taker) {
-        return findMaker(taker.contract, taker.isBuy, taker.price);
+        int slot = findMakerSlot(taker.getContract(), taker.isBuy(), taker.getPrice());
+        return slot == NO_SLOT ? null : maker.moveTo(slot);
     }
 
-    @Nullable
-    Order findMaker(int contract, boolean isBuy, long price) {
-        return sides[toSideIndex(contract, !isBuy)].findBestOrder(BookSide.toRank(!isBuy, price));
+    int findMakerSlot(int contract, boolean isBuy, long price) {
+        return sides[toSideIndex(contract, !isBuy)].findBestSlot(BookSide.toRank(!isBuy, price));
     }
 
     /** For prefetching: returns the level that {@link #addOrder} will try first, which may be that of another price. */
@@ -67,13 +94,28 @@ final class Books {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        List<Order> restingOrders =
-                Arrays.stream(sides).flatMap(side -> side.listOrders().stream()).toList();
-        Snapshots.writeEach(output, restingOrders, order -> order.writeSnapshot(output));
+        output.writeInt(orderCount);
+        for (BookSide side : sides) {
+            for (PriceLevel level : side.listLevels()) {
+                for (int slot = level.firstSlot; slot != NO_SLOT; slot = neighbour.getNext()) {
+                    neighbour.moveTo(slot).writeSnapshot(output);
+                }
+            }
+        }
     }
 
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
         Snapshots.readEach(input, () -> addOrder(Order.readSnapshot(input, orders)));
+    }
+
+    private PriceLevel getOrAddLevel(Order order) {
+        int sideIndex = toSideIndex(order.getContract(), order.isBuy());
+        long price = order.getPrice();
+        int cacheIndex = toCacheIndex(sideIndex, price);
+        if (!cachedLevels[cacheIndex].hasOrdersAt(sideIndex, price)) {
+            cachedLevels[cacheIndex] = sides[sideIndex].getOrAddLevel(order);
+        }
+        return cachedLevels[cacheIndex];
     }
 
     private static int toSideIndex(int contract, boolean isBuy) {

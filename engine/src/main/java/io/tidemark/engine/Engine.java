@@ -83,13 +83,15 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         settings = new ExchangeSettings(exchange.referenceData());
         writer = new MessageWriter(outbox);
         holder = new Holder(layout.getEngineGroup(index), layout, opening, policy, outbox, this::onClaimResolved);
-        orders = new OrderTable(layout.gatewayCount());
-        var books = new Books(exchange.referenceData().getContractCount());
-        prefetcher = new OrderPrefetcher(orders, books, settings);
+        var pool = new OrderPool();
+        orders = new OrderTable(pool, layout.gatewayCount());
+        var books = new Books(pool, exchange.referenceData().getContractCount());
+        prefetcher = new OrderPrefetcher(pool, orders, books, settings);
         reporter = new Reporter(layout, outbox);
         marks = new MarkPublisher(layout, exchange.referenceData().getContractCount(), outbox, writer);
         this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
-        matcher = new Matcher(index, exchange.referenceData(), orders, books, holder, reporter, marks);
+        matcher = new Matcher(
+                index, exchange.referenceData(), orders, books, new WaitingOrders(pool), holder, reporter, marks);
         dayCloser = new DayCloser(index, layout.gatewayCount(), orders, matcher, marks, reporter);
         firstUnfencedEpoch = new int[layout.gatewayCount()];
     }
@@ -243,7 +245,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
             case KillSwitchDecoder.TEMPLATE_ID -> {
                 settings.applyKillSwitch(buffer, offset);
                 matcher.cancelOrders(
-                        orders.selectOrders(order -> settings.isBlocked(order.account)), Reason.KILL_SWITCH);
+                        orders.selectOrders(order -> settings.isBlocked(order.getAccount())), Reason.KILL_SWITCH);
             }
             case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
             case SetMarkDecoder.TEMPLATE_ID -> {
@@ -266,23 +268,23 @@ public final class Engine implements StateMachine, GroupView.EngineView {
 
     private void onPlace(int gateway, PlaceOrderDecoder message) {
         Order order = orders.addOrder(gateway, message.orderKey());
-        order.price = message.price();
-        order.lotMargin = message.lotMargin();
-        order.deadlineNs = nowNs + holder.getParkTimeoutNs();
-        order.claimedTopUp = 0;
-        order.epoch = message.epoch();
-        order.account = message.account();
-        order.contract = message.contract();
-        order.quantity = message.quantity();
-        order.filledQuantity = 0;
-        order.isBuy = message.sideRaw() == Side.BUY.value();
-        order.isOpening = message.effectRaw() == Effect.OPEN.value();
-        order.isImmediateOrCancel = message.timeInForceRaw() == TimeInForce.IOC.value();
-        if (order.epoch < firstUnfencedEpoch[gateway]) {
+        order.setPrice(message.price());
+        order.setLotMargin(message.lotMargin());
+        order.setDeadlineNs(nowNs + holder.getParkTimeoutNs());
+        order.setClaimedTopUp(0);
+        order.setEpoch(message.epoch());
+        order.setAccount(message.account());
+        order.setContract(message.contract());
+        order.setQuantity(message.quantity());
+        order.setFilledQuantity(0);
+        order.setBuy(message.sideRaw() == Side.BUY.value());
+        order.setOpening(message.effectRaw() == Effect.OPEN.value());
+        order.setImmediateOrCancel(message.timeInForceRaw() == TimeInForce.IOC.value());
+        if (order.getEpoch() < firstUnfencedEpoch[gateway]) {
             matcher.endOrder(order, Reason.GATEWAY_FENCED);
         } else if (dayCloser.isBehind(gateway)) {
             matcher.endOrder(order, Reason.EXPIRED);
-        } else if (settings.isBlocked(order.account)) {
+        } else if (settings.isBlocked(order.getAccount())) {
             matcher.endOrder(order, Reason.KILL_SWITCH);
         } else {
             matcher.placeOrder(order);
@@ -313,7 +315,8 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         }
         firstUnfencedEpoch[gateway] = epoch + 1;
         reporter.reportFence(gateway, epoch);
-        List<Order> fencedOrders = orders.selectOrders(order -> order.gateway == gateway && order.epoch <= epoch);
+        List<Order> fencedOrders =
+                orders.selectOrders(order -> order.getGateway() == gateway && order.getEpoch() <= epoch);
         matcher.cancelOrders(fencedOrders, Reason.GATEWAY_FENCED);
         reporter.sendBarriers(gateway, epoch);
     }

@@ -25,7 +25,7 @@ final class Matcher {
     private final Reporter reporter;
     private final MarkPublisher marks;
     private final Books books;
-    private final WaitingOrders waitingOrders = new WaitingOrders();
+    private final WaitingOrders waitingOrders;
     private ReferenceData referenceData;
     private long tradeCount;
 
@@ -37,6 +37,7 @@ final class Matcher {
             ReferenceData referenceData,
             OrderTable orders,
             Books books,
+            WaitingOrders waitingOrders,
             Holder holder,
             Reporter reporter,
             MarkPublisher marks) {
@@ -48,6 +49,7 @@ final class Matcher {
         this.reporter = reporter;
         this.marks = marks;
         this.books = books;
+        this.waitingOrders = waitingOrders;
     }
 
     ReferenceData getReferenceData() {
@@ -63,34 +65,34 @@ final class Matcher {
     }
 
     void placeOrder(Order order) {
-        if (waitingOrders.hasQueue(order.account) || !tryCompleteOrder(order)) {
+        if (waitingOrders.hasQueue(order.getAccount()) || !tryCompleteOrder(order)) {
             waitingOrders.appendOrder(order);
         }
     }
 
     void amendOrder(Order order, int quantity, long price, long lotMargin, long deadlineNs) {
-        if (quantity <= order.filledQuantity) {
+        if (quantity <= order.getFilledQuantity()) {
             reporter.reportAmendment(order, Reason.INVALID_QUANTITY);
             return;
         }
         reporter.reportAmendment(order, Reason.NONE);
-        boolean losesPriority = order.level != null && (price != order.price || quantity > order.quantity);
+        boolean losesPriority = order.isResting() && (price != order.getPrice() || quantity > order.getQuantity());
         if (losesPriority) {
             books.removeOrder(order);
         }
-        order.quantity = quantity;
-        order.price = price;
-        order.lotMargin = lotMargin;
+        order.setQuantity(quantity);
+        order.setPrice(price);
+        order.setLotMargin(lotMargin);
         if (losesPriority) {
-            order.deadlineNs = deadlineNs;
+            order.setDeadlineNs(deadlineNs);
             placeOrder(order);
         } else if (holdsClaim(order)) {
-            restartQueue(order.account);
+            restartQueue(order.getAccount());
         }
     }
 
     void cancelOrder(Order order, Reason reason) {
-        int account = order.account;
+        int account = order.getAccount();
         boolean heldClaim = holdsClaim(order);
         removeOrder(order, reason);
         if (heldClaim) {
@@ -102,7 +104,7 @@ final class Matcher {
     void cancelOrders(List<Order> cancelledOrders, Reason reason) {
         int[] unblockedAccounts = cancelledOrders.stream()
                 .filter(this::holdsClaim)
-                .mapToInt(order -> order.account)
+                .mapToInt(order -> order.getAccount())
                 .toArray();
         cancelledOrders.forEach(order -> removeOrder(order, reason));
         for (int account : unblockedAccounts) {
@@ -120,7 +122,7 @@ final class Matcher {
     void onClaimResolved(int account, ClaimResult result) {
         Order order = waitingOrders.getFirstOrder(account);
         if (result == ClaimResult.GRANTED) {
-            pinnedCredit = order.claimedTopUp;
+            pinnedCredit = order.getClaimedTopUp();
             resumeQueue(account);
         } else {
             cancelOrder(order, getReason(result));
@@ -150,7 +152,7 @@ final class Matcher {
             orders.removeOrder(taker);
         } else if (topUp != ClaimResult.GRANTED) {
             endOrder(taker, getReason(topUp));
-        } else if (taker.isImmediateOrCancel) {
+        } else if (taker.isImmediateOrCancel()) {
             endOrder(taker, Reason.IOC_UNFILLED);
         } else {
             books.addOrder(taker);
@@ -164,7 +166,7 @@ final class Matcher {
                 maker != null && taker.getOpenQuantity() > 0;
                 maker = books.findMaker(taker)) {
             int quantity = Math.min(taker.getOpenQuantity(), maker.getOpenQuantity());
-            long lotMargin = referenceData.computeLotMargin(maker.contract, maker.price);
+            long lotMargin = referenceData.computeLotMargin(maker.getContract(), maker.getPrice());
             long takerTopUp = computeTopUp(taker, quantity, lotMargin);
             if (takerTopUp > pinnedCredit) {
                 ClaimResult result = pinTopUp(taker, takerTopUp);
@@ -194,8 +196,8 @@ final class Matcher {
         }
         // The slice and the pinned credit together are too little, so this claim is never granted at once.
         releasePinnedCredit(order);
-        order.claimedTopUp = amount;
-        return holder.claimCredit(slice, amount, order.account, order.deadlineNs);
+        order.setClaimedTopUp(amount);
+        return holder.claimCredit(slice, amount, order.getAccount(), order.getDeadlineNs());
     }
 
     private void releasePinnedCredit(Order order) {
@@ -207,11 +209,11 @@ final class Matcher {
 
     private void executeTrade(Order taker, Order maker, int quantity, long lotMargin) {
         long tradeId = tradeCount++ * engineCount + engine + 1;
-        maker.filledQuantity += quantity;
-        taker.filledQuantity += quantity;
-        reporter.reportFill(referenceData, maker, tradeId, maker.price, quantity, lotMargin);
-        reporter.reportFill(referenceData, taker, tradeId, maker.price, quantity, lotMargin);
-        marks.recordTrade(maker.contract, maker.price);
+        maker.setFilledQuantity(maker.getFilledQuantity() + quantity);
+        taker.setFilledQuantity(taker.getFilledQuantity() + quantity);
+        reporter.reportFill(referenceData, maker, tradeId, maker.getPrice(), quantity, lotMargin);
+        reporter.reportFill(referenceData, taker, tradeId, maker.getPrice(), quantity, lotMargin);
+        marks.recordTrade(maker.getContract(), maker.getPrice());
         if (maker.getOpenQuantity() == 0) {
             books.removeOrder(maker);
             orders.removeOrder(maker);
@@ -234,11 +236,12 @@ final class Matcher {
     }
 
     private boolean holdsClaim(Order order) {
-        return order.level == null && waitingOrders.getFirstOrder(order.account) == order;
+        return !order.isResting()
+                && waitingOrders.getFirstOrder(order.getAccount()).getSlot() == order.getSlot();
     }
 
     private void removeOrder(Order order, Reason reason) {
-        if (order.level != null) {
+        if (order.isResting()) {
             books.removeOrder(order);
         } else {
             waitingOrders.removeOrder(order);
@@ -253,17 +256,17 @@ final class Matcher {
     }
 
     private Slice getFundsSlice(Order order) {
-        return holder.getSlice(ResourceIds.getFunds(referenceData.getAccountMember(order.account)));
+        return holder.getSlice(ResourceIds.getFunds(referenceData.getAccountMember(order.getAccount())));
     }
 
     private long computeRestingTopUp(Order order) {
         return computeTopUp(
-                order, order.getOpenQuantity(), referenceData.computeLotMargin(order.contract, order.price));
+                order, order.getOpenQuantity(), referenceData.computeLotMargin(order.getContract(), order.getPrice()));
     }
 
     private static long computeTopUp(Order order, int quantity, long lotMargin) {
-        boolean isCovered = !order.isOpening || lotMargin <= order.lotMargin;
-        return isCovered ? 0 : MarginMath.multiplySaturated(quantity, lotMargin - order.lotMargin);
+        boolean isCovered = !order.isOpening() || lotMargin <= order.getLotMargin();
+        return isCovered ? 0 : MarginMath.multiplySaturated(quantity, lotMargin - order.getLotMargin());
     }
 
     private static Reason getReason(ClaimResult failure) {

@@ -3,91 +3,264 @@ package io.tidemark.engine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
 
-/** A live order at the engine. Instances are reused, so none may be kept after its order has ended. */
+/**
+ * A movable view of one record of an {@link OrderPool}: a live order at the engine. Each owner of a view says how long it
+ * stays at an order. {@link #moveTo} checks the bounds for all fields.
+ */
 final class Order {
-    long key;
-    long price;
+    static final int RECORD_LENGTH = 80;
 
-    /** The margin that the gateway has frozen for each open lot. */
-    long lotMargin;
+    // The offsets of the fields.
+    private static final int KEY = 0;
+    private static final int NEXT_IN_BUCKET = 8;
+    private static final int PREVIOUS = 12;
+    private static final int NEXT = 16;
+    private static final int CONTRACT = 20;
+    private static final int PRICE = 24;
+    private static final int LOT_MARGIN = 32;
+    private static final int DEADLINE_NS = 40;
+    private static final int CLAIMED_TOP_UP = 48;
+    private static final int GATEWAY = 56;
+    private static final int EPOCH = 60;
+    private static final int ACCOUNT = 64;
+    private static final int QUANTITY = 68;
+    private static final int FILLED_QUANTITY = 72;
+    private static final int IS_BUY = 76;
+    private static final int IS_OPENING = 77;
+    private static final int IS_IMMEDIATE_OR_CANCEL = 78;
+    private static final int IS_RESTING = 79;
 
-    /** The time until which the order may wait, off the book, for a top-up. */
-    long deadlineNs;
+    private final OrderPool pool;
+    private long[] chunk;
+    private long offset;
+    private int slot;
 
-    /** The amount of the pending claim, if the order is the first of its account to wait. */
-    long claimedTopUp;
+    Order(OrderPool pool) {
+        this.pool = pool;
+        chunk = pool.getChunk(OrderPool.NO_SLOT);
+        moveTo(OrderPool.NO_SLOT);
+    }
 
-    int gateway;
-    int epoch;
-    int account;
-    int contract;
-    int quantity;
-    int filledQuantity;
-    boolean isBuy;
-    boolean isOpening;
-    boolean isImmediateOrCancel;
+    Order moveTo(int slot) {
+        chunk = pool.getChunk(slot);
+        offset = OrderPool.toOffset(slot);
+        this.slot = slot;
+        return this;
+    }
 
-    /** Is null while the order is off the book. */
-    @Nullable
-    PriceLevel level;
+    int getSlot() {
+        return slot;
+    }
 
-    @Nullable
-    Order previous;
+    /** For prefetching: reads the start, the middle and the end of a record, and returns a meaningless sum. */
+    static int loadFields(OrderPool pool, int slot) {
+        long[] chunk = pool.getChunk(slot);
+        long offset = OrderPool.toOffset(slot);
+        return UnsafeApi.getInt(chunk, offset)
+                + UnsafeApi.getInt(chunk, offset + DEADLINE_NS)
+                + UnsafeApi.getInt(chunk, offset + FILLED_QUANTITY);
+    }
 
-    @Nullable
-    Order next;
-
-    /** Owned by {@link OrderTable}. */
-    @Nullable
-    Order nextInBucket;
+    /** For prefetching: reads the links within the price level, and returns a meaningless sum. */
+    static int loadLinks(OrderPool pool, int slot) {
+        long[] chunk = pool.getChunk(slot);
+        long offset = OrderPool.toOffset(slot);
+        return UnsafeApi.getInt(chunk, offset + PREVIOUS) + UnsafeApi.getInt(chunk, offset + NEXT);
+    }
 
     int getOpenQuantity() {
-        return quantity - filledQuantity;
+        return getQuantity() - getFilledQuantity();
     }
 
-    /** For prefetching: reads the start, the middle and the end of the object, and returns a meaningless sum. */
-    int loadFields() {
-        return gateway + epoch + (nextInBucket == null ? 0 : 1);
+    long getKey() {
+        return UnsafeApi.getLong(getChunk(), offset + KEY);
     }
 
-    /** For prefetching: reads the links within the price level, and returns a meaningless value. */
-    static int loadLinks(@Nullable Order order) {
-        return order == null ? 0 : order.previous == order.next ? 1 : 0;
+    void setKey(long key) {
+        UnsafeApi.putLong(getChunk(), offset + KEY, key);
+    }
+
+    /** Returns a slot. Owned by {@link OrderTable}. */
+    int getNextInBucket() {
+        return UnsafeApi.getInt(getChunk(), offset + NEXT_IN_BUCKET);
+    }
+
+    void setNextInBucket(int nextInBucket) {
+        UnsafeApi.putInt(getChunk(), offset + NEXT_IN_BUCKET, nextInBucket);
+    }
+
+    /** Returns the slot of the previous order at the same price, if the order rests. */
+    int getPrevious() {
+        return UnsafeApi.getInt(getChunk(), offset + PREVIOUS);
+    }
+
+    void setPrevious(int previous) {
+        UnsafeApi.putInt(getChunk(), offset + PREVIOUS, previous);
+    }
+
+    /** Returns the slot of the next order at the same price, if the order rests. */
+    int getNext() {
+        return UnsafeApi.getInt(getChunk(), offset + NEXT);
+    }
+
+    void setNext(int next) {
+        UnsafeApi.putInt(getChunk(), offset + NEXT, next);
+    }
+
+    int getContract() {
+        return UnsafeApi.getInt(getChunk(), offset + CONTRACT);
+    }
+
+    void setContract(int contract) {
+        UnsafeApi.putInt(getChunk(), offset + CONTRACT, contract);
+    }
+
+    long getPrice() {
+        return UnsafeApi.getLong(getChunk(), offset + PRICE);
+    }
+
+    void setPrice(long price) {
+        UnsafeApi.putLong(getChunk(), offset + PRICE, price);
+    }
+
+    /** Returns the margin that the gateway has frozen for each open lot. */
+    long getLotMargin() {
+        return UnsafeApi.getLong(getChunk(), offset + LOT_MARGIN);
+    }
+
+    void setLotMargin(long lotMargin) {
+        UnsafeApi.putLong(getChunk(), offset + LOT_MARGIN, lotMargin);
+    }
+
+    /** Returns the time until which the order may wait, off the book, for a top-up. */
+    long getDeadlineNs() {
+        return UnsafeApi.getLong(getChunk(), offset + DEADLINE_NS);
+    }
+
+    void setDeadlineNs(long deadlineNs) {
+        UnsafeApi.putLong(getChunk(), offset + DEADLINE_NS, deadlineNs);
+    }
+
+    /** Returns the amount of the pending claim, if the order is the first of its account to wait. */
+    long getClaimedTopUp() {
+        return UnsafeApi.getLong(getChunk(), offset + CLAIMED_TOP_UP);
+    }
+
+    void setClaimedTopUp(long claimedTopUp) {
+        UnsafeApi.putLong(getChunk(), offset + CLAIMED_TOP_UP, claimedTopUp);
+    }
+
+    int getGateway() {
+        return UnsafeApi.getInt(getChunk(), offset + GATEWAY);
+    }
+
+    void setGateway(int gateway) {
+        UnsafeApi.putInt(getChunk(), offset + GATEWAY, gateway);
+    }
+
+    int getEpoch() {
+        return UnsafeApi.getInt(getChunk(), offset + EPOCH);
+    }
+
+    void setEpoch(int epoch) {
+        UnsafeApi.putInt(getChunk(), offset + EPOCH, epoch);
+    }
+
+    int getAccount() {
+        return UnsafeApi.getInt(getChunk(), offset + ACCOUNT);
+    }
+
+    void setAccount(int account) {
+        UnsafeApi.putInt(getChunk(), offset + ACCOUNT, account);
+    }
+
+    int getQuantity() {
+        return UnsafeApi.getInt(getChunk(), offset + QUANTITY);
+    }
+
+    void setQuantity(int quantity) {
+        UnsafeApi.putInt(getChunk(), offset + QUANTITY, quantity);
+    }
+
+    int getFilledQuantity() {
+        return UnsafeApi.getInt(getChunk(), offset + FILLED_QUANTITY);
+    }
+
+    void setFilledQuantity(int filledQuantity) {
+        UnsafeApi.putInt(getChunk(), offset + FILLED_QUANTITY, filledQuantity);
+    }
+
+    boolean isBuy() {
+        return UnsafeApi.getBoolean(getChunk(), offset + IS_BUY);
+    }
+
+    void setBuy(boolean isBuy) {
+        UnsafeApi.putBoolean(getChunk(), offset + IS_BUY, isBuy);
+    }
+
+    boolean isOpening() {
+        return UnsafeApi.getBoolean(getChunk(), offset + IS_OPENING);
+    }
+
+    void setOpening(boolean isOpening) {
+        UnsafeApi.putBoolean(getChunk(), offset + IS_OPENING, isOpening);
+    }
+
+    boolean isImmediateOrCancel() {
+        return UnsafeApi.getBoolean(getChunk(), offset + IS_IMMEDIATE_OR_CANCEL);
+    }
+
+    void setImmediateOrCancel(boolean isImmediateOrCancel) {
+        UnsafeApi.putBoolean(getChunk(), offset + IS_IMMEDIATE_OR_CANCEL, isImmediateOrCancel);
+    }
+
+    boolean isResting() {
+        return UnsafeApi.getBoolean(getChunk(), offset + IS_RESTING);
+    }
+
+    void setResting(boolean isResting) {
+        UnsafeApi.putBoolean(getChunk(), offset + IS_RESTING, isResting);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        output.writeInt(gateway);
-        output.writeLong(key);
-        output.writeLong(price);
-        output.writeLong(lotMargin);
-        output.writeLong(deadlineNs);
-        output.writeLong(claimedTopUp);
-        output.writeInt(epoch);
-        output.writeInt(account);
-        output.writeInt(contract);
-        output.writeInt(quantity);
-        output.writeInt(filledQuantity);
-        output.writeBoolean(isBuy);
-        output.writeBoolean(isOpening);
-        output.writeBoolean(isImmediateOrCancel);
+        output.writeInt(getGateway());
+        output.writeLong(getKey());
+        output.writeLong(getPrice());
+        output.writeLong(getLotMargin());
+        output.writeLong(getDeadlineNs());
+        output.writeLong(getClaimedTopUp());
+        output.writeInt(getEpoch());
+        output.writeInt(getAccount());
+        output.writeInt(getContract());
+        output.writeInt(getQuantity());
+        output.writeInt(getFilledQuantity());
+        output.writeBoolean(isBuy());
+        output.writeBoolean(isOpening());
+        output.writeBoolean(isImmediateOrCancel());
     }
 
     static Order readSnapshot(DataInput input, OrderTable orders) throws IOException {
         Order order = orders.addOrder(input.readInt(), input.readLong());
-        order.price = input.readLong();
-        order.lotMargin = input.readLong();
-        order.deadlineNs = input.readLong();
-        order.claimedTopUp = input.readLong();
-        order.epoch = input.readInt();
-        order.account = input.readInt();
-        order.contract = input.readInt();
-        order.quantity = input.readInt();
-        order.filledQuantity = input.readInt();
-        order.isBuy = input.readBoolean();
-        order.isOpening = input.readBoolean();
-        order.isImmediateOrCancel = input.readBoolean();
+        order.setPrice(input.readLong());
+        order.setLotMargin(input.readLong());
+        order.setDeadlineNs(input.readLong());
+        order.setClaimedTopUp(input.readLong());
+        order.setEpoch(input.readInt());
+        order.setAccount(input.readInt());
+        order.setContract(input.readInt());
+        order.setQuantity(input.readInt());
+        order.setFilledQuantity(input.readInt());
+        order.setBuy(input.readBoolean());
+        order.setOpening(input.readBoolean());
+        order.setImmediateOrCancel(input.readBoolean());
         return order;
+    }
+
+    /** An access with a base that may be null may alias any memory, so the compiler would reload every field after it. */
+    private long[] getChunk() {
+        return Objects.requireNonNull(chunk);
     }
 }

@@ -9,7 +9,6 @@ import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
 import io.tidemark.replication.entry.InputCursor;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads what the gateways' next messages will touch into the processor's cache. Each loop follows one more reference, so
@@ -18,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class OrderPrefetcher {
     static final int WINDOW_LENGTH = 128;
 
+    private final OrderPool pool;
+    private final Order candidate;
     private final OrderTable orders;
     private final BookPrefetcher bookPrefetcher;
     private final PlaceOrderDecoder place = new PlaceOrderDecoder();
@@ -27,11 +28,11 @@ final class OrderPrefetcher {
     // Each message searches the order table, a new order for a duplicate of its key.
     private final int[] gateways = new int[WINDOW_LENGTH];
     private final long[] keys = new long[WINDOW_LENGTH];
-    private final @Nullable Order[] candidates = new Order[WINDOW_LENGTH];
+    private final int[] candidateSlots = new int[WINDOW_LENGTH];
     private int searchCount;
 
-    private final Order[] foundOrders = new Order[WINDOW_LENGTH];
-    private int foundCount;
+    private final int[] neighbourSlots = new int[2 * WINDOW_LENGTH];
+    private int neighbourCount;
 
     private InputCursor input = new InputCursor();
 
@@ -42,8 +43,10 @@ final class OrderPrefetcher {
     @SuppressWarnings("UnusedVariable")
     private long loadedValues;
 
-    OrderPrefetcher(OrderTable orders, Books books, ExchangeSettings settings) {
-        bookPrefetcher = new BookPrefetcher(books, settings);
+    OrderPrefetcher(OrderPool pool, OrderTable orders, Books books, ExchangeSettings settings) {
+        this.pool = pool;
+        candidate = new Order(pool);
+        bookPrefetcher = new BookPrefetcher(pool, books, settings);
         this.orders = orders;
     }
 
@@ -79,17 +82,16 @@ final class OrderPrefetcher {
     }
 
     private void loadWindow() {
-        loadedValues += orders.loadBuckets(gateways, keys, searchCount)
-                + orders.loadUnusedOrders(bookPrefetcher.getOrderCount());
+        loadedValues += pool.loadFreeRecords(bookPrefetcher.getOrderCount());
         for (int index = 0; index < searchCount; index++) {
-            candidates[index] = orders.getFirstInBucket(gateways[index], keys[index]);
+            candidateSlots[index] = orders.getFirstInBucket(gateways[index], keys[index]);
         }
         while (searchCount > 0) {
             loadedValues += loadCandidates();
             advanceSearches();
         }
         loadedValues += loadNeighbours() + bookPrefetcher.loadWindow();
-        foundCount = 0;
+        neighbourCount = 0;
     }
 
     private void addNewOrder(int gateway, PlaceOrderDecoder order) {
@@ -105,8 +107,7 @@ final class OrderPrefetcher {
     private long loadCandidates() {
         long sum = 0;
         for (int index = 0; index < searchCount; index++) {
-            Order candidate = candidates[index];
-            sum += candidate == null ? 0 : candidate.loadFields();
+            sum += Order.loadFields(pool, candidateSlots[index]);
         }
         return sum;
     }
@@ -115,11 +116,11 @@ final class OrderPrefetcher {
     private void advanceSearches() {
         int remainingCount = 0;
         for (int index = 0; index < searchCount; index++) {
-            Order candidate = candidates[index];
-            if (candidate != null && candidate.key == keys[index]) {
-                foundOrders[foundCount++] = candidate;
-            } else if (candidate != null && candidate.nextInBucket != null) {
-                candidates[remainingCount] = candidate.nextInBucket;
+            if (candidate.moveTo(candidateSlots[index]).getKey() == keys[index]) {
+                neighbourSlots[neighbourCount++] = candidate.getPrevious();
+                neighbourSlots[neighbourCount++] = candidate.getNext();
+            } else if (candidate.getNextInBucket() != OrderPool.NO_SLOT) {
+                candidateSlots[remainingCount] = candidate.getNextInBucket();
                 keys[remainingCount++] = keys[index];
             }
         }
@@ -128,10 +129,8 @@ final class OrderPrefetcher {
 
     private long loadNeighbours() {
         long sum = 0;
-        for (int index = 0; index < foundCount; index++) {
-            Order order = foundOrders[index];
-            sum += Order.loadLinks(order.previous) + Order.loadLinks(order.next);
-            sum += order.level == null ? 0 : order.level.loadFields();
+        for (int index = 0; index < neighbourCount; index++) {
+            sum += Order.loadLinks(pool, neighbourSlots[index]);
         }
         return sum;
     }

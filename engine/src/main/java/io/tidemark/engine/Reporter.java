@@ -46,16 +46,16 @@ final class Reporter {
 
     /** Reports one side of a trade. {@code lotMargin} is the margin of one lot at {@code price}. */
     void reportFill(ReferenceData referenceData, Order order, long tradeId, long price, int quantity, long lotMargin) {
-        long collected = order.isOpening ? Math.multiplyExact(lotMargin, quantity) : 0;
-        long frozenAmount = Math.min(collected, Math.multiplyExact(order.lotMargin, quantity));
+        long collected = order.isOpening() ? Math.multiplyExact(lotMargin, quantity) : 0;
+        long frozenAmount = Math.min(collected, Math.multiplyExact(order.getLotMargin(), quantity));
         filled.getEncoder()
-                .orderKey(order.key)
+                .orderKey(order.getKey())
                 .tradeId(tradeId)
                 .price(price)
                 .frozenAmount(frozenAmount)
                 .topUpAmount(collected - frozenAmount)
                 .quantity(quantity);
-        filled.sendTo(order.gateway);
+        filled.sendTo(order.getGateway());
 
         fillReport
                 .getEncoder()
@@ -63,28 +63,28 @@ final class Reporter {
                 .price(price)
                 .frozenAmount(frozenAmount)
                 .topUpAmount(collected - frozenAmount)
-                .account(order.account)
-                .contract(order.contract)
+                .account(order.getAccount())
+                .contract(order.getContract())
                 .quantity(quantity)
-                .epoch(order.epoch)
-                .side(order.isBuy ? Side.BUY : Side.SELL)
-                .effect(order.isOpening ? Effect.OPEN : Effect.CLOSE);
-        int memberShard = layout.getOwnerShard(referenceData.getAccountMember(order.account));
+                .epoch(order.getEpoch())
+                .side(order.isBuy() ? Side.BUY : Side.SELL)
+                .effect(order.isOpening() ? Effect.OPEN : Effect.CLOSE);
+        int memberShard = layout.getOwnerShard(referenceData.getAccountMember(order.getAccount()));
         sendFillReport(memberShard);
-        int accountGroup = referenceData.getAccountGroup(order.account);
+        int accountGroup = referenceData.getAccountGroup(order.getAccount());
         if (accountGroup != ReferenceData.NO_GROUP && layout.getOwnerShard(accountGroup) != memberShard) {
             sendFillReport(layout.getOwnerShard(accountGroup));
         }
     }
 
     void reportRemoval(Order order, Reason reason) {
-        removed.getEncoder().orderKey(order.key).reason(reason);
-        removed.sendTo(order.gateway);
+        removed.getEncoder().orderKey(order.getKey()).reason(reason);
+        removed.sendTo(order.getGateway());
     }
 
     void reportAmendment(Order order, Reason reason) {
-        amended.getEncoder().orderKey(order.key).reason(reason);
-        amended.sendTo(order.gateway);
+        amended.getEncoder().orderKey(order.getKey()).reason(reason);
+        amended.sendTo(order.getGateway());
     }
 
     void reportFence(int gateway, int epoch) {

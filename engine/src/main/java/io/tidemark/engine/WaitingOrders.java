@@ -7,13 +7,20 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Orders that are off the book, by account: the first waits for a top-up, and the others wait behind it. */
 final class WaitingOrders {
-    private final Map<Integer, Set<Order>> queuesByAccount = new TreeMap<>();
+    private final OrderPool pool;
+
+    /** Each queue holds slots. Every new order looks its account up, which must not allocate. */
+    private final Int2ObjectHashMap<Set<Integer>> queuesByAccount = new Int2ObjectHashMap<>();
+
+    WaitingOrders(OrderPool pool) {
+        this.pool = pool;
+    }
 
     boolean hasQueue(int account) {
         return !queuesByAccount.isEmpty() && queuesByAccount.containsKey(account);
@@ -21,24 +28,31 @@ final class WaitingOrders {
 
     void appendOrder(Order order) {
         queuesByAccount
-                .computeIfAbsent(order.account, account -> new LinkedHashSet<>())
-                .add(order);
+                .computeIfAbsent(order.getAccount(), account -> new LinkedHashSet<>())
+                .add(order.getSlot());
     }
 
-    /** Returns the order that holds the account's claim. The account must have a queue. */
+    /** Returns a new view of the order that holds the account's claim. The account must have a queue. */
     Order getFirstOrder(int account) {
-        return queuesByAccount.getOrDefault(account, Set.of()).iterator().next();
+        return new Order(pool)
+                .moveTo(queuesByAccount
+                        .getOrDefault(account, Set.of())
+                        .iterator()
+                        .next());
     }
 
     void removeOrder(Order order) {
-        queuesByAccount.computeIfPresent(
-                order.account, (account, queue) -> queue.remove(order) && queue.isEmpty() ? null : queue);
+        Set<Integer> queue = queuesByAccount.get(order.getAccount());
+        if (queue != null && queue.remove(order.getSlot()) && queue.isEmpty()) {
+            queuesByAccount.remove(order.getAccount());
+        }
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        List<Order> orders =
-                queuesByAccount.values().stream().flatMap(Collection::stream).toList();
-        Snapshots.writeEach(output, orders, order -> order.writeSnapshot(output));
+        List<Integer> slots = new TreeMap<>(queuesByAccount)
+                .values().stream().flatMap(Collection::stream).toList();
+        Order order = new Order(pool);
+        Snapshots.writeEach(output, slots, slot -> order.moveTo(slot).writeSnapshot(output));
     }
 
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
