@@ -92,9 +92,9 @@ peak rate.** From then until a log recycles its segments it uses sparse files, a
 
 Wrong guesses:
 
-- *An overwrite takes one write request less.* Without a journal, ext4 seems to write the inode for its new modification time anyway.
+- *An overwrite takes only two requests, the data and the flush.* Without a journal, ext4 seems to write the inode for its new modification time anyway.
 - *The optimizing compiler would halve the CPU time.* See [the compilers](node-processes.md#compilers-side-by-side).
-- *Pinning is the largest gain left.* It had only worked around the scheduler groups.
+- *Pinning is the largest gain left.* It had probably only worked around the scheduler groups.
 
 An interval that follows the measured commit time would suit both a quiet and a noisy host. It was not built: after a quiet
 night it would be at its shortest just at the open.
