@@ -116,8 +116,12 @@ public final class Node implements AutoCloseable {
     }
 
     private static DataDirectoryLock lockDataDirectory(NodeSettings settings, long openingDigest) throws IOException {
-        String owner = "node %s of cluster %016x with opening digest %016x"
-                .formatted(settings.node().name(), settings.topology().clusterId(), openingDigest);
+        String owner = "node %s of cluster %016x with opening digest %016x and state machine version %d"
+                .formatted(
+                        settings.node().name(),
+                        settings.topology().clusterId(),
+                        openingDigest,
+                        NodeSettings.STATE_MACHINE_VERSION);
         return new DataDirectoryLock(settings.node().dataDirectory(), owner);
     }
 

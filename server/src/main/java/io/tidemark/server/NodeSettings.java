@@ -38,6 +38,9 @@ import java.util.List;
  */
 public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) {
 
+    /** Raised when a log or a snapshot changes its meaning, so that a node refuses it instead of misreading it. */
+    static final int STATE_MACHINE_VERSION = 2;
+
     public ServiceContext createServiceContext(Exchange exchange, NodeEnvironment environment) {
         GroupLayout layout = topology.layout();
         ReferenceData referenceData = exchange.referenceData();
@@ -67,8 +70,10 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
     long computeOpeningDigest() throws IOException {
         MessageDigest digest = Tokens.createSha256();
         Files.copy(topology.exchangeFile(), new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-        List<Object> sharedSettings =
-                List.of(topology.layout().shardCount(), topology.tuning().getText(Setting.PARK_TIMEOUT_MS));
+        List<Object> sharedSettings = List.of(
+                STATE_MACHINE_VERSION,
+                topology.layout().shardCount(),
+                topology.tuning().getText(Setting.PARK_TIMEOUT_MS));
 
         return ByteBuffer.wrap(digest.digest(sharedSettings.toString().getBytes(UTF_8)))
                 .getLong();
