@@ -6,10 +6,44 @@ A market maker sends 80% of its orders through one gateway and switches gateway 
 position limits are then all in the wrong place at once. The targets are under 1 false reject in 100,000 at 70% and 90% of
 its credit, 99.9% local answers in ordinary traffic, and under 10 ledger requests per 1,000 orders.
 
+## The current policy
+
+`benchmarks/run policies --preset tidemark --duration 3 --seed 7 --scenario NAME --utilization N`, at commits a8b7a9a and 3fe0825,
+after the [changes for slow refills](slow-refills.md):
+
+| Workload | Round trip, µs | Policy | Parking | False rejects per 100,000 | The same, market maker | Slice hits, % | Requests per 1,000 | p99, ms | p99.9, ms |
+|---|---:|---|---|---:|---:|---:|---:|---:|---:|
+| Drain at 50% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.9780 | 3.8 | 7.6 | 12.6 |
+| Drain at 70% | 100 | demand-weighted | yes | 0.0 | 0.0 | 99.9989 | 4.6 | 1.6 | 1.7 |
+| Drain at 70% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.9828 | 4.0 | 7.4 | 13.4 |
+| Drain at 80% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.9845 | 4.2 | 7.8 | 13.1 |
+| Drain at 90% | 100 | demand-weighted | yes | 0.0 | 0.0 | 99.9980 | 4.9 | 1.6 | 1.7 |
+| Drain at 90% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.9819 | 4.2 | 8.9 | 14.2 |
+| Drain at 95% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.9624 | 4.2 | 12.1 | 18.9 |
+| Drain at 98% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.8516 | 4.7 | 18.7 | 30.1 |
+| Drain at 100% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.5133 | 6.3 | 35.7 | 46.5 |
+| Drain at 130% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 97.8449 | 13.7 | 111.1 | 126.9 |
+| Drain at 70% | 100 | demand-weighted | no | 1.8 | 4.4 | 99.9973 | 4.6 | 1.6 | 1.7 |
+| Drain at 70% | 3000 | demand-weighted | no | 600.9 | 1500.0 | 99.3611 | 4.1 | 6.0 | 6.1 |
+| Drain at 90% | 100 | demand-weighted | no | 84.6 | 211.0 | 99.9095 | 4.9 | 1.6 | 1.7 |
+| Drain at 90% | 3000 | demand-weighted | no | 1240.1 | 3094.5 | 98.6866 | 4.3 | 6.0 | 6.1 |
+| Drain at 70% | 3000 | shrinking-allowance | yes | 0.4 | 0.0 | 99.6282 | 18.5 | 29.8 | 33.6 |
+| Drain at 90% | 3000 | shrinking-allowance | yes | 0.6 | 0.0 | 99.6655 | 18.5 | 32.3 | 38.0 |
+| Drain at 100% | 3000 | shrinking-allowance | yes | 0.4 | 0.0 | 99.2599 | 21.1 | 34.9 | 42.7 |
+| Ordinary | 3000 | demand-weighted | yes | 0.0 | 0.0 | 100.0000 | 0.6 | 6.0 | 6.1 |
+| Ordinary, `--limit-room 0` | 3000 | demand-weighted | yes | 0.7 | 0.0 | 99.9816 | 8.7 | 6.0 | 7.5 |
+
+`shrinking-allowance` grants even shares. It now also has the whole queue in each request, back orders and trims, which took it
+from 140 false rejects to under 1. Against it, demand weighting saves about three quarters of the requests, and shortens the waits
+except at 100%. Without parking the current policy is worse than the first at 90%. An answer from the slice has become 1.5 ms faster
+at 3 ms, for reasons outside the policy.
+
+The rest of this entry describes the first policy, up to commit cc74ff1.
+
 ## Result
 
 Six policies, each adding one mechanism to the one before (`PolicyVariant`). `shrinking-allowance` is the Lustre policy
-that the design started from, with grants of an even share. `demand-weighted` is ours, and is the production policy.
+that the design started from, with grants of an even share. `demand-weighted` is ours.
 
 `benchmarks/run policies --preset tidemark --duration 3 --seed 7 --scenario market-maker-drain --utilization 70` (and 90):
 900,000 orders on the simulated 68 groups. The constants were tuned on seed 1. False rejects are decided from the history.
@@ -164,7 +198,7 @@ All rows use the state machines alone, full size, 3 s, seed 1. Waits are in ms.
   180 ms and requests doubled. Grants of half of the pool instead of a third had the same effect at 130%.
 - The full bound is too loose: 48 queues together exceed it while each one alone does not. Leaving out recent grants
   fixed that, but was wrong: it denied racers below their limit ([shortage-bound.md](shortage-bound.md)). An exact and tight
-  bound needs the ledger to sum the queues of all gateways, which has not been built.
+  bound needs the ledger to sum the queues of all gateways, which [came later](slow-refills.md).
 - The overdue times trade quick true rejects against false ones just under the limit. False rejects have a target, so they won.
 - Wrong guess: that the 1,189 rejects came from one ordinary denial emptying a queue. Asking twice changed nothing.
 - A sweep takes two refills, which at 20 ms a hop is too near the 100 ms timeout. Extending the timeout to four refill times by

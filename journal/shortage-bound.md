@@ -29,7 +29,7 @@ At 100% of the credit all three gave the same figures. Option 2 looked complete 
 ## Decision
 
 Option 3: a funds or limit reason must be true. It is also the simplest. The cost is a longer wait for a member that asks
-for more than it has. `BurstRaceTest` fails with option 1.
+for more than it has, which [dividing the bound among the queues](slow-refills.md) later removed. `BurstRaceTest` fails with option 1.
 
 With round trips of 20 ms and more, some races also ended below the limit, but with `credit_unavailable`, as the park timeout
 prescribes.
