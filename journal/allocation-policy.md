@@ -14,7 +14,7 @@ after the [changes for slow refills](slow-refills.md):
 | Workload | Round trip, µs | Policy | Parking | False rejects per 100,000 | The same, market maker | Slice hits, % | Requests per 1,000 | p99, ms | p99.9, ms |
 |---|---:|---|---|---:|---:|---:|---:|---:|---:|
 | Drain at 50% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.9780 | 3.8 | 7.6 | 12.6 |
-| Drain at 70% | 100 | demand-weighted | yes | 0.0 | 0.0 | 99.9989 | 4.6 | 1.6 | 1.7 |
+| Drain at 70% | 100 | demand-weighted | yes | 0.0 | 0.0 | 99.9999 | 4.6 | 1.6 | 1.7 |
 | Drain at 70% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.9828 | 4.0 | 7.4 | 13.4 |
 | Drain at 80% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.9845 | 4.2 | 7.8 | 13.1 |
 | Drain at 90% | 100 | demand-weighted | yes | 0.0 | 0.0 | 99.9980 | 4.9 | 1.6 | 1.7 |
@@ -23,15 +23,19 @@ after the [changes for slow refills](slow-refills.md):
 | Drain at 98% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.8516 | 4.7 | 18.7 | 30.1 |
 | Drain at 100% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 99.5133 | 6.3 | 35.7 | 46.5 |
 | Drain at 130% | 3000 | demand-weighted | yes | 0.0 | 0.0 | 97.8449 | 13.7 | 111.1 | 126.9 |
-| Drain at 70% | 100 | demand-weighted | no | 1.8 | 4.4 | 99.9973 | 4.6 | 1.6 | 1.7 |
-| Drain at 70% | 3000 | demand-weighted | no | 600.9 | 1500.0 | 99.3611 | 4.1 | 6.0 | 6.1 |
+| Drain at 70% | 100 | demand-weighted | no | 0.1 | 0.3 | 99.9999 | 4.6 | 1.6 | 1.7 |
+| Drain at 70% | 3000 | demand-weighted | no | 689.1 | 1720.2 | 99.2686 | 4.1 | 6.0 | 6.1 |
 | Drain at 90% | 100 | demand-weighted | no | 84.6 | 211.0 | 99.9095 | 4.9 | 1.6 | 1.7 |
 | Drain at 90% | 3000 | demand-weighted | no | 1240.1 | 3094.5 | 98.6866 | 4.3 | 6.0 | 6.1 |
+| Drain at 50% | 3000 | shrinking-allowance | yes | 0.4 | 0.0 | 99.5892 | 19.2 | 27.3 | 31.8 |
 | Drain at 70% | 3000 | shrinking-allowance | yes | 0.4 | 0.0 | 99.6282 | 18.5 | 29.8 | 33.6 |
+| Drain at 80% | 3000 | shrinking-allowance | yes | 0.7 | 0.0 | 99.6535 | 18.4 | 31.9 | 36.5 |
 | Drain at 90% | 3000 | shrinking-allowance | yes | 0.6 | 0.0 | 99.6655 | 18.5 | 32.3 | 38.0 |
-| Drain at 100% | 3000 | shrinking-allowance | yes | 0.4 | 0.0 | 99.2599 | 21.1 | 34.9 | 42.7 |
+| Drain at 95% | 3000 | shrinking-allowance | yes | 0.7 | 0.0 | 99.6682 | 18.5 | 33.1 | 38.4 |
+| Drain at 98% | 3000 | shrinking-allowance | yes | 0.4 | 0.0 | 99.6653 | 18.8 | 33.4 | 37.9 |
+| Drain at 100% | 3000 | shrinking-allowance | yes | 0.6 | 0.0 | 99.2644 | 21.1 | 33.0 | 42.2 |
 | Ordinary | 3000 | demand-weighted | yes | 0.0 | 0.0 | 100.0000 | 0.6 | 6.0 | 6.1 |
-| Ordinary, `--limit-room 0` | 3000 | demand-weighted | yes | 0.7 | 0.0 | 99.9816 | 8.7 | 6.0 | 7.5 |
+| Ordinary, `--limit-room 0` | 3000 | demand-weighted | yes | 0.6 | 0.0 | 99.9840 | 8.7 | 6.0 | 6.7 |
 
 `shrinking-allowance` grants even shares. It now also has the whole queue in each request, back orders and trims, which took it
 from 140 false rejects to under 1. Against it, demand weighting saves about three quarters of the requests, and shortens the waits

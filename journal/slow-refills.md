@@ -44,7 +44,7 @@ Seed 5, commit cc74ff1 against a8b7a9a. "Its orders" means that the other member
 | `--scenario market-maker-drain --utilization 70 --round-trip-us 10000` | 0 / 0.1 | 68 / 47 |
 | The same at 90% | 0.1 / 0 | 91 / 57 |
 | The same at 130%, with `--round-trip-us 3000` | 22.9 / 0 | 455 / 111 (commit 3fe0825) |
-| `--scenario price-move --round-trip-us 10000` | not measured / 6.8, and none of the market maker | not measured / 17 |
+| `--scenario price-move --round-trip-us 10000` | not measured / 5.1, and none of the market maker (commit 3fe0825) | not measured / 17 |
 
 At that round trip of 10 ms, an answer from the slice takes 17 ms and a refill about 32 ms.
 
