@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.CloseHelper;
@@ -48,10 +49,8 @@ final class FaultyCluster implements AutoCloseable {
 
     FaultyCluster(Path dataDirectory, Exchange exchange, int shardCount) throws IOException {
         layout = ClusterDirectory.selectLayout(exchange, shardCount);
-        Tuning tuning = Tuning.parse(
-                Map.of("warm_up_cpu_seconds", "0", "log_retention_kib", Integer.toString(LOG_RETENTION_KIB)));
         var plan = new ClusterPlan(
-                layout, List.of(PROXY_HOST), ForkPorts.findFreeRange(layout), /* usesTls= */ false, tuning);
+                layout, List.of(PROXY_HOST), ForkPorts.findFreeRange(layout), /* usesTls= */ false, createTuning());
         Path topologyFile =
                 ClusterDirectory.create(dataDirectory, plan, exchange).getTopologyFile();
         Files.writeString(
@@ -164,6 +163,20 @@ final class FaultyCluster implements AutoCloseable {
     @Override
     public void close() {
         CloseHelper.closeAll(probe, commands, proxy);
+    }
+
+    /** The property {@code faultSettings} holds further settings as {@code KEY=VALUE}, separated by spaces. */
+    private static Tuning createTuning() {
+        Map<String, String> settings = new HashMap<>(
+                Map.of("warm_up_cpu_seconds", "0", "log_retention_kib", Integer.toString(LOG_RETENTION_KIB)));
+        for (String setting : System.getProperty("faultSettings", "").split(" ", -1)) {
+            if (!setting.isEmpty()) {
+                assertThat(setting).as("a setting in faultSettings").contains("=");
+                String[] keyAndValue = setting.split("=", 2);
+                settings.put(keyAndValue[0], keyAndValue[1]);
+            }
+        }
+        return Tuning.parse(settings);
     }
 
     private static boolean isDistant(int node) {
