@@ -51,6 +51,10 @@ import org.jspecify.annotations.Nullable;
 public final class Engine implements StateMachine, GroupView.EngineView {
     private static final int SNAPSHOT_VERSION = 1;
 
+    // Growth pauses trading, so the engines together start with room for this many orders of each account.
+    private static final int INITIAL_ORDERS_PER_ACCOUNT = 4;
+    private static final int MAX_INITIAL_ORDER_COUNT = 1 << 19;
+
     private final GroupLayout layout;
     private final ExchangeSettings settings;
     private final MessageWriter writer;
@@ -83,8 +87,11 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         settings = new ExchangeSettings(exchange.referenceData());
         writer = new MessageWriter(outbox);
         holder = new Holder(layout.getEngineGroup(index), layout, opening, policy, outbox, this::onClaimResolved);
-        var pool = new OrderPool();
-        orders = new OrderTable(pool, layout.gatewayCount());
+        int initialCapacity = Math.min(
+                INITIAL_ORDERS_PER_ACCOUNT * exchange.referenceData().getAccountCount() / layout.engineCount(),
+                MAX_INITIAL_ORDER_COUNT);
+        var pool = new OrderPool(initialCapacity);
+        orders = new OrderTable(pool, layout.gatewayCount(), initialCapacity);
         var books = new Books(pool, exchange.referenceData().getContractCount());
         prefetcher = new OrderPrefetcher(pool, orders, books, settings);
         reporter = new Reporter(layout, outbox);

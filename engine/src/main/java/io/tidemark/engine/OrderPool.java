@@ -16,13 +16,19 @@ final class OrderPool {
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
     private static final long BASE_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
-    private long[][] chunks = {createChunk()};
+    private long[][] chunks;
     private int highestUsedSlot = NO_SLOT;
 
     /** A stack, because the slot that was freed last is the most likely to be in the cache. */
-    private int[] freeSlots = new int[CHUNK_LENGTH];
+    private int[] freeSlots;
 
     private int freeSlotCount;
+
+    OrderPool(int initialCapacity) {
+        chunks = new long[initialCapacity / CHUNK_LENGTH + 1][];
+        Arrays.setAll(chunks, index -> createChunk());
+        freeSlots = new int[chunks.length * CHUNK_LENGTH];
+    }
 
     /** Returns the offset of a record from the address of its chunk. The whole record lies within any chunk. */
     static long toOffset(int slot) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * without a hash function. {@link #addOrder} and {@link #findOrder} return the same view.
  */
 final class OrderTable {
-    private static final int INITIAL_BUCKET_COUNT = 1 << 10;
+    private static final int MIN_BUCKET_COUNT = 1 << 10;
     private static final int BUCKET_GROWTH_FACTOR = 4;
 
     private final OrderPool pool;
@@ -28,11 +29,12 @@ final class OrderTable {
 
     private final int[] orderCountsByGateway;
 
-    OrderTable(OrderPool pool, int gatewayCount) {
+    OrderTable(OrderPool pool, int gatewayCount, int initialCapacity) {
         this.pool = pool;
         result = new Order(pool);
         candidate = new Order(pool);
-        bucketsByGateway = new int[gatewayCount][INITIAL_BUCKET_COUNT];
+        int bucketCount = Math.max(MIN_BUCKET_COUNT, 2 * initialCapacity / gatewayCount);
+        bucketsByGateway = new int[gatewayCount][BitUtil.findNextPositivePowerOfTwo(bucketCount)];
         orderCountsByGateway = new int[gatewayCount];
     }
 

@@ -37,8 +37,11 @@ final class OrderTable {
     private static final int UNMIXED_BITS = 4;
 
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+    // Growth pauses trading, so the table starts large. Unused buckets cost cache misses, whereas unused orders do not.
+    private static final int EXPECTED_ORDERS_PER_ACCOUNT = 3;
     private static final int INITIAL_ORDERS_PER_ACCOUNT = 16;
-    private static final int MAX_INITIAL_ORDER_COUNT = 1 << 16;
+    private static final int MAX_INITIAL_ORDER_COUNT = (1 << 17) - 1;
 
     private final AccountTable accounts;
     // By slot.
@@ -58,7 +61,9 @@ final class OrderTable {
     OrderTable(AccountTable accounts) {
         Invariant.check(Bounds.MAX_MEMBER_COUNT <= Short.MAX_VALUE, "a member index fits in a short");
         this.accounts = accounts;
-        allocateChunks(Math.min(accounts.getAccounts().size() * INITIAL_ORDERS_PER_ACCOUNT, MAX_INITIAL_ORDER_COUNT));
+        int accountCount = accounts.getAccounts().size();
+        allocateChunks(Math.min(accountCount * INITIAL_ORDERS_PER_ACCOUNT, MAX_INITIAL_ORDER_COUNT));
+        reserveBuckets(accountCount * EXPECTED_ORDERS_PER_ACCOUNT);
     }
 
     int getOrderCount() {
