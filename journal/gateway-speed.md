@@ -95,3 +95,54 @@ Median `check` / total, in ns. Each row includes the ones above it.
 - Slices in advance cut the ordinary recording's allocation from 8.1 to 0.4 bytes an order, and at the open from 18 to 1.0.
   What remains is growth: positions in new contracts, and the pools. The hot recording allocates 160 bytes an order until its
   pool holds the live orders, and then nothing.
+
+## Third pass: a replica with cold caches
+
+**Problem.** Among 204 processes a replica applies one small entry every 10 ms, in code from the quick compiler (C1), after
+the others have displaced its code and data. A standby gateway spent 5.6 µs on an order there, ten times the figures above.
+
+**Method.** A recorded gateway (59 orders an entry) and engine (150) were replayed with 48 MiB read between entries, as
+`benchmarks/run cold-entries` now does. That gave 4.8 to 5.9 µs, like the real one. Versions alternated in one JVM. A figure is
+the sum of each entry's best time in five to seven rounds, in ns an order, and only figures with one arrow between them are
+comparable. *Hot* is one gateway at 1,000,000/s and *busy* the busiest engine at 5,000,000/s, both with the optimizing compiler
+and no eviction. A checksum showed the same recent events and messages for both versions of each row.
+
+**Roofline.** The host was slower than in the second pass. From 4 MiB on, a dependent load took 200 to 240 ns. From 16 MiB on,
+an independent one took 17 ns, and three adjacent lines 31 ns. A twin replica that warmed the code first saved 1,000 of a
+gateway's 3,560 ns, and 180 of an engine's 1,170.
+
+| Change | Cold gateway | Cold engine | Hot gateway | Busy engine |
+|---|---|---|---|---|
+| `System.arraycopy` for small copies (medians) | 5,059 → 4,647 | 1,958 → 1,693 | 846 → 748 | 549 → 540 |
+| Headers written once, in `FixedMessage` (medians) | 4,647 → 4,209 | 1,693 → 1,621 | 748 → 788 | 540 → 560 |
+| Prefetch for 16 KiB of records at once, one reference in each loop | 4,075 → 3,508 | 1,279 → 1,116 | 759 → 907 | 461 → 355 |
+| A contract's terms in one row | 3,508 → 3,363 | 1,116 → 1,107 | 907 → 871 | 355 → 355 |
+| Positions in one flat table | 3,363 → 3,194 | | 871 → 799 | |
+| A cache of price levels, and prefetching of the books | | 1,107 → 1,090 | | 355 → 360 |
+| Load the event ring ahead | 3,194 → 3,181 | | 799 → 871 | |
+| Prefetch through a cursor, 192 inputs at once | 3,757 → 3,702 | 1,204 → 1,201 | 868 → 804 | 438 → 483 |
+| Load the end of each channel ahead | 3,601 → 3,404 | 1,346 → 1,344 | 850 → 712 | 466 → 456 |
+| All limit slices in one array | 2,989 → 2,928 | | | |
+| **Start → all but the last row, in one run** | **5,581 → 3,868** | | **951 → 646** | |
+| **Start → the first seven rows, in one run** | 4,782 → 3,181 | **1,578 → 1,096** | 845 → 871 | 448 → 379 |
+| Orders as records in `long[]` (138917f, removed in 8cc35af) | 3,868 → 4,021 | | 646 → 637, 668 → 578 | |
+| Codecs inlined without bounds checks, as an upper bound (not adopted) | 2,845 → 2,692 | 1,329 → 1,273 | | |
+| Ten entries applied back to back (separate JVMs) | 3,201 → 1,708 | 1,252 → 722 | | |
+
+- In C1 code, `Unsafe.copyMemory` makes three native calls, and a header built through SBE's interfaces six virtual ones.
+  Neither shows in a profile of optimized code.
+- Prefetching for whole records was a mistake: what a 60 KB batch needs had left the cache again before its use. Windows of 64
+  and 192 inputs were equal within the noise at a gateway, and 192 was better at an engine. The window is now 128.
+- The guess that stores do not stall was wrong. Samples gathered on the stores of the *next* message, behind a store to a
+  cold line of a channel's backlog.
+- The guess that flat orders would be the large gain was wrong too. They save one line of four, but each access to a field
+  takes more instructions and more code, and code is cold as well. An engine has them for [another reason](hot-groups.md).
+- Three rows gained nothing beyond the noise. The level cache stayed because the engine's records find their level through it,
+  the slice array because it bounds the memory with many products, and the ring's loads because they are two lines of code.
+- Encoding in place was not built. The inlined codecs gained 5%, and the copies are about 3% of a cold profile.
+- What remains has no peak: about a third is in the prefetch loops, and no other method has more than 3%.
+
+**The check did not get faster.** Alternating with the start of this pass, the median was 427 ns against 407, and the best 276
+against 249. The same start had taken 231 and 252 ns on a faster day of the host. The benchmark shows the gateway about 10
+orders at a time, and without any prefetching it took 409 instead of 454 ns. The position table did remove the allocation:
+JMH's profiler went from 0.46 to 0.065 bytes an order, of which 0.057 are JMH's own.
