@@ -57,12 +57,11 @@ class ClusterCheckerTest {
     @Test
     void detectsALedgerThatLendsTheSameFundsTwice() {
         cluster.sendOrder(1, Side.BUY, 10);
-        cluster.injectHiddenMessage(1, LEDGER, encodeReturn(FUNDS, Money.parse("100")));
 
-        assertViolation(
-                Promise.MARGIN_WITHIN_EQUITY,
-                "exceed the recorded equity of 1000.00",
-                () -> cluster.sendOrder(0, Side.BUY, 1));
+        assertViolation(Promise.MARGIN_WITHIN_EQUITY, "exceed the recorded equity of 1000.00", () -> {
+            cluster.injectHiddenMessage(1, LEDGER, encodeReturn(FUNDS, Money.parse("100")));
+            cluster.sendOrder(0, Side.BUY, 1);
+        });
     }
 
     @Test
