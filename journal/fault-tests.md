@@ -116,3 +116,12 @@ without a check fails the test.
 | Members share `RecentResults` | A member that chose overlapping request ids turned another's repeated result into `unknown_account`. A flood of mass cancels evicted it | Results by member and client id; the largest member is evicted |
 | Marks of the binary protocol are not in the change history | Known from the code | The engine reports them to shard 0. The sender is a command of its own, because a full batch leaves no room for a wrapper |
 | A total row in an accounts upload | Refused in six forms, and no account is added | The error for an empty `member` now has the line |
+
+## A withdrawal of one cent too many
+
+With the entry intervals of 204 nodes, one of 19 scripted tests saw a withdrawal of `available` plus one cent succeed. Its
+history was lost, because JUnit deleted the class's directory after the failure. `FaultTest` now keeps it.
+
+With `engine_entry_interval_us=60000`, five of six tests failed in the same way. Each time the check had read `available` while
+its own immediate-or-cancel order for the last lots was still frozen, and the engine cancelled that order before the withdrawal
+was acknowledged. So the funds existed. The check now first requires that nothing stays frozen, and all six pass at that interval.

@@ -158,6 +158,8 @@ final class FaultRun implements AutoCloseable {
         awaitDelivery();
         checkLastLotIsUsable(Trader.MEMBER_LIMIT);
         checkLastLotIsUsable(Trader.GROUP_LIMIT_A, Trader.GROUP_LIMIT_B);
+        // Those orders are accepted before their engine cancels them, which raises the available funds again.
+        waitUntil("no margin is frozen", () -> listMembers().stream().allMatch(member -> member.frozen() == 0));
         checkLastCentIsWithdrawable();
         return findings;
     }

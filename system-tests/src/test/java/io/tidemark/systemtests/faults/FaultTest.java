@@ -31,6 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,10 +52,16 @@ class FaultTest {
     /** An order takes more than 32 bytes of log, so this many push every earlier entry out of the retention budget. */
     private static final int FLOOD_ORDER_COUNT = FaultyCluster.LOG_RETENTION_KIB * 1_024 / 32;
 
-    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    /** {@code ON_SUCCESS} would delete a static directory after a failure in {@link #checkPromises}. */
+    @TempDir(cleanup = CleanupMode.NEVER)
     static Path directory;
 
     private static FaultRun run;
+    private static boolean hasFailed;
+
+    @RegisterExtension
+    static final AfterEachCallback FAILURE_RECORDER =
+            context -> hasFailed |= context.getExecutionException().isPresent();
 
     @BeforeEach
     void startTrading() throws Exception {
@@ -78,7 +86,16 @@ class FaultTest {
     }
 
     @AfterAll
-    static void stopCluster() {
+    static void deleteFilesUnlessFailed() {
+        stopCluster();
+        if (hasFailed) {
+            System.out.println("The histories and logs are kept in " + directory);
+        } else {
+            Disks.deleteDirectory(directory);
+        }
+    }
+
+    private static void stopCluster() {
         CloseHelper.close(run);
         run = null;
     }
