@@ -114,3 +114,15 @@ Three gateways, one engine and one shard, in seconds after the open. The one-gro
 The traces showed syncs of 4 to 10 ms while a snapshot was written, so its steps went from 1 MiB to 128 KiB; that was not
 measured alone. Young collections paused nodes for 15 to 100 ms while pools grew. A young generation of 6 MB still gave pauses
 of 10 ms, and many more of them.
+
+### Both rounds side by side
+
+Commit cc74ff1 and the result of the second round, alternately on a machine that ran nothing else. Accept p99 in ms:
+
+| Setting | Before | After |
+|---|---|---|
+| 204 processes at 50,000, 100,000 and 200,000/s | 16.4, 25.6, 26.7 | 13.8, 16.2, 15.1 |
+| 16 cores at 300,000/s, three runs | 18.1, 8.5, 9.4 | 5.4, 4.5, 4.5 |
+
+The next step on 16 cores would be to apply an entry while it commits, and to hold its output back. That takes the 0.3 ms of
+applying off the path, but a deposed leader must then rebuild its state. It would not reach half of the peer's p99 by itself.
