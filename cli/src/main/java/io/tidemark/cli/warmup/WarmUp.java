@@ -194,7 +194,6 @@ public final class WarmUp {
         }
         Duration cpuTime = readCpuTime();
         while (System.nanoTime() - startNs < TIMEOUT.toNanos() && cpuTime.compareTo(endCpuTime) < 0) {
-
             Duration busyCpuTime = cpuTime.plus(YIELD_INTERVAL.dividedBy(2));
             LockSupport.parkNanos(YIELD_INTERVAL.toNanos());
             cpuTime = readCpuTime();

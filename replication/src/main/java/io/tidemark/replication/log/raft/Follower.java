@@ -111,7 +111,6 @@ final class Follower {
 
     /** Returns the time of the next check of the leader. */
     long poll(long nowNs) {
-
         long syncedIndex = Math.min(matchIndex, context.log.getSyncedIndex());
         if (syncedIndex >= catchUpIndex) {
             recovery.markCaughtUp();

@@ -116,7 +116,6 @@ final class Pipeline {
      * @param snapshotFollower the replica that is to save the next snapshot, or {@link LogConfig#NO_REPLICA}
      */
     long replicateEntries(int snapshotFollower, long nowNs) {
-
         boolean reportsSyncs = context.config.allowsEarlyCommit() && timer.isHopSlowerThanSync();
         primary.releaseEntries();
         long overdueNs = timer.getOverdueTimeNs(Math.min(log.getSyncedIndex(), primary.getCountedIndex()) + 1);

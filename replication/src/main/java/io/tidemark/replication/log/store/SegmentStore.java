@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentStore {
     private final Disk disk;
-
     private final RecoveredLog recoveredLog;
     private final SegmentFiles files;
     private final SegmentWriter writer;
@@ -29,7 +28,6 @@ public final class SegmentStore {
     /** Recovers the longest valid log that continues the latest snapshot. Blocks. */
     public SegmentStore(Disk disk, SnapshotStore snapshots, LogConfig config) {
         this.disk = disk;
-
         try {
             SegmentScanner scanner = new SegmentScanner(disk);
             recoveredLog = RecoveredLog.recover(disk, scanner, snapshots.getLatest());
