@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The JDK's HTTP server with bounded resources. {@code journal/http-server.md} compares it with Javalin. */
 public final class HttpListener implements AutoCloseable {
+    static final int MAX_CONNECTION_COUNT = 256;
 
     /** The server's only configuration interface. It reads them once, when its first instance is created. */
     private static final Map<String, String> SERVER_PROPERTIES = Map.of(
-            "jdk.httpserver.maxConnections", "256",
+            "jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT),
             "sun.net.httpserver.maxReqHeaderSize", "16384",
             "sun.net.httpserver.maxReqTime", "10",
             "sun.net.httpserver.maxRspTime", "120",

@@ -77,6 +77,10 @@ public final class Router implements HttpHandler {
                 exchange.getResponseBody().write(response.body());
                 exchange.getResponseBody().flush();
             }
+            // Closing the exchange would swallow a failure to drain the body, and the dead connection would still count
+            // toward the
+            // server's limit.
+            exchange.getRequestBody().close();
         }
     }
 

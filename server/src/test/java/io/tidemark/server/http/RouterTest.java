@@ -16,6 +16,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +31,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RouterTest {
     private static final Endpoint ADDRESS = TestPorts.findFreeEndpoint();
+    private static final String REQUEST_WITHOUT_BODY = "POST /api/v1/marks HTTP/1.1\r\nContent-Length: 9\r\n\r\n";
     private static final HttpClient CLIENT =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private static final Map<String, UserRole> ROLES_BY_TOKEN =
             Map.of("member", UserRole.MEMBER, "monitor", UserRole.READ_ONLY, "admin", UserRole.OPERATOR);
+    /** Half of the server's request timeout, which would also close the connections. */
+    private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(5);
+
     private static HttpListener listener;
 
     @BeforeAll
-    static void startListener() throws IOException {
+    static void startListener() throws Exception {
         Router router = new Router(
                 token -> Optional.ofNullable(ROLES_BY_TOKEN.get(token)).map(role -> new Principal(token, role)));
         router.addRoute("GET", "/health", Access.PUBLIC, request -> Response.createText(200, "ok"));
@@ -55,6 +60,8 @@ class RouterTest {
             throw new InvalidInputException("body length " + request.readBody().length);
         });
         listener = new HttpListener(ADDRESS, null, router);
+        // Loads the JSON library, as a node does before it listens.
+        assertThat(sendRequest("GET", "/metrics", null, 0).statusCode()).isEqualTo(401);
     }
 
     @AfterAll
@@ -97,7 +104,7 @@ class RouterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"GET /hea", "POST /api/v1/marks HTTP/1.1\r\nContent-Length: 9\r\n\r\n"})
+    @ValueSource(strings = {"GET /hea", REQUEST_WITHOUT_BODY})
     void stalledUnauthenticatedRequestsDelayNoOther(String incompleteRequest) throws Exception {
         List<Socket> sockets = new ArrayList<>();
         try {
@@ -109,13 +116,31 @@ class RouterTest {
                         .isEqualTo(200);
             }
 
+            // An evicted connection closes at its thread's next I/O.
+            long deadlineNs = System.nanoTime() + EVICTION_TIMEOUT.toNanos();
+            long openCount;
+            do {
+                openCount = sockets.stream().filter(RouterTest::isOpen).count();
+            } while (openCount > ExchangeThreads.MAX_UNAUTHENTICATED_COUNT && System.nanoTime() - deadlineNs < 0);
             // If a request had waited for a thread, the stalled ones would have timed out first.
-            assertThat(sockets.stream().filter(RouterTest::isOpen))
-                    .hasSizeBetween(
-                            ExchangeThreads.MAX_UNAUTHENTICATED_COUNT / 2,
-                            ExchangeThreads.MAX_UNAUTHENTICATED_COUNT + 10);
+            assertThat((int) openCount)
+                    .isBetween(
+                            ExchangeThreads.MAX_UNAUTHENTICATED_COUNT / 2, ExchangeThreads.MAX_UNAUTHENTICATED_COUNT);
         } finally {
             CloseHelper.closeAll(sockets);
+        }
+    }
+
+    @Test
+    void abandonedRequestsReleaseTheirConnections() throws IOException {
+        for (int i = 0; i < 2 * HttpListener.MAX_CONNECTION_COUNT; i++) {
+            try (Socket socket = new Socket(ADDRESS.host(), ADDRESS.port())) {
+                socket.getOutputStream().write(REQUEST_WITHOUT_BODY.getBytes(StandardCharsets.US_ASCII));
+                socket.shutdownOutput();
+                assertThat(socket.getInputStream().readAllBytes())
+                        .asString(StandardCharsets.US_ASCII)
+                        .startsWith("HTTP/1.1 401");
+            }
         }
     }
 
