@@ -14,6 +14,7 @@ import io.tidemark.protocol.wire.LogonAcceptedEncoder;
 import io.tidemark.protocol.wire.LogonDecoder;
 import io.tidemark.protocol.wire.NodeStatusEncoder;
 import io.tidemark.protocol.wire.ProtocolErrorEncoder;
+import io.tidemark.protocol.wire.SubscribeDecoder;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -63,7 +64,7 @@ final class ScriptedNode implements AutoCloseable {
         return new Endpoint(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
     }
 
-    /** Makes the next status, and only that, invite a {@code Subscribe}. */
+    /** Makes every status invite a {@code Subscribe} until one arrives. The first may go to a directory probe. */
     synchronized void offerEvents() {
         offersEvents = true;
     }
@@ -124,6 +125,10 @@ final class ScriptedNode implements AutoCloseable {
             case HeartbeatDecoder.TEMPLATE_ID -> sendStatus(client);
             case DirectoryRequestDecoder.TEMPLATE_ID ->
                 sendFrame(client, Messages.encode(new DirectoryEncoder(), writeDirectory));
+            case SubscribeDecoder.TEMPLATE_ID -> {
+                offersEvents = false;
+                frames.add(new Frame(client, buffer));
+            }
             default -> frames.add(new Frame(client, buffer));
         }
     }
@@ -151,7 +156,6 @@ final class ScriptedNode implements AutoCloseable {
                         status -> status.term(leaderTerm)
                                 .isLeader(Messages.toFlag(leaderTerm > 0))
                                 .offersEvents(Messages.toFlag(offersEvents))));
-        offersEvents = false;
     }
 
     private synchronized void sendFrame(Socket client, byte[]... messages) {
