@@ -36,12 +36,10 @@ class TcpNetworkTest {
             second.start();
             exchangeMessages(first, second, "first");
             Thread.sleep(100);
+            exchangeMessageOnce(first, second, "barrier");
             int eventCount = first.events.size() + second.events.size();
 
-            assertThat(first.send("last")).isTrue();
-            assertThat(second.send("last")).isTrue();
-            first.awaitEvent("last");
-            second.awaitEvent("last");
+            exchangeMessageOnce(first, second, "last");
             assertThat(first.events.size() + second.events.size()).isEqualTo(eventCount + 2);
         }
     }
@@ -70,6 +68,7 @@ class TcpNetworkTest {
             second.start();
             exchangeMessages(first, second, "first");
             Thread.sleep(100);
+            exchangeMessageOnce(first, second, "barrier");
             first.events.clear();
             assertThat(first.send("unanswered")).isTrue();
             Thread.sleep(3_200);
@@ -96,6 +95,15 @@ class TcpNetworkTest {
             second.send(message);
             Thread.sleep(10);
         }
+    }
+
+    /** Requires an open connection. It delivers in order, so no earlier message is in transit afterwards. */
+    private static void exchangeMessageOnce(TestNode first, TestNode second, String message)
+            throws InterruptedException {
+        assertThat(first.send(message)).isTrue();
+        assertThat(second.send(message)).isTrue();
+        first.awaitEvent(message);
+        second.awaitEvent(message);
     }
 
     private final class TestNode implements Network.Listener, AutoCloseable {
