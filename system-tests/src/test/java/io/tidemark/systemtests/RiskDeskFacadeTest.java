@@ -28,6 +28,8 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,7 +46,8 @@ class RiskDeskFacadeTest {
 
     @Test
     void figuresLimitsAndStatementsAreConsistentAcrossAFailover(@TempDir Path directory) throws Exception {
-        try (TestCluster cluster = TestCluster.start(directory, EXCHANGE, "--shards", "2");
+        try (TestCluster cluster =
+                        TestCluster.start(directory, EXCHANGE, "--shards", "2", TestCluster.MAX_PARK_TIMEOUT_OPTION);
                 OperatorClient operator = OperatorClient.connect(cluster.createOperatorConfig());
                 MemberClient buyer = MemberClient.connect(cluster.createMemberConfig("BUYER"), event -> {});
                 MemberClient seller = MemberClient.connect(cluster.createMemberConfig("SELLER"), event -> {})) {
@@ -56,10 +59,7 @@ class RiskDeskFacadeTest {
                     () -> !desk.listPositions("BUYER", "B").isEmpty());
             operator.setMark("X1", BigDecimal.valueOf(90)).get();
 
-            MemberFigures[] members = AdminJson.read(
-                    cluster.runCommand("members", "--json").assertSuccess().getBytes(StandardCharsets.UTF_8),
-                    MemberFigures[].class);
-            assertThat(members)
+            assertThat(awaitSecuredFigures(cluster))
                     .containsExactly(
                             new MemberFigures(
                                     "BUYER", 800_00, 800_00, 300_00, 180_00, 180_00, 0, 320_00, 0, 0, 1_000_00, 0),
@@ -86,6 +86,18 @@ class RiskDeskFacadeTest {
                     .as("the withdrawal, the settlement and the mark")
                     .containsExactly("1", "day-1", "");
         }
+    }
+
+    /** Returns the first output of {@code members} in which no loss or margin waits for a recall. */
+    private static MemberFigures[] awaitSecuredFigures(TestCluster cluster) throws Exception {
+        var members = new AtomicReference<MemberFigures[]>();
+        TestCluster.waitUntil("no loss or margin is pending", () -> {
+            String json = cluster.runCommand("members", "--json").assertSuccess();
+            members.set(AdminJson.read(json.getBytes(StandardCharsets.UTF_8), MemberFigures[].class));
+            return Stream.of(members.get())
+                    .allMatch(member -> member.pendingLoss() == 0 && member.pendingMargin() == 0);
+        });
+        return members.get();
     }
 
     private static void checkMemberSeesOnlyItself(MemberQueries buyer) throws IOException {
