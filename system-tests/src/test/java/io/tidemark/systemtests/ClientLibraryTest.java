@@ -11,9 +11,11 @@ import io.tidemark.client.OrderEvent;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.SessionOptions;
+import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -55,7 +57,11 @@ class ClientLibraryTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.start(directory, new Exchange(buildReferenceData().build()), "--tls");
+        ReferenceData referenceData = buildReferenceData().build();
+        CarriedPositions positions = CarriedPositions.builder(referenceData)
+                .add(referenceData.requireAccount("A3"), referenceData.requireContract("C3"), 1, 1)
+                .build();
+        cluster = TestCluster.start(directory, new Exchange(referenceData, positions), "--tls");
     }
 
     @AfterAll
@@ -122,23 +128,34 @@ class ClientLibraryTest {
         }
     }
 
+    /** The first order closes a position, because an opening order is rejected if the new leader's lease is late. */
     @Test
     void orderSentToAPausedLeaderIsAppliedOnce() throws Exception {
         try (var client = MemberClient.connect(cluster.createMemberConfig("M3"), events::add)) {
             NodeReport leader = cluster.awaitLeader("gateway-0");
             cluster.pauseNode(leader);
             try {
-                client.placeOrder(Order.createLimit("A3", 1, "C3", Side.BUY, 1, PRICE))
+                client.placeOrder(Order.createLimit("A3", 1, "C3", Side.BUY, 1, PRICE)
+                                .withEffect(Effect.CLOSE))
                         .join();
             } finally {
                 cluster.resumeNode(leader);
             }
 
+            TestCluster.waitUntil(
+                    "the new leader holds its leases",
+                    () -> cluster.awaitLeader("gateway-0").state() == NodeReport.State.READY);
+            client.placeOrder(
+                            Order.createLimit("A3", 2, "C3", Side.BUY, 1, PRICE).withEffect(Effect.OPEN))
+                    .join();
+
             assertThat(client.cancelAllOrders("A3").join()).isEqualTo(Reason.NONE);
-            assertThat(events.take().type()).isEqualTo(EventType.ACCEPTED);
-            assertThat(events.take())
+            assertThat(List.of(events.take(), events.take()))
+                    .extracting(OrderEvent::sequence, OrderEvent::type, OrderEvent::orderId)
+                    .containsExactly(tuple(1L, EventType.ACCEPTED, 1L), tuple(2L, EventType.ACCEPTED, 2L));
+            assertThat(List.of(events.take(), events.take()))
                     .extracting(OrderEvent::sequence, OrderEvent::type)
-                    .containsExactly(2L, EventType.CANCELLED);
+                    .containsExactly(tuple(3L, EventType.CANCELLED), tuple(4L, EventType.CANCELLED));
         }
     }
 }
