@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -202,8 +203,7 @@ class RiskDeskApiTest {
                 .isEqualTo("21000.00");
         assertThat(operator.readJson("/overview/members").at("/rows/2/frozen").asString())
                 .isEqualTo("21000.00");
-        assertThat(operator.readJson("/overview/gateways").at("/rows/0/accept_latency"))
-                .isNotEmpty();
+        awaitAcceptLatency();
         assertThat(operator.readJson("/overview/nodes").get("rows")).hasSize(nodes.size());
     }
 
@@ -302,6 +302,23 @@ class RiskDeskApiTest {
                     .isNotEmpty()
                     .isSubsetOf(exportedNames);
         }
+    }
+
+    /** A node measures only the orders that it has accepted as the leader, so an election requires a new order. */
+    private static void awaitAcceptLatency() throws Exception {
+        var lastOrderId = new AtomicLong();
+        TestCluster.waitUntil("the gateway's leader reports an accept latency", () -> {
+            if (!operator.readJson("/overview/gateways")
+                    .at("/rows/0/accept_latency")
+                    .isEmpty()) {
+                return true;
+            }
+            try (MemberClient client = MemberClient.connect(cluster.createMemberConfig("LARGE"), event -> {})) {
+                client.placeOrder(Order.createMarket("A2498", lastOrderId.incrementAndGet(), "X1", Side.BUY, 1))
+                        .get();
+            }
+            return false;
+        });
     }
 
     private static void checkRoles(String method, String template, String leastRole) throws Exception {
