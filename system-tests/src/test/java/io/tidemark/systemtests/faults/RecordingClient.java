@@ -71,10 +71,16 @@ final class RecordingClient implements CoreListener, AutoCloseable {
         core = connectCore();
     }
 
-    /** Replaces the sessions, as a client must after the cluster is restored from a backup. */
-    synchronized void reconnect() throws IOException {
-        core.close();
-        core = connectCore();
+    /**
+     * Replaces the sessions, as a client must after the cluster is restored from a backup. It waits for all of them,
+     * because a new session omits the fills that an order at another gateway causes before it opens.
+     */
+    void reconnect() throws Exception {
+        synchronized (this) {
+            core.close();
+            core = connectCore();
+        }
+        TestCluster.waitUntil("the session with every gateway is open", this::areSessionsOpen);
     }
 
     synchronized void poll() throws IOException {
@@ -283,6 +289,10 @@ final class RecordingClient implements CoreListener, AutoCloseable {
     @Override
     public void onEventPosition(int gateway, long position) {
         eventPositions.put(gateway, position);
+    }
+
+    private synchronized boolean areSessionsOpen() {
+        return directory.getLayout().listGroups(Role.GATEWAY).allMatch(core::isSessionOpen);
     }
 
     private ClientCore connectCore() throws IOException {
