@@ -2,6 +2,7 @@ package io.tidemark.systemtests;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidemark.protocol.GroupLayout;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,10 +26,12 @@ import org.openqa.selenium.logging.LogType;
 final class Browser implements AutoCloseable {
     private final ChromeDriver driver;
 
-    Browser(Path profileDirectory) {
+    Browser(Path profileDirectory) throws IOException {
         File browserFile = findExecutable("chromium", "chromium-browser", "google-chrome");
+        // Selenium would choose an ephemeral port, which an outgoing connection can take before the driver binds it.
         var service = new ChromeDriverService.Builder()
                 .usingDriverExecutable(findExecutable("chromedriver"))
+                .usingPort(ForkPorts.findFreeRange(new GroupLayout(1, 1, 1)))
                 .build();
         var options = new ChromeOptions()
                 .setBinary(browserFile)
