@@ -1,5 +1,7 @@
 package io.tidemark.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.channel.ChannelTransport;
 import io.tidemark.replication.entry.ReplicatedState;
@@ -26,7 +28,9 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     private final ChannelTransport channels;
     private final ReplicatedLog log;
     private LeadershipListener leadershipListener = isLeader -> {};
+    private @Nullable SpeculationListener speculationListener;
     private ReplicatedState<S> state;
+    private boolean isSpeculative;
     private @Nullable EntryAppender appender;
     private long term;
     private long appliedIndex;
@@ -57,6 +61,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     public void setLeadershipListener(LeadershipListener listener) {
         leadershipListener = listener;
+    }
+
+    /** Enables {@link #applySpeculatively}. The caller must reveal nothing of the state while {@link #isSpeculative}. */
+    public void enableSpeculation(SpeculationListener listener) {
+        speculationListener = listener;
     }
 
     /** Connects to {@code group} whenever this node leads, so that the first message to it does not wait for that. */
@@ -97,7 +106,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     }
 
     /**
-     * Does the work that is due. All callbacks, also those of the state machine, are made from here.
+     * Does the work that is due. All callbacks are made from here or from {@link #applySpeculatively}.
      *
      * @return the clock time by which to call again, or {@link Long#MAX_VALUE}
      */
@@ -108,11 +117,29 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 return deadlineNs;
             }
             long nowNs = environment.clock().nanoTime();
-            deadlineNs = Math.min(deadlineNs, channels.poll(nowNs, log.getNetworkCommitTimeNs()));
+            if (!isSpeculative) {
+                deadlineNs = Math.min(deadlineNs, channels.poll(nowNs, log.getNetworkCommitTimeNs()));
+            }
             if (!appender.tryAppendEntry(nowNs, channels)) {
                 return Math.min(deadlineNs, appender.getDeadlineNs());
             }
         }
+    }
+
+    /**
+     * Applies a leader's oldest uncommitted entry while the disks sync it, so that its output is ready at the commit. Call it
+     * after {@link #poll}, once the earlier output is sent. If a later leader replaces the entry, this replica rebuilds its
+     * state from the latest snapshot. Does nothing on a slow network, where followers answer first.
+     */
+    public void applySpeculatively() {
+        if (speculationListener != null && isLeader() && log.getNetworkCommitTimeNs() == 0) {
+            log.deliverUncommittedEntry();
+        }
+    }
+
+    /** Returns whether the state includes an entry that is not known to be committed. That can outlast the leadership. */
+    public boolean isSpeculative() {
+        return isSpeculative;
     }
 
     /**
@@ -123,7 +150,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return appender == null ? Long.MIN_VALUE : appender.getPacedUntilNs();
     }
 
-    /** Returns the current instance, which is replaced when a snapshot is loaded. Callers must not modify it. */
+    /** Returns the current instance, which a snapshot or a failed speculation replaces. Callers must not modify it. */
     public S getStateMachine() {
         return state.getStateMachine();
     }
@@ -237,6 +264,15 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         }
     }
 
+    private void replaceState() {
+        Invariant.check(!isLeader(), "an established leader keeps its state");
+        state = new ReplicatedState<>(config.groupCount(), stateMachineFactory);
+        if (isSpeculative) {
+            isSpeculative = false;
+            requireNonNull(speculationListener).onSpeculationDiscarded();
+        }
+    }
+
     private void onOwnEntryApplied(EntryAppender leader) {
         boolean isFirst = !leader.isEstablished();
         leader.onEntryApplied(state.getLeaderStartTimeNs(), getStateMachine().getNextDeadlineNs());
@@ -271,10 +307,27 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
             appliedIndex = index;
             appliedEntryCount++;
             appliedByteCount += length;
-            state.applyEntry(buffer, offset, length);
+            if (isSpeculative) {
+                isSpeculative = false;
+                requireNonNull(speculationListener).onSpeculationCommitted();
+            } else {
+                state.applyEntry(buffer, offset, length);
+            }
             if (appender != null && entryTerm == term) {
                 onOwnEntryApplied(appender);
             }
+        }
+
+        @Override
+        public void onSpeculation(DirectBuffer buffer, int offset, int length) {
+            requireNonNull(speculationListener).onSpeculationStarted();
+            isSpeculative = true;
+            state.applyEntry(buffer, offset, length);
+        }
+
+        @Override
+        public void resetState() {
+            replaceState();
         }
 
         @Override
@@ -284,8 +337,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
         @Override
         public void loadSnapshot(DataInput input) throws IOException {
-            Invariant.check(!isLeader(), "an established leader loads no snapshot");
-            state = new ReplicatedState<>(config.groupCount(), stateMachineFactory);
+            replaceState();
             state.readSnapshot(input);
             loadedSnapshotCount++;
         }

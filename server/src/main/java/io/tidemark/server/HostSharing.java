@@ -46,6 +46,17 @@ record HostSharing(Topology topology, NodeConfig node) {
         return getEntryIntervalNs() >= MIN_LONG_INTERVAL_NS;
     }
 
+    /** Polling occupies two cores for each gateway node. Other nodes need half a core each, and one is left free. */
+    boolean usesBusyWait(int accountCount, int coreCount) {
+        String mode = topology.tuning().getText(Setting.BUSY_WAIT);
+        double requiredCoreCount = 1
+                + topology.listNodesOnHost(node).stream()
+                        .mapToDouble(other -> getRole(other) == Role.GATEWAY ? 2 : 0.5)
+                        .sum();
+        boolean isAffordable = coreCount >= requiredCoreCount && !isDevelopmentCluster(accountCount);
+        return getRole(node) == Role.GATEWAY && (mode.equals("on") || (mode.equals("auto") && isAffordable));
+    }
+
     InlineSyncs selectInlineSyncs() {
         if (!hostsWholeCluster()
                 || topology.tuning().getText(Setting.LOG_INLINE_SYNCS).equals("off")) {
@@ -60,9 +71,8 @@ record HostSharing(Topology topology, NodeConfig node) {
                 : topology.countNodesOnHost(node) <= MAX_ZERO_FILLING_NODE_COUNT;
     }
 
-    /** A small exchange on one host serves development or tests, where a quick start matters more. */
     long computePreallocatedBytes(int accountCount) {
-        if (hostsWholeCluster() && accountCount < MIN_LARGE_ACCOUNT_COUNT) {
+        if (isDevelopmentCluster(accountCount)) {
             return 0;
         }
         long hostBytes = Math.min(
@@ -84,6 +94,11 @@ record HostSharing(Topology topology, NodeConfig node) {
 
     private long getIntervalNs(Setting setting, long defaultUs) {
         return MICROSECONDS.toNanos(topology.tuning().overrides().getOrDefault(setting, defaultUs));
+    }
+
+    /** A small exchange on one host serves development or tests, where a quick start and free cores matter more. */
+    private boolean isDevelopmentCluster(int accountCount) {
+        return hostsWholeCluster() && accountCount < MIN_LARGE_ACCOUNT_COUNT;
     }
 
     private boolean hostsWholeCluster() {

@@ -73,9 +73,11 @@ public final class Node implements AutoCloseable {
             if (tlsContext != null) {
                 TlsWarmUp.runHandshake(tlsContext);
             }
-            loop = addResource(new EventLoop());
+            Exchange exchange = Exchange.readBinaryFile(topology.exchangeFile());
+            boolean busyWaits = settings.usesBusyWait(exchange.referenceData().getAccountCount());
+            loop = addResource(new EventLoop(busyWaits));
             network = createNetwork(credentials, openingDigest);
-            service = openService();
+            service = openService(exchange, busyWaits);
             network.setListener(service.getReplica());
             authenticator = new Authenticator(credentials, service);
             startListeners();
@@ -138,9 +140,8 @@ public final class Node implements AutoCloseable {
                 identity, topology.nodes().stream().map(NodeConfig::address).toList(), tlsContext, loop);
     }
 
-    private RoleService openService() throws IOException {
-        Exchange exchange = Exchange.readBinaryFile(topology.exchangeFile());
-        FileDisk disk = addResource(new FileDisk(config.dataDirectory(), loop::wakeUp));
+    private RoleService openService(Exchange exchange, boolean busyWaits) {
+        FileDisk disk = addResource(new FileDisk(config.dataDirectory(), loop::wakeUp, busyWaits));
         var environment = new NodeEnvironment(loop, new SystemEpochMicroClock(), network, disk, new SplittableRandom());
         return RoleService.open(
                 settings.createServiceContext(exchange, environment), Worker.create("event-archive", loop));
@@ -166,6 +167,7 @@ public final class Node implements AutoCloseable {
         loop.addPoller(network);
         loop.addPoller(new CredentialsReloader(topology.nodeCredentialsFile(), authenticator, worker));
         loop.addPoller(this::pollStop);
+        loop.setIdleTask(replica::applySpeculatively);
         TcpListener.listen(loop, config.getBindAddress(config.address()), nodeListener);
         addResource(new HttpListener(config.getBindAddress(config.httpAddress()), tlsContext, createRouter(clients)));
     }

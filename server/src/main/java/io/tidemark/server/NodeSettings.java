@@ -15,6 +15,7 @@ import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.channel.ChannelConfig;
+import io.tidemark.replication.log.InlineSyncs;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Setting;
@@ -85,6 +86,11 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
         return isOpen ? Access.PUBLIC : Access.READ_ONLY;
     }
 
+    boolean usesBusyWait(int accountCount) {
+        return new HostSharing(topology, node)
+                .usesBusyWait(accountCount, Runtime.getRuntime().availableProcessors());
+    }
+
     LogConfig createLogConfig(int accountCount) {
         Tuning tuning = topology.tuning();
         var host = new HostSharing(topology, node);
@@ -97,7 +103,7 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                 .setAllowsEarlyCommit(topology.layout().getRole(node.getGroup()) == Role.GATEWAY
                         && tuning.getText(Setting.FOLLOWER_ANSWERS).equals("auto"))
                 .setFillsSegments(host.fillsSegments())
-                .setInlineSyncs(host.selectInlineSyncs())
+                .setInlineSyncs(usesBusyWait(accountCount) ? InlineSyncs.NONE : host.selectInlineSyncs())
                 .setBatchesFollowerApplies(host.hasLongEntryInterval())
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
                 .setLostReplica(lostReplica)

@@ -13,7 +13,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * A fourth copy of a group's state that never crashes and never loads a snapshot. It applies each entry when the first
- * replica does, and requires every replica to apply the same bytes at that index and to emit the same output. A lost
+ * replica commits it, and requires every replica to apply the same bytes at that index and to emit the same output. A lost
  * commit and an incomplete snapshot both fail here.
  */
 final class GroupMonitor {
@@ -80,6 +80,16 @@ final class GroupMonitor {
             @Override
             public void loadSnapshot(DataInput snapshot) throws IOException {
                 host.loadSnapshot(snapshot);
+            }
+
+            @Override
+            public void onSpeculation(DirectBuffer buffer, int offset, int length) {
+                host.onSpeculation(buffer, offset, length);
+            }
+
+            @Override
+            public void resetState() {
+                host.resetState();
             }
         };
     }

@@ -12,6 +12,7 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -25,6 +26,7 @@ import io.tidemark.replication.ObservedOutbox;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaConfig;
+import io.tidemark.replication.SpeculationListener;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.ChannelState;
 import io.tidemark.replication.entry.ReplicatedState;
@@ -56,6 +58,7 @@ public final class SimulatedExchange {
     private final List<GroupMonitor> monitors = new ArrayList<>();
     private final List<CommitListener> commitListeners = new ArrayList<>();
     private final List<OrderEvent> events = new ArrayList<>();
+    private long discardedSpeculationCount;
 
     /** Creates the exchange with all nodes stopped. */
     public SimulatedExchange(Exchange exchange, SimulationConfig config) {
@@ -144,6 +147,10 @@ public final class SimulatedExchange {
     /** Returns all received events in order of arrival. The list grows as the exchange runs. */
     public List<OrderEvent> getEvents() {
         return Collections.unmodifiableList(events);
+    }
+
+    public long getDiscardedSpeculationCount() {
+        return discardedSpeculationCount;
     }
 
     public Exchange getOpeningBooks() {
@@ -256,6 +263,15 @@ public final class SimulatedExchange {
                 config.replicaTuning().apply(ReplicaConfig.createDefault(node, layout.getGroupCount(), monitoredLog));
         var replica = new Replica<>(replicaConfig, outbox -> createStateMachine(group, outbox, output), environment);
         replica.setLeadershipListener(isLeader -> sessions.get(group).scheduleRetry());
+        if (layout.getRole(group) == Role.GATEWAY) {
+            replica.enableSpeculation(new SpeculationListener() {
+                @Override
+                public void onSpeculationDiscarded() {
+                    output.takeHash();
+                    discardedSpeculationCount++;
+                }
+            });
+        }
         return replica;
     }
 

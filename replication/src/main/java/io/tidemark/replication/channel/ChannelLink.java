@@ -67,6 +67,7 @@ final class ChannelLink {
 
     /** Sends what is due and returns the next deadline. Messages behind a packet sent now wait for {@code nextRoundNs}. */
     long poll(long nowNs, long nextRoundNs) {
+        receiver.updateCommittedPosition();
         sender.setNextRoundNs(nextRoundNs);
         sender.updateResponsiveness(nowNs);
         if (sender.getMonitor().pollProbe(nowNs) || isBroadcastDue) {

@@ -14,6 +14,9 @@ final class ChannelReceiver {
      */
     private long acceptedPosition;
 
+    /** A copy, because a probe may be sent while the state includes an uncommitted entry. */
+    private long committedPosition;
+
     private long lastAckPosition;
     private long probedPosition;
     private long ackDeadlineNs = Long.MAX_VALUE;
@@ -22,7 +25,8 @@ final class ChannelReceiver {
     ChannelReceiver(int sourceGroup, LeaderContext context) {
         this.sourceGroup = sourceGroup;
         this.context = context;
-        acceptedPosition = getCommittedPosition();
+        updateCommittedPosition();
+        acceptedPosition = committedPosition;
         lastAckPosition = acceptedPosition;
     }
 
@@ -50,13 +54,18 @@ final class ChannelReceiver {
         return false;
     }
 
+    /** The state must include no uncommitted message of this channel. */
+    void updateCommittedPosition() {
+        committedPosition = context.state().getReceivedPosition(sourceGroup);
+    }
+
     long getCommittedPosition() {
-        return context.state().getReceivedPosition(sourceGroup);
+        return committedPosition;
     }
 
     /** Starts the timer if more has been committed, and returns when an acknowledgement needs a packet of its own. */
     long scheduleAck(long nowNs) {
-        long unacknowledgedLength = getCommittedPosition() - lastAckPosition;
+        long unacknowledgedLength = committedPosition - lastAckPosition;
         if (unacknowledgedLength > 0) {
             boolean isUrgent = lastAckPosition < probedPosition
                     || unacknowledgedLength >= context.config().windowBytes() / EAGER_ACK_DIVISOR;

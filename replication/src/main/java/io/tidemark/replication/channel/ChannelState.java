@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
-/** The replicated half of one group's channels. It changes only while a committed entry is applied. */
+/** The replicated half of one group's channels. It changes only while an entry is applied. */
 public final class ChannelState implements Outbox {
     /** State machines observe this limit, so it is part of the log's meaning and cannot be configured per node. */
     static final int MAX_RESPONSIVE_BACKLOG_BYTES = 8 << 20;

@@ -84,7 +84,7 @@ public final class ChannelTransport implements Network.Listener {
     }
 
     /**
-     * Sends what is due and returns the next deadline.
+     * Sends what is due and returns the next deadline. The state must include no uncommitted entry.
      *
      * @param commitTimeNs the length of a round. It rises when packets queue, so that the paced channels yield
      *     to the log (journal/packet-rate.md)

@@ -31,10 +31,15 @@ public final class FileDisk implements Disk, AutoCloseable {
      * @param wakeUp called on a background thread when {@link #pollCompletions} has work
      */
     public FileDisk(Path directory, Runnable wakeUp) {
+        this(directory, wakeUp, /* busyWaits= */ false);
+    }
+
+    /** With {@code busyWaits}, the thread of the commit queue uses a {@link BusyWait}. */
+    public FileDisk(Path directory, Runnable wakeUp, boolean busyWaits) {
         this.directory = directory;
-        commitRunner = createRunner(Queue.COMMIT, wakeUp);
-        maintenanceRunner = createRunner(Queue.MAINTENANCE, wakeUp);
-        bulkRunner = createRunner(Queue.BULK, wakeUp);
+        commitRunner = createRunner(Queue.COMMIT, wakeUp, busyWaits);
+        maintenanceRunner = createRunner(Queue.MAINTENANCE, wakeUp, /* busyWaits= */ false);
+        bulkRunner = createRunner(Queue.BULK, wakeUp, /* busyWaits= */ false);
     }
 
     @Override
@@ -111,8 +116,8 @@ public final class FileDisk implements Disk, AutoCloseable {
         return directory.toString();
     }
 
-    private static TaskRunner createRunner(Queue queue, Runnable wakeUp) {
-        return new TaskRunner("disk-" + queue.name().toLowerCase(Locale.ROOT), wakeUp);
+    private static TaskRunner createRunner(Queue queue, Runnable wakeUp, boolean busyWaits) {
+        return new TaskRunner("disk-" + queue.name().toLowerCase(Locale.ROOT), wakeUp, busyWaits);
     }
 
     private DiskFile openChannel(String name, OpenOption... options) throws IOException {

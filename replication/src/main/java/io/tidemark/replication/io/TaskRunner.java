@@ -16,12 +16,14 @@ final class TaskRunner {
     private final Queue<Disk.Task> finishedTasks = new OneToOneConcurrentArrayQueue<>(MAX_PENDING_TASK_COUNT);
     private final Runnable wakeUp;
     private final Thread thread;
+    private final BusyWait busyWait;
     private boolean isStarted;
     private int pendingTaskCount;
     private volatile boolean isStopped;
     private volatile @Nullable Throwable failure;
 
-    TaskRunner(String threadName, Runnable wakeUp) {
+    TaskRunner(String threadName, Runnable wakeUp, boolean busyWaits) {
+        busyWait = new BusyWait(busyWaits, () -> !submittedTasks.isEmpty());
         this.wakeUp = wakeUp;
         thread = new Thread(this::runTasks, threadName);
         thread.setDaemon(true);
@@ -63,11 +65,20 @@ final class TaskRunner {
         }
     }
 
+    private void awaitTask() {
+        if (!busyWait.beginWait(Long.MAX_VALUE)) {
+            while (submittedTasks.isEmpty() && !isStopped) {
+                LockSupport.park(this);
+            }
+        }
+        busyWait.endWait();
+    }
+
     private void runTasks() {
         while (!isStopped && failure == null) {
             Disk.Task task = submittedTasks.poll();
             if (task == null) {
-                LockSupport.park(this);
+                awaitTask();
                 continue;
             }
             try {

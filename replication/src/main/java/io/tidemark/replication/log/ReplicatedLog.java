@@ -11,7 +11,8 @@ import org.agrona.DirectBuffer;
  * replicas. Only the event-loop thread may call.
  *
  * <p>The host forwards all network events of the other two nodes of the group, and calls {@link #poll} after any event or
- * append and before it waits. The log calls its {@link Host} only from within {@link #poll}.
+ * append and before it waits. The log calls its {@link Host} only from within {@link #poll} and {@link
+ * #deliverUncommittedEntry}.
  */
 public interface ReplicatedLog extends Network.Listener {
     int MAX_ENTRY_LENGTH = 256 * 1024;
@@ -42,6 +43,9 @@ public interface ReplicatedLog extends Network.Listener {
      * @throws io.tidemark.replication.io.StorageException if the replica must stop
      */
     long poll();
+
+    /** Passes a leader's oldest uncommitted entry to {@link Host#onSpeculation}, if all earlier ones are delivered. */
+    void deliverUncommittedEntry();
 
     /** Returns the replica (0 to 2) that is believed to lead, or {@link #NO_LEADER}. */
     int getLeaderReplica();
@@ -89,12 +93,21 @@ public interface ReplicatedLog extends Network.Listener {
         void onCommit(long index, long term, DirectBuffer buffer, int offset, int length);
 
         /**
+         * Delivers the next entry before its commit. What follows is either {@link #onCommit} for the same entry, or {@link
+         * #loadSnapshot} or {@link #resetState}.
+         */
+        void onSpeculation(DirectBuffer buffer, int offset, int length);
+
+        /** Restores the state before the first entry, after which the entries are delivered again. */
+        void resetState();
+
+        /**
          * Writes the state as of the last delivered entry. May run on a background thread. Until it returns the log calls
          * neither {@link #onCommit} nor {@link #loadSnapshot}.
          */
         void saveSnapshot(DataOutput output) throws IOException;
 
-        /** Replaces the whole state: at start-up, or when this replica is behind the leader's retained log. */
+        /** Replaces the whole state: at start-up, behind the leader's retained log, or after a failed speculation. */
         void loadSnapshot(DataInput input) throws IOException;
     }
 }

@@ -151,6 +151,7 @@ public final class SimulatedNode<S extends StateMachine> {
             Replica<S> replica = process.replica();
             process.endpoint().readEvents(replica);
             long deadlineNs = replica.poll();
+            replica.applySpeculatively();
             if (deadlineNs != Long.MAX_VALUE) {
                 startTimer(Math.max(deadlineNs, clockOffsetNs) - clockOffsetNs);
             }

@@ -17,6 +17,8 @@ public enum Setting {
     LOG_STANDBY("lazy", List.of("lazy", "eager")),
     LOG_INLINE_SYNCS("auto", List.of("auto", "off")),
     FOLLOWER_ANSWERS("auto", List.of("auto", "off")),
+    SPECULATION("auto", List.of("auto", "off")),
+    BUSY_WAIT("auto", List.of("auto", "on", "off")),
 
     /** Saves packets but delays fills, cancels and credit. Set it if the automatic pacing is too weak (journal/packet-rate.md). */
     CHANNEL_FLUSH_INTERVAL_US(0, 0, 100_000),

@@ -1,6 +1,8 @@
 package io.tidemark.server.loop;
 
+import io.tidemark.replication.io.BusyWait;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
     }
 
     private final Selector selector;
+    private final BusyWait busyWait;
     private final long originNs = System.nanoTime();
     private final AtomicReference<State> state = new AtomicReference<>(State.RUNNING);
     private final List<Poller> pollers = new ArrayList<>();
@@ -44,13 +47,19 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
     private volatile @Nullable Thread thread;
+    private Runnable idleTask = () -> {};
     private long socketsDeferredUntilNs = Long.MIN_VALUE;
     private boolean isStopped;
     private long iterationCount;
     private long busyTimeNs;
 
     public EventLoop() throws IOException {
+        this(/* busyWaits= */ false);
+    }
+
+    public EventLoop(boolean busyWaits) throws IOException {
         selector = Selector.open();
+        busyWait = new BusyWait(busyWaits, this::pollForWork);
     }
 
     /** Returns the selector. Each key's attachment must be a {@link SocketHandler}. */
@@ -60,6 +69,11 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
 
     public void addPoller(Poller poller) {
         pollers.add(poller);
+    }
+
+    /** Sets what ends each iteration that leaves no work. It must give the pollers nothing to do. */
+    public void setIdleTask(Runnable task) {
+        idleTask = task;
     }
 
     /** Returns the monotonic time since the loop was created. It is never negative, so deadlines compare directly. */
@@ -104,6 +118,9 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
             state.set(State.RUNNING);
             runTasks();
             long deadlineNs = runPollers();
+            if (deadlineNs > nanoTime()) {
+                idleTask.run();
+            }
             long endNs = nanoTime();
             timeoutNs = deadlineNs <= endNs || !tasks.isEmpty() ? 0 : deadlineNs - endNs;
             iterationCount++;
@@ -136,12 +153,31 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
         if (timeoutNs > 0 && nowNs < socketsDeferredUntilNs && state.compareAndSet(State.RUNNING, State.PARKED)) {
             LockSupport.parkNanos(Math.min(timeoutNs, socketsDeferredUntilNs - nowNs));
             selector.selectNow(keyCollector);
-        } else if (timeoutNs > 0 && state.compareAndSet(State.RUNNING, State.WAITING)) {
-            selector.select(keyCollector, (timeoutNs - 1) / NANOS_PER_MILLI + 1);
+        } else if (timeoutNs > 0) {
+            if (!busyWait.beginWait(timeoutNs)) {
+                blockOnSelector(timeoutNs - (nanoTime() - nowNs));
+            }
+            busyWait.endWait();
         } else {
             selector.selectNow(keyCollector);
         }
         state.set(State.RUNNING);
+    }
+
+    private void blockOnSelector(long timeoutNs) throws IOException {
+        if (timeoutNs > 0 && state.compareAndSet(State.RUNNING, State.WAITING)) {
+            selector.select(keyCollector, (timeoutNs - 1) / NANOS_PER_MILLI + 1);
+        } else {
+            selector.selectNow(keyCollector);
+        }
+    }
+
+    private boolean pollForWork() {
+        try {
+            return selector.selectNow(keyCollector) > 0 || state.get() == State.SIGNALLED;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void serveSockets() {

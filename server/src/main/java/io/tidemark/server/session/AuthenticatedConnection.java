@@ -201,8 +201,10 @@ final class AuthenticatedConnection implements Poller {
 
     private void onOpenSession(SessionOptions options) {
         closeSession(options.clientId() != sessionClientId);
-        if (isAheadOfNode(options)) {
-            // Either the client is wrong, or this node has been deposed without knowing. The barrier tells which.
+        if (isAheadOfNode(options) || service.getReplica().isSpeculative()) {
+            // The barrier completes on a committed state. It also tells whether a client that is ahead is wrong, or
+            // this
+            // node has been deposed without knowing.
             isConfirmingLeadership = service.getReplica().addReadBarrier(isCurrent -> openSession(options, isCurrent));
             isStatusDue |= !isConfirmingLeadership;
         } else {

@@ -11,7 +11,6 @@ import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
 import io.tidemark.protocol.wire.FixDisconnectEncoder;
-import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.config.Setting;
@@ -24,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -56,7 +54,11 @@ public final class GatewayService extends RoleService {
         var archive = new LogEventArchive(
                 context.environment().disk(), context.layout().getGroupCount(), factory);
         eventStream = new EventStream(ring, archive, archiveWorker);
-        replica = context.openReplica(outbox -> factory.apply(outbox, new OutputListener()));
+        var output = new GatewayOutput(this, ring);
+        replica = context.openReplica(outbox -> factory.apply(outbox, output));
+        if (context.tuning().getText(Setting.SPECULATION).equals("auto")) {
+            replica.enableSpeculation(output);
+        }
     }
 
     @Override
@@ -108,6 +110,10 @@ public final class GatewayService extends RoleService {
                 : result;
     }
 
+    ConnectionListener getFixConnection(long connectionId) {
+        return fixConnections.getOrDefault(connectionId, ConnectionListener.ABSENT);
+    }
+
     Gateway getGateway() {
         return replica.getStateMachine();
     }
@@ -118,7 +124,7 @@ public final class GatewayService extends RoleService {
 
     @Override
     long getEventPosition() {
-        return getGateway().getEventPosition();
+        return replica.isSpeculative() ? ring.getEndPosition() : getGateway().getEventPosition();
     }
 
     @Override
@@ -170,22 +176,5 @@ public final class GatewayService extends RoleService {
             }
         }
         return deferredCommands.size() < initialCount;
-    }
-
-    private final class OutputListener implements GatewayListener {
-        @Override
-        public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
-            ring.appendEvent(position, member, buffer, offset, length);
-        }
-
-        @Override
-        public void onRequestResult(long clientId, long requestId, Reason reason) {
-            routeRequestResult(getGateway().getClientOwner(clientId), clientId, requestId, reason);
-        }
-
-        @Override
-        public ConnectionListener getFixConnection(long connectionId) {
-            return fixConnections.getOrDefault(connectionId, ConnectionListener.ABSENT);
-        }
     }
 }

@@ -86,7 +86,14 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         intakes.remove(intake);
     }
 
-    /** Sends the result of the request that is being applied to its client, if that has a session here. */
+    /** Lets each intake account for its applied requests, which it cannot do while the state is speculative. */
+    final void releaseAppliedRequests() {
+        for (int i = 0; i < intakes.size(); i++) {
+            intakes.get(i).releaseAppliedRequests();
+        }
+    }
+
+    /** Sends the result of a committed request to its client, if that has a session here. */
     final void routeRequestResult(int member, long clientId, long requestId, Reason reason) {
         recentResults.addResult(member, clientId, requestId, reason);
         for (int i = 0; i < intakes.size(); i++) {
@@ -99,7 +106,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return request.readResult(getView());
     }
 
-    /** Returns the position of the next account event, which is 0 except at a gateway. */
+    /** Returns the position behind the last committed account event, which is 0 except at a gateway. */
     long getEventPosition() {
         return 0;
     }

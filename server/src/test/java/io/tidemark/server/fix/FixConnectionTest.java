@@ -157,6 +157,32 @@ class FixConnectionTest {
     }
 
     @Test
+    void reportWaitsForTheCommit() {
+        Client client = logOn();
+        servers.pauseFollowers(SimulatedServers.GATEWAY);
+        assertThat(client.exchangeText(formatOrder(2))).isEmpty();
+        assertThat(client.leader.service().getReplica().isSpeculative()).isTrue();
+
+        servers.resumeNodes();
+
+        assertThat(client.exchangeText("")).singleElement().asString().contains("|35=8|");
+    }
+
+    @Test
+    void logoutWaitsForTheCommit() {
+        Client client = logOn();
+        servers.pauseFollowers(SimulatedServers.GATEWAY);
+        client.sendText(formatOrder(2) + formatMessage("5", 3, ""));
+        servers.runUntil(client.connection::isClosing);
+        assertThat(client.connection.isOutputWithheld()).isTrue();
+
+        servers.resumeNodes();
+
+        assertThat(client.exchangeText("")).hasSize(2).last().asString().contains("|35=5|");
+        assertThat(client.connection.isOutputWithheld()).isFalse();
+    }
+
+    @Test
     void nextLeaderResendsReportsAndFillsTheGapsOfAdministrativeMessages() {
         Client client = logOn();
         String report = client.exchangeText(formatMessage("1", 2, "112=ping|") + formatOrder(3))

@@ -100,6 +100,17 @@ public final class SimulatedServers {
         return cluster.findLeader(group).orElseThrow().getId();
     }
 
+    public void pauseFollowers(int group) {
+        int leader = awaitLeader(group);
+        cluster.getGroupNodes(group).stream()
+                .filter(node -> node.getId() != leader)
+                .forEach(SimulatedNode::pauseProcess);
+    }
+
+    public void resumeNodes() {
+        cluster.getNodes().forEach(SimulatedNode::resumeProcess);
+    }
+
     TestClient connect(int node) {
         TestClient client = new TestClient(this, servers.get(node).registry(), (clients.size() + 1L) << 32);
         clients.add(client);

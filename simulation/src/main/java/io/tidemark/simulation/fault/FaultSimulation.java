@@ -155,6 +155,7 @@ public final class FaultSimulation {
 
     private void countOutcomes() {
         addCount("requests", calls.size());
+        addCount("discarded speculations", exchange.getDiscardedSpeculationCount());
         addCount(
                 "simulated seconds",
                 TimeUnit.NANOSECONDS.toSeconds(

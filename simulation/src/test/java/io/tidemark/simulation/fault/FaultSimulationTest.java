@@ -15,6 +15,7 @@ class FaultSimulationTest {
                 .as("replay with ./tidemark simulate --seed N")
                 .isEmpty();
         assertThat(sweep.counts().get("fenced epochs")).isPositive();
+        assertThat(sweep.counts().get("discarded speculations")).isPositive();
         assertThat(sweep.counts().get("log entries committed first by a follower"))
                 .isGreaterThan(sweep.counts().get("log entries") / 10);
         assertThat(sweep.counts())

@@ -10,11 +10,17 @@ final class Applier {
     /** Bounds the time of one poll, so that a replica with a backlog still acknowledges and votes promptly. */
     private static final int MAX_BYTES_PER_POLL = 32 << 10;
 
+    private static final long NO_TERM = -1;
+
     private final RaftContext context;
     private final ReplicatedLog.Host host;
     private final RecordBatch records = new RecordBatch();
     private long appliedIndex;
     private long appliedTerm;
+
+    /** The term of the entry behind {@code appliedIndex}, if the host has received that before its commit. */
+    private long speculativeTerm = NO_TERM;
+
     private boolean isSnapshotDue;
     private boolean isSavingSnapshot;
 
@@ -43,10 +49,10 @@ final class Applier {
             return false;
         }
         Snapshot snapshot = context.snapshots.getLatest();
-        if (appliedIndex < snapshot.index() && (appliedIndex == 0 || appliedIndex + 1 < context.log.getFirstIndex())) {
-            context.snapshots.loadSnapshot(snapshot, host::loadSnapshot);
-            appliedIndex = snapshot.index();
-            appliedTerm = snapshot.term();
+        boolean needsSnapshot = appliedIndex < snapshot.index()
+                && (appliedIndex == 0 || appliedIndex + 1 < context.log.getFirstIndex());
+        if (needsSnapshot || hasSpeculationFailed()) {
+            restoreState(snapshot);
         }
         if (canApplyEntry()) {
             applyEntries();
@@ -58,11 +64,47 @@ final class Applier {
         return canApplyEntry();
     }
 
+    /** Delivers the next entry ahead of its commit, unless it is internal or already delivered. */
+    void deliverUncommittedEntry() {
+        if (speculativeTerm != NO_TERM
+                || isSavingSnapshot
+                || canApplyEntry()
+                || appliedIndex == context.log.getLastIndex()) {
+            return;
+        }
+        context.log.readRecords(appliedIndex + 1, appliedIndex + 1, 0, records);
+        Invariant.check(records.nextRecord(), "an appended record is intact", appliedIndex + 1);
+        if (records.getPayloadLength() > 0) {
+            speculativeTerm = records.getTerm();
+            host.onSpeculation(records.getBuffer(), records.getPayloadOffset(), records.getPayloadLength());
+        }
+    }
+
+    /** An index and a term identify an entry, so another committed term means that a later leader has replaced it. */
+    private boolean hasSpeculationFailed() {
+        return speculativeTerm != NO_TERM
+                && speculativeTerm != context.getTerm()
+                && canApplyEntry()
+                && context.log.getTerm(appliedIndex + 1) != speculativeTerm;
+    }
+
+    private void restoreState(Snapshot snapshot) {
+        if (snapshot.index() == 0) {
+            host.resetState();
+        } else {
+            context.snapshots.loadSnapshot(snapshot, host::loadSnapshot);
+        }
+        appliedIndex = snapshot.index();
+        appliedTerm = snapshot.term();
+        speculativeTerm = NO_TERM;
+    }
+
     private boolean canApplyEntry() {
         return appliedIndex < context.getCommitIndex();
     }
 
     private void applyEntries() {
+        speculativeTerm = NO_TERM;
         long lastIndex =
                 context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), MAX_BYTES_PER_POLL, records);
         while (appliedIndex < lastIndex) {

@@ -123,6 +123,13 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void deliverUncommittedEntry() {
+        if (leader != null) {
+            applier.deliverUncommittedEntry();
+        }
+    }
+
+    @Override
     public int getLeaderReplica() {
         if (leader != null) {
             return context.self;
@@ -257,7 +264,12 @@ public final class RaftLog implements ReplicatedLog {
         if (follower != null && follower.isApplyDeferred(nowNs)) {
             return false;
         }
+        long previousIndex = applier.getAppliedIndex();
         boolean hasBacklog = applier.poll();
+        if (applier.getAppliedIndex() < previousIndex) {
+            LOGGER.info("Replaying the log, because entry {} was applied but did not commit", previousIndex + 1);
+            isReplaying = true;
+        }
         if (follower != null && !hasBacklog) {
             follower.onAllApplied(nowNs);
         }

@@ -1,0 +1,129 @@
+package io.tidemark.server.session;
+
+import static io.tidemark.server.session.SimulatedServers.ALPHA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.GATEWAY;
+import static io.tidemark.server.session.TestFrames.encodeMassCancel;
+import static io.tidemark.server.session.TestFrames.encodeOpenSession;
+import static io.tidemark.server.session.TestFrames.encodeOrder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RequestResultDecoder;
+import io.tidemark.protocol.wire.SessionOpenedDecoder;
+import io.tidemark.replication.Replica;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SpeculationTest {
+    private static final int UNKNOWN_ACCOUNT = 99;
+    private static final long SPECULATIVE_ORDER_ID = 1_000_000;
+
+    @TempDir
+    private Path directory;
+
+    private SimulatedServers servers;
+    private int leader;
+    private Replica<?> replica;
+    private TestClient client;
+
+    @Test
+    void answersWaitForTheCommit() throws IOException {
+        startServers(Map.of());
+        sendUncommittedRequests();
+        assertThat(replica.isSpeculative()).isTrue();
+        assertNothingAnswered(0);
+
+        servers.resumeNodes();
+
+        assertThat(client.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.NONE);
+        assertThat(client.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.UNKNOWN_ACCOUNT);
+        assertThat(client.awaitEvents(1)).extracting(TestClient.Event::orderId).containsExactly(SPECULATIVE_ORDER_ID);
+    }
+
+    @Test
+    void sessionOpensOnlyOnACommittedState() throws IOException {
+        startServers(Map.of());
+        sendUncommittedRequests();
+        TestClient successor = servers.logOn(leader, "ALPHA");
+        successor.send(encodeOpenSession(client.clientId, session -> {}));
+        servers.runFor(Duration.ofMillis(20));
+        assertThat(successor.receivedFrames)
+                .extracting(frame -> Messages.getTemplateId(frame, 0))
+                .doesNotContain(SessionOpenedDecoder.TEMPLATE_ID);
+
+        servers.resumeNodes();
+
+        assertThat(successor.awaitFrame(new SessionOpenedDecoder()).nextRequestId())
+                .isEqualTo(client.clientId + 3);
+    }
+
+    /** The larger count of earlier orders causes a snapshot. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 500})
+    void deposedLeaderDiscardsItsUncommittedEntry(int earlierOrderCount) throws IOException {
+        startServers(Map.of("log_retention_kib", "32"));
+        client.sendOrders(ALPHA_ACCOUNT, earlierOrderCount);
+        servers.runFor(Duration.ofSeconds(1));
+        servers.getCluster().getNetwork().isolateNode(leader);
+        sendUncommittedRequests();
+        assertThat(replica.isSpeculative()).isTrue();
+        for (int node = 0; node < servers.getCluster().getNodes().size(); node++) {
+            if (node != leader) {
+                servers.getCluster().getNetwork().breakConnection(leader, node);
+            }
+        }
+        servers.resumeNodes();
+        servers.runFor(Duration.ofSeconds(2));
+
+        servers.getCluster().getNetwork().healPartitions();
+        RoleService service = servers.getServer(leader).service();
+        servers.runUntil(() -> !replica.isSpeculative() && service.isReady());
+
+        assertNothingAnswered(earlierOrderCount);
+        assertThat(replica.getCounters().loadedSnapshotCount()).isEqualTo(earlierOrderCount == 1 ? 0 : 1);
+        assertThat(service.getRecentResults().findResult(0, client.clientId, client.clientId + earlierOrderCount))
+                .isNull();
+    }
+
+    @Test
+    void settingTurnsSpeculationOff() throws IOException {
+        startServers(Map.of("speculation", "off"));
+
+        sendUncommittedRequests();
+
+        assertThat(replica.isSpeculative()).isFalse();
+    }
+
+    private void startServers(Map<String, String> settings) throws IOException {
+        servers = new SimulatedServers(directory, settings);
+        leader = servers.awaitLeader(GATEWAY);
+        replica = servers.getServer(leader).service().getReplica();
+        client = servers.openSession(GATEWAY, "ALPHA");
+        servers.runFor(Duration.ofMillis(20));
+    }
+
+    /** Sends a request with a result from the gateway, one that the session refuses, and one with an event. */
+    private void sendUncommittedRequests() {
+        servers.pauseFollowers(GATEWAY);
+        client.sendRequests(
+                encodeMassCancel(0, -1),
+                encodeOrder(UNKNOWN_ACCOUNT, 1),
+                encodeOrder(ALPHA_ACCOUNT, SPECULATIVE_ORDER_ID));
+        servers.runFor(Duration.ofMillis(20));
+    }
+
+    private void assertNothingAnswered(int earlierEventCount) {
+        assertThat(client.events).hasSize(earlierEventCount);
+        assertThat(servers.getServer(leader).service().getEventPosition()).isEqualTo(earlierEventCount);
+        assertThat(client.receivedFrames)
+                .extracting(frame -> Messages.getTemplateId(frame, 0))
+                .doesNotContain(RequestResultDecoder.TEMPLATE_ID);
+    }
+}
