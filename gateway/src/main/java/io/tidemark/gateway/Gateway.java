@@ -61,8 +61,9 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway implements StateMachine {
     private static final int SNAPSHOT_VERSION = 1;
 
-    /** About 5 MB. A gateway at full size uses a third of them in 25 s of peak traffic. */
-    private static final int MAX_RESERVED_SLICE_COUNT = 1 << 15;
+    // A slice takes 150 bytes. A gateway at full size uses a third of the base count in 25 s of peak traffic.
+private static final int BASE_RESERVED_SLICE_COUNT = 1 << 15;
+private static final int RESERVED_SLICES_PER_ACCOUNT = 3;
 
     private final GroupLayout layout;
     private final MessageWriter writer;
@@ -108,7 +109,8 @@ public final class Gateway implements StateMachine {
         holder = new Holder(index, layout, opening, policy, outbox, this::onClaimResolved);
         leases = new Leases(layout, outbox, writer);
         accounts = new AccountTable(index, layout, settings, holder);
-        holder.reserveSlices((int) Math.min(accounts.countResources(), MAX_RESERVED_SLICE_COUNT));
+        int expectedSliceCount = Math.max(BASE_RESERVED_SLICE_COUNT, RESERVED_SLICES_PER_ACCOUNT * accounts.getAccounts().size());
+holder.reserveSlices((int) Math.min(accounts.countResources(), expectedSliceCount));
         contracts = new Contracts(settings, layout);
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class BatchIntake {
     private static final int HEADER_LENGTH = Messages.HEADER_LENGTH + RequestBatchDecoder.BLOCK_LENGTH;
 
-    /** Validates the requests of one role. */
+    private static final MessageShape BATCH = new MessageShape(new RequestBatchDecoder());
+
+/** Validates the requests of one role. */
     @FunctionalInterface
     interface RequestChecker {
         /**
@@ -161,7 +163,8 @@ final class BatchIntake {
         }
         FrameChecks.checkRange(
                 "the length of a RequestBatch", length, HEADER_LENGTH + 1, SessionProtocol.MAX_REQUEST_FRAME_LENGTH);
-        if (FrameChecks.wrapMessage(batch, buffer, offset, length).clientId() != clientId) {
+        BATCH.checkMessage(buffer, offset, length);
+if (Messages.wrapDecoder(batch, buffer, offset).clientId() != clientId) {
             throw createUnexpected("the clientId of a RequestBatch differs from that of its session");
         }
         service.checkClientId(clientId, member);
