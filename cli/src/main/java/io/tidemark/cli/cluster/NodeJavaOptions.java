@@ -63,6 +63,7 @@ final class NodeJavaOptions {
                 // A branch that the warm-up did not take would otherwise discard its compiled method at the open.
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:PerBytecodeTrapLimit=0",
+"-XX:-UseTypeSpeculation",
                 // The counters wake a thread 20 times a second, and their mapped file can stall a safepoint.
                 "-XX:-UsePerfData",
                 "-XX:+ExitOnOutOfMemoryError");
