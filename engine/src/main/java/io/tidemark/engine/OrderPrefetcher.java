@@ -8,14 +8,14 @@ import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
 import io.tidemark.replication.entry.InputCursor;
+import io.tidemark.replication.entry.WindowPrefetcher;
 import org.agrona.DirectBuffer;
 
 /**
  * Loads what the gateways' next messages will touch into the processor's cache. Each loop follows one more reference, so
  * its cache misses overlap. It changes no state. {@code journal/hot-groups.md} has the gain.
  */
-final class OrderPrefetcher {
-    static final int WINDOW_LENGTH = 128;
+final class OrderPrefetcher extends WindowPrefetcher {
 
     private final OrderPool pool;
     private final Order candidate;
@@ -34,15 +34,6 @@ final class OrderPrefetcher {
     private final int[] neighbourSlots = new int[2 * WINDOW_LENGTH];
     private int neighbourCount;
 
-    private InputCursor input = new InputCursor();
-
-    /** The number of inputs of the last window that are not applied yet. */
-    private int prefetchedCount;
-
-    /** The compiler would remove a load whose value is not stored. */
-    @SuppressWarnings("UnusedVariable")
-    private long loadedValues;
-
     OrderPrefetcher(OrderPool pool, OrderTable orders, Books books, ExchangeSettings settings) {
         this.pool = pool;
         candidate = new Order(pool);
@@ -50,21 +41,8 @@ final class OrderPrefetcher {
         this.orders = orders;
     }
 
-    void setInput(InputCursor input) {
-        this.input = input;
-        prefetchedCount = 0;
-    }
-
-    /** Must be called before each message is applied. */
-    void beforeInput() {
-        if (--prefetchedCount < 0) {
-            prefetchedCount = WINDOW_LENGTH - 1;
-            fillWindow();
-            loadWindow();
-        }
-    }
-
-    private void fillWindow() {
+    @Override
+    protected void fillWindow(InputCursor input) {
         for (int count = 0; count < WINDOW_LENGTH && input.moveToNext(); count++) {
             addMessage(input.getSourceGroup(), input.getBuffer(), input.getOffset());
         }
@@ -81,7 +59,8 @@ final class OrderPrefetcher {
         }
     }
 
-    private void loadWindow() {
+    @Override
+    protected void loadWindow() {
         loadedValues += pool.loadFreeRecords(bookPrefetcher.getOrderCount());
         for (int index = 0; index < searchCount; index++) {
             candidateSlots[index] = orders.getFirstInBucket(gateways[index], keys[index]);

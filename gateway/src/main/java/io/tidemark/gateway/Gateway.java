@@ -62,8 +62,8 @@ public final class Gateway implements StateMachine {
     private static final int SNAPSHOT_VERSION = 1;
 
     // A slice takes 150 bytes. A gateway at full size uses a third of the base count in 25 s of peak traffic.
-private static final int BASE_RESERVED_SLICE_COUNT = 1 << 15;
-private static final int RESERVED_SLICES_PER_ACCOUNT = 3;
+    private static final int BASE_RESERVED_SLICE_COUNT = 1 << 15;
+    private static final int RESERVED_SLICES_PER_ACCOUNT = 3;
 
     private final GroupLayout layout;
     private final MessageWriter writer;
@@ -109,8 +109,10 @@ private static final int RESERVED_SLICES_PER_ACCOUNT = 3;
         holder = new Holder(index, layout, opening, policy, outbox, this::onClaimResolved);
         leases = new Leases(layout, outbox, writer);
         accounts = new AccountTable(index, layout, settings, holder);
-        int expectedSliceCount = Math.max(BASE_RESERVED_SLICE_COUNT, RESERVED_SLICES_PER_ACCOUNT * accounts.getAccounts().size());
-holder.reserveSlices((int) Math.min(accounts.countResources(), expectedSliceCount));
+        int expectedSliceCount = Math.max(
+                BASE_RESERVED_SLICE_COUNT,
+                RESERVED_SLICES_PER_ACCOUNT * accounts.getAccounts().size());
+        holder.reserveSlices((int) Math.min(accounts.countResources(), expectedSliceCount));
         contracts = new Contracts(settings, layout);
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);

@@ -13,6 +13,7 @@ import io.tidemark.protocol.wire.ReplaceOrderDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.entry.InputCursor;
+import io.tidemark.replication.entry.WindowPrefetcher;
 import org.agrona.DirectBuffer;
 
 /**
@@ -21,8 +22,7 @@ import org.agrona.DirectBuffer;
  * unpredictable branch depends on a value that is still being loaded, so the misses overlap. It changes no state.
  * {@code journal/gateway-speed.md} has the gain.
  */
-final class Prefetcher {
-    static final int WINDOW_LENGTH = 128;
+final class Prefetcher extends WindowPrefetcher {
 
     private final OrderTable orders;
     private final OrderPrefetcher orderPrefetcher;
@@ -38,18 +38,9 @@ final class Prefetcher {
     private final boolean[] isFillByReport = new boolean[WINDOW_LENGTH];
     private int reportCount;
 
-    private InputCursor input = new InputCursor();
-
-    /** The number of inputs of the last window that are not applied yet. */
-    private int prefetchedCount;
-
     // The rest of the batch at the cursor.
     private int requestOffset;
     private int batchEndOffset;
-
-    /** Java has no prefetch instruction, and the compiler would remove a load whose value is not stored. */
-    @SuppressWarnings("UnusedVariable")
-    private long loadedValues;
 
     Prefetcher(AccountTable accounts, Contracts contracts, Positions positions, OrderTable orders) {
         this.orders = orders;
@@ -57,22 +48,15 @@ final class Prefetcher {
         accountPrefetcher = new AccountPrefetcher(accounts, contracts, positions);
     }
 
-    void setInput(InputCursor input) {
-        this.input = input;
-        prefetchedCount = 0;
+    @Override
+    public void setInput(InputCursor input) {
+        super.setInput(input);
         requestOffset = batchEndOffset;
     }
 
-    /** Must be called before each message and each request of a batch is applied. */
-    void beforeInput() {
-        if (--prefetchedCount < 0) {
-            prefetchedCount = WINDOW_LENGTH - 1;
-            fillWindow();
-            loadWindow();
-        }
-    }
-
-    private void fillWindow() {
+    /** Each request of a batch counts as an input. */
+    @Override
+    protected void fillWindow(InputCursor input) {
         DirectBuffer buffer = input.getBuffer();
         int inputCount = 0;
         while (inputCount < WINDOW_LENGTH) {
@@ -104,7 +88,8 @@ final class Prefetcher {
         }
     }
 
-    private void loadWindow() {
+    @Override
+    protected void loadWindow() {
         loadedValues += orders.loadOrders(reportedSlots, reportCount);
         for (int index = 0; index < reportCount; index++) {
             Order order = orders.getBySlot(reportedSlots[index]);

@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The JVM options of a node. {@code journal/node-processes.md} has the measurements behind them. */
-final class NodeJavaOptions {
+public final class NodeJavaOptions {
+    /** A whole cluster on so few cores serves development or tests. */
+    public static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
+
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
-    private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
 
     private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
 
@@ -63,7 +65,7 @@ final class NodeJavaOptions {
                 // A branch that the warm-up did not take would otherwise discard its compiled method at the open.
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:PerBytecodeTrapLimit=0",
-"-XX:-UseTypeSpeculation",
+                "-XX:-UseTypeSpeculation",
                 // The counters wake a thread 20 times a second, and their mapped file can stall a safepoint.
                 "-XX:-UsePerfData",
                 "-XX:+ExitOnOutOfMemoryError");

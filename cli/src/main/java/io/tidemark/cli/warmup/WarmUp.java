@@ -3,6 +3,7 @@ package io.tidemark.cli.warmup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.NodeJavaOptions;
 import io.tidemark.cli.fix.FixTarget;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.net.Endpoint;
@@ -46,7 +47,7 @@ public final class WarmUp {
     private static final Duration TIMEOUT = HOST_BUDGET.plusSeconds(5);
     private static final long CPU_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final Duration YIELD_INTERVAL = Duration.ofMillis(40);
-    private static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
+
     private static final int CONNECT_TIMEOUT_MS = 200;
     private static final int ACCOUNTS_PER_CPU_SECOND = 200;
 
@@ -116,7 +117,7 @@ public final class WarmUp {
     /** A tiny exchange, or a whole cluster on a few cores, serves development or tests, where a quick start matters more. */
     static Duration computeCpuBudget(Topology topology, NodeConfig node, int accountCount, int coreCount) {
         int hostNodeCount = topology.countNodesOnHost(node);
-        if (hostNodeCount == topology.nodes().size() && coreCount <= MAX_DEVELOPMENT_CORE_COUNT) {
+        if (hostNodeCount == topology.nodes().size() && coreCount <= NodeJavaOptions.MAX_DEVELOPMENT_CORE_COUNT) {
             return Duration.ZERO;
         }
         long maxSeconds = topology.tuning()

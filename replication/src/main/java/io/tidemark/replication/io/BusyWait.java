@@ -1,6 +1,7 @@
 package io.tidemark.replication.io;
 
 import java.util.function.BooleanSupplier;
+import org.agrona.concurrent.NanoClock;
 
 /**
  * Lets one thread poll for work before it blocks, as long as its recent waits were short. Waking a thread on an idle core
@@ -14,24 +15,26 @@ public final class BusyWait {
     private static final long MAX_SAMPLE_NS = 8 * MAX_POLL_NS;
 
     private final boolean isEnabled;
+    private final NanoClock clock;
     private final BooleanSupplier hasWork;
     private long meanWaitNs = MAX_SAMPLE_NS;
     private long startNs;
 
-    public BusyWait(boolean isEnabled, BooleanSupplier hasWork) {
+    public BusyWait(boolean isEnabled, NanoClock clock, BooleanSupplier hasWork) {
         this.isEnabled = isEnabled;
+        this.clock = clock;
         this.hasWork = hasWork;
     }
 
     /** Starts a wait, and returns true if polling has found work. Otherwise the caller blocks. */
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the scheduler.
     public boolean beginWait(long timeoutNs) {
-        startNs = System.nanoTime();
+        startNs = clock.nanoTime();
         if (!isEnabled || meanWaitNs > MAX_POLL_NS) {
             return false;
         }
         while (!hasWork.getAsBoolean()) {
-            if (System.nanoTime() - startNs >= Math.min(timeoutNs, MAX_POLL_NS)) {
+            if (clock.nanoTime() - startNs >= Math.min(timeoutNs, MAX_POLL_NS)) {
                 return false;
             }
             // A thread that the kernel wakes on this core would otherwise wait for the end of the time slice.
@@ -42,6 +45,6 @@ public final class BusyWait {
 
     /** Must be called when the wait is over, whether or not the caller has blocked. */
     public void endWait() {
-        meanWaitNs += (Math.min(System.nanoTime() - startNs, MAX_SAMPLE_NS) - meanWaitNs) / MEAN_SMOOTHING;
+        meanWaitNs += (Math.min(clock.nanoTime() - startNs, MAX_SAMPLE_NS) - meanWaitNs) / MEAN_SMOOTHING;
     }
 }

@@ -23,7 +23,7 @@ final class TaskRunner {
     private volatile @Nullable Throwable failure;
 
     TaskRunner(String threadName, Runnable wakeUp, boolean busyWaits) {
-        busyWait = new BusyWait(busyWaits, () -> !submittedTasks.isEmpty());
+        busyWait = new BusyWait(busyWaits, System::nanoTime, () -> !submittedTasks.isEmpty());
         this.wakeUp = wakeUp;
         thread = new Thread(this::runTasks, threadName);
         thread.setDaemon(true);

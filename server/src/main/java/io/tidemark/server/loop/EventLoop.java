@@ -59,7 +59,7 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
 
     public EventLoop(boolean busyWaits) throws IOException {
         selector = Selector.open();
-        busyWait = new BusyWait(busyWaits, this::pollForWork);
+        busyWait = new BusyWait(busyWaits, this, this::pollForWork);
     }
 
     /** Returns the selector. Each key's attachment must be a {@link SocketHandler}. */

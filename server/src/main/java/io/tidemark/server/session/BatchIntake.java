@@ -27,7 +27,7 @@ final class BatchIntake {
 
     private static final MessageShape BATCH = new MessageShape(new RequestBatchDecoder());
 
-/** Validates the requests of one role. */
+    /** Validates the requests of one role. */
     @FunctionalInterface
     interface RequestChecker {
         /**
@@ -164,7 +164,7 @@ final class BatchIntake {
         FrameChecks.checkRange(
                 "the length of a RequestBatch", length, HEADER_LENGTH + 1, SessionProtocol.MAX_REQUEST_FRAME_LENGTH);
         BATCH.checkMessage(buffer, offset, length);
-if (Messages.wrapDecoder(batch, buffer, offset).clientId() != clientId) {
+        if (Messages.wrapDecoder(batch, buffer, offset).clientId() != clientId) {
             throw createUnexpected("the clientId of a RequestBatch differs from that of its session");
         }
         service.checkClientId(clientId, member);

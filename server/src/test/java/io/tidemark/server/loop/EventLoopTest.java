@@ -8,15 +8,18 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EventLoopTest {
     private int completedCount;
 
     /** The loop has no deadline, so one lost wake-up blocks it for ever. */
-    @Test
-    void noWakeUpIsLost() throws IOException {
-        try (EventLoop loop = new EventLoop()) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noWakeUpIsLost(boolean busyWaits) throws IOException {
+        try (EventLoop loop = new EventLoop(busyWaits)) {
             submitRoundTrips(loop, Worker.create("test-worker", loop), 20_000);
             loop.run();
         }
@@ -36,6 +39,17 @@ class EventLoopTest {
             loop.run();
             assertThat(loop.getIterationCount()).isLessThanOrEqualTo(3);
         }
+    }
+
+    @Test
+    void idleTaskWaitsUntilThePollersHaveNoWork() throws IOException {
+        try (EventLoop loop = new EventLoop()) {
+            loop.addPoller(nowNs -> ++completedCount < 3 ? nowNs : Poller.NO_DEADLINE);
+            loop.setIdleTask(loop::stop);
+            loop.run();
+        }
+
+        assertThat(completedCount).isEqualTo(3);
     }
 
     @Test
