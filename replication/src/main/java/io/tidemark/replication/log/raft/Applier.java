@@ -57,7 +57,9 @@ final class Applier {
         if (canApplyEntry()) {
             applyEntries();
         }
-        if (isSnapshotDue && appliedIndex == context.getCommitIndex() && appliedIndex > snapshot.index()) {
+        // A deposed leader's state may still include an entry behind appliedIndex.
+        boolean isAtCommitIndex = appliedIndex == context.getCommitIndex() && speculativeTerm == NO_TERM;
+        if (isSnapshotDue && isAtCommitIndex && appliedIndex > snapshot.index()) {
             isSavingSnapshot = true;
             context.snapshots.saveSnapshot(appliedIndex, appliedTerm, host::saveSnapshot, this::onSnapshotSaved);
         }
