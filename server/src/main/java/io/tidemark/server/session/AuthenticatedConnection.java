@@ -200,11 +200,9 @@ final class AuthenticatedConnection implements Poller {
     }
 
     private void onOpenSession(SessionOptions options) {
-        closeSession(options.clientId() != sessionClientId);
         if (isAheadOfNode(options) || service.getReplica().isSpeculative()) {
             // The barrier completes on a committed state. It also tells whether a client that is ahead is wrong, or
-            // this
-            // node has been deposed without knowing.
+            // this node has been deposed without knowing.
             isConfirmingLeadership = service.getReplica().addReadBarrier(isCurrent -> openSession(options, isCurrent));
             isStatusDue |= !isConfirmingLeadership;
         } else {
@@ -223,6 +221,7 @@ final class AuthenticatedConnection implements Poller {
                 throw ProtocolViolationException.createMalformed("resumePosition " + options.resumePosition()
                         + " is beyond the gateway's event position " + service.getEventPosition());
             }
+            closeSession(options.clientId() != sessionClientId);
             registry.replaceSession(options.clientId(), identity);
             session = service.openSession(new Client(identity, options, output));
             sessionClientId = options.clientId();

@@ -8,6 +8,7 @@ import static io.tidemark.server.session.TestFrames.encodeOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
@@ -64,6 +65,27 @@ class SpeculationTest {
                 .isEqualTo(client.clientId + 3);
     }
 
+    @Test
+    void disconnectWhileASessionReopensCancelsItsOrders() throws IOException {
+        startServers(Map.of());
+        TestClient trader =
+                servers.logOn(leader, "ALPHA").openSession(session -> session.cancelOnDisconnect(Flag.TRUE));
+        servers.runFor(Duration.ofMillis(20));
+        servers.pauseFollowers(GATEWAY);
+        trader.sendOrders(ALPHA_ACCOUNT, 1);
+        servers.runUntil(replica::isSpeculative);
+        trader.send(encodeOpenSession(trader.clientId, session -> session.cancelOnDisconnect(Flag.TRUE)));
+        servers.runFor(Duration.ofMillis(20));
+
+        trader.connection.onDisconnected();
+        servers.resumeNodes();
+        servers.runFor(Duration.ofSeconds(1));
+
+        assertThat(client.events)
+                .extracting(TestClient.Event::reason)
+                .containsExactly(Reason.NONE, Reason.DISCONNECTED);
+    }
+
     /** The larger count of earlier orders causes a snapshot. */
     @ParameterizedTest
     @ValueSource(ints = {1, 500})
@@ -71,16 +93,7 @@ class SpeculationTest {
         startServers(Map.of("log_retention_kib", "32"));
         client.sendOrders(ALPHA_ACCOUNT, earlierOrderCount);
         servers.runFor(Duration.ofSeconds(1));
-        servers.getCluster().getNetwork().isolateNode(leader);
-        sendUncommittedRequests();
-        assertThat(replica.isSpeculative()).isTrue();
-        for (int node = 0; node < servers.getCluster().getNodes().size(); node++) {
-            if (node != leader) {
-                servers.getCluster().getNetwork().breakConnection(leader, node);
-            }
-        }
-        servers.resumeNodes();
-        servers.runFor(Duration.ofSeconds(2));
+        deposeSpeculatingLeader();
 
         servers.getCluster().getNetwork().healPartitions();
         RoleService service = servers.getServer(leader).service();
@@ -90,6 +103,43 @@ class SpeculationTest {
         assertThat(replica.getCounters().loadedSnapshotCount()).isEqualTo(earlierOrderCount == 1 ? 0 : 1);
         assertThat(service.getRecentResults().findResult(0, client.clientId, client.clientId + earlierOrderCount))
                 .isNull();
+
+        restoreLeadership();
+        TestClient resumed = servers.openSession(GATEWAY, "ALPHA");
+        resumed.sendRequests(encodeOrder(ALPHA_ACCOUNT, earlierOrderCount + 1));
+        servers.runFor(Duration.ofSeconds(1));
+        assertThat(resumed.events).isNotEmpty().allMatch(event -> event.orderId() == event.sequence());
+        assertThat(resumed.nextPosition).isEqualTo(earlierOrderCount + 1);
+        assertThat(service.getRecentResults().findResult(0, client.clientId, client.clientId + earlierOrderCount))
+                .isNull();
+    }
+
+    @Test
+    void deposedLeaderIsReadyOnlyAfterItsReplayAndThenStreamsNewEvents() throws IOException {
+        startServers(Map.of());
+        for (int batchCount = 1; batchCount <= 4; batchCount++) {
+            client.sendOrders(ALPHA_ACCOUNT, 500);
+            client.awaitEvents(batchCount * 500);
+        }
+        servers.runFor(Duration.ofMillis(200));
+        deposeSpeculatingLeader();
+        var service = (GatewayService) servers.getServer(leader).service();
+
+        servers.getCluster().getNetwork().healPartitions();
+        servers.getCluster()
+                .getScheduler()
+                .runUntil(() -> !replica.isSpeculative(), Duration.ofSeconds(5).toNanos());
+        assertThat(service.getEventPosition()).isLessThan(client.nextPosition);
+        assertThat(service.isReady()).isFalse();
+
+        servers.openSession(GATEWAY, "ALPHA").sendRequests(encodeOrder(ALPHA_ACCOUNT, 2_001));
+        servers.runFor(Duration.ofSeconds(1));
+        TestClient subscriber = servers.connect(leader);
+        service.getEventStream()
+                .subscribe(client.nextPosition, member -> true, subscriber, (buffer, offset, nowNs) -> {})
+                .poll(servers.getTimeNs());
+        assertThat(service.isReady()).isTrue();
+        assertThat(subscriber.events).extracting(TestClient.Event::orderId).containsExactly(2_001L);
     }
 
     @Test
@@ -107,6 +157,30 @@ class SpeculationTest {
         replica = servers.getServer(leader).service().getReplica();
         client = servers.openSession(GATEWAY, "ALPHA");
         servers.runFor(Duration.ofMillis(20));
+    }
+
+    private void deposeSpeculatingLeader() {
+        servers.getCluster().getNetwork().isolateNode(leader);
+        sendUncommittedRequests();
+        assertThat(replica.isSpeculative()).isTrue();
+        for (int node = 0; node < servers.getCluster().getNodes().size(); node++) {
+            if (node != leader) {
+                servers.getCluster().getNetwork().breakConnection(leader, node);
+            }
+        }
+        servers.resumeNodes();
+        servers.runFor(Duration.ofSeconds(2));
+    }
+
+    private void restoreLeadership() {
+        for (int attempt = 0; attempt < 10 && !replica.isLeader(); attempt++) {
+            servers.getServer(servers.awaitLeader(GATEWAY))
+                    .service()
+                    .getReplica()
+                    .startHandover();
+            servers.runFor(Duration.ofMillis(500));
+        }
+        assertThat(replica.isLeader()).isTrue();
     }
 
     /** Sends a request with a result from the gateway, one that the session refuses, and one with an event. */
