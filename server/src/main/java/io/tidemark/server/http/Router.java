@@ -78,8 +78,7 @@ public final class Router implements HttpHandler {
                 exchange.getResponseBody().flush();
             }
             // Closing the exchange would swallow a failure to drain the body, and the dead connection would still count
-            // toward the
-            // server's limit.
+            // toward the server's limit.
             exchange.getRequestBody().close();
         }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.net.Transport;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.Tokens;
@@ -11,7 +12,12 @@ import io.tidemark.server.config.UserCredentials;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.SimulatedServers;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs connections against simulated replicas. Messages are written with {@code |} as the separator. */
 class FixConnectionTest {
@@ -180,6 +187,44 @@ class FixConnectionTest {
 
         assertThat(client.exchangeText("")).hasSize(2).last().asString().contains("|35=5|");
         assertThat(client.connection.isOutputWithheld()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void socketWritesTheClosingMessagesOnlyAfterTheCommit(boolean commits) throws IOException {
+        SimulatedServers.Server leader = servers.getServer(servers.awaitLeader(SimulatedServers.GATEWAY));
+        var service = (GatewayService) leader.service();
+        try (var selector = Selector.open();
+                var listener =
+                        ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                var client = SocketChannel.open(listener.getLocalAddress())) {
+            String text = formatLogon(1) + formatOrder(2) + formatMessage("5", 3, "");
+            client.write(ISO_8859_1.encode(text.replace('|', '\1')));
+            try (var socket = new FixSocket(
+                    Transport.accept(listener.accept(), null, selector),
+                    output -> new FixConnection(1, service, leader.authenticator(), new MessageParser(), output))) {
+                servers.runFor(Duration.ofMillis(10));
+                servers.pauseFollowers(SimulatedServers.GATEWAY);
+                selector.select();
+                socket.onSelected();
+                socket.poll(servers.getTimeNs());
+                servers.runUntil(service.getReplica()::isSpeculative);
+                socket.poll(servers.getTimeNs());
+                if (commits) {
+                    servers.resumeNodes();
+                    servers.runUntil(() -> !service.getReplica().isSpeculative());
+                    socket.poll(servers.getTimeNs());
+                }
+            }
+
+            String received =
+                    new String(client.socket().getInputStream().readAllBytes(), ISO_8859_1).replace('\1', '|');
+            if (commits) {
+                assertThat(received).containsSubsequence("|35=A|", "|35=8|", "|35=5|");
+            } else {
+                assertThat(received).isEmpty();
+            }
+        }
     }
 
     @Test

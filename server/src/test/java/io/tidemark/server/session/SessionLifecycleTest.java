@@ -100,6 +100,18 @@ class SessionLifecycleTest {
     }
 
     @Test
+    void leaderRecordsTheLatencyOfItsFirstAcceptedOrder() {
+        LatencyHistogram histogram = ((GatewayService) servers.getServer(leader).service()).getAcceptLatency();
+        TestClient client = servers.openSession(GATEWAY, "ALPHA");
+        assertThat(histogram.listBuckets()).isEmpty();
+
+        client.sendOrders(ALPHA_ACCOUNT, 1);
+        client.awaitEvents(1);
+
+        assertThat(histogram.listBuckets()).hasSize(1);
+    }
+
+    @Test
     void idleSessionGetsHeartbeatsUntilItsTimeout() {
         TestClient client = servers.openSession(GATEWAY, "ALPHA");
         servers.runFor(Duration.ofMillis(1_050));
