@@ -18,12 +18,6 @@ import org.agrona.DirectBuffer;
  */
 final class Pipeline {
 
-    /** Where the network is the slow part, a longer burst would delay the primary's packets. */
-    private static final int SLOW_NETWORK_STANDBY_BATCH_BYTES = 128 << 10;
-
-    /** Otherwise the standby's syncs cost more, and a batch is this fraction of the buffer. */
-    private static final int STANDBY_BATCHES_PER_BUFFER = 8;
-
     private final RaftContext context;
     private final SegmentStore log;
     private final long firstIndex;
@@ -129,9 +123,6 @@ final class Pipeline {
             standby.releaseEntries();
             overdueNs = Long.MAX_VALUE;
         }
-        if (standby.countUnsentBytes() >= getStandbyBatchBytes()) {
-            standby.releaseEntries();
-        }
         long primarySendNs = primary.poll(primary.getFollower() == snapshotFollower, reportsSyncs, nowNs);
         long standbySendNs = standby.poll(standby.getFollower() == snapshotFollower, reportsSyncs, nowNs);
         if (reportsSyncs) {
@@ -139,11 +130,5 @@ final class Pipeline {
             standby.reportLeaderSync(firstIndex);
         }
         return Math.min(overdueNs, Math.min(primarySendNs, standbySendNs));
-    }
-
-    private int getStandbyBatchBytes() {
-        return timer.isHopSlowerThanSync()
-                ? SLOW_NETWORK_STANDBY_BATCH_BYTES
-                : context.config.bufferBytes() / STANDBY_BATCHES_PER_BUFFER;
     }
 }

@@ -55,11 +55,7 @@ final class ReplicationStream {
         probeAt(log.getLastIndex() + 1);
     }
 
-    long countUnsentBytes() {
-        return isProbing ? 0 : log.countBytesAfter(nextIndex - 1);
-    }
-
-    /** Lets {@link #poll} send all entries appended so far. */
+    /** Lets {@link #poll} send all entries appended so far. Otherwise they wait until they fill a batch. */
     void releaseEntries() {
         releasedIndex = log.getLastIndex();
     }
@@ -80,7 +76,9 @@ final class ReplicationStream {
         if (nextIndex < log.getFirstIndex()) {
             probeAt(log.getFirstIndex());
         }
-
+        if (!isProbing && log.countBytesAfter(nextIndex - 1) >= MAX_BATCH_LENGTH) {
+            releaseEntries();
+        }
         if (canSendEntries() && nowNs >= nextSendNs) {
             sendEntries(isSnapshotDue, nowNs);
         } else if (isHeartbeatDue) {
