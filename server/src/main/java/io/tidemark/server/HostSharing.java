@@ -46,19 +46,14 @@ record HostSharing(Topology topology, NodeConfig node) {
         return getEntryIntervalNs() >= MIN_LONG_INTERVAL_NS;
     }
 
-    /** Polling occupies two cores for each gateway node. Other nodes need half a core each, and one is left free. */
-    boolean usesBusyWait(int accountCount, int coreCount) {
-        String mode = topology.tuning().getText(Setting.BUSY_WAIT);
-        double requiredCoreCount = 1
-                + topology.listNodesOnHost(node).stream()
-                        .mapToDouble(other -> getRole(other) == Role.GATEWAY ? 2 : 0.5)
-                        .sum();
-        boolean isAffordable = coreCount >= requiredCoreCount && !isDevelopmentCluster(accountCount);
-        return getRole(node) == Role.GATEWAY && (mode.equals("on") || (mode.equals("auto") && isAffordable));
+    boolean usesBusyWait() {
+        return getRole(node) == Role.GATEWAY
+                && topology.tuning().getText(Setting.BUSY_WAIT).equals("on");
     }
 
     InlineSyncs selectInlineSyncs() {
         if (!hostsWholeCluster()
+                || usesBusyWait()
                 || topology.tuning().getText(Setting.LOG_INLINE_SYNCS).equals("off")) {
             return InlineSyncs.NONE;
         }
@@ -71,8 +66,9 @@ record HostSharing(Topology topology, NodeConfig node) {
                 : topology.countNodesOnHost(node) <= MAX_ZERO_FILLING_NODE_COUNT;
     }
 
+    /** A small exchange on one host serves development or tests, where a quick start matters more. */
     long computePreallocatedBytes(int accountCount) {
-        if (isDevelopmentCluster(accountCount)) {
+        if (hostsWholeCluster() && accountCount < MIN_LARGE_ACCOUNT_COUNT) {
             return 0;
         }
         long hostBytes = Math.min(
@@ -94,11 +90,6 @@ record HostSharing(Topology topology, NodeConfig node) {
 
     private long getIntervalNs(Setting setting, long defaultUs) {
         return MICROSECONDS.toNanos(topology.tuning().overrides().getOrDefault(setting, defaultUs));
-    }
-
-    /** A small exchange on one host serves development or tests, where a quick start and free cores matter more. */
-    private boolean isDevelopmentCluster(int accountCount) {
-        return hostsWholeCluster() && accountCount < MIN_LARGE_ACCOUNT_COUNT;
     }
 
     private boolean hostsWholeCluster() {

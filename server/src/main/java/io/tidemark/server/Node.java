@@ -73,11 +73,9 @@ public final class Node implements AutoCloseable {
             if (tlsContext != null) {
                 TlsWarmUp.runHandshake(tlsContext);
             }
-            Exchange exchange = Exchange.readBinaryFile(topology.exchangeFile());
-            boolean busyWaits = settings.usesBusyWait(exchange.referenceData().getAccountCount());
-            loop = addResource(new EventLoop(busyWaits));
+            loop = addResource(new EventLoop(settings.usesBusyWait()));
             network = createNetwork(credentials, openingDigest);
-            service = openService(exchange, busyWaits);
+            service = openService();
             network.setListener(service.getReplica());
             authenticator = new Authenticator(credentials, service);
             startListeners();
@@ -140,8 +138,9 @@ public final class Node implements AutoCloseable {
                 identity, topology.nodes().stream().map(NodeConfig::address).toList(), tlsContext, loop);
     }
 
-    private RoleService openService(Exchange exchange, boolean busyWaits) {
-        FileDisk disk = addResource(new FileDisk(config.dataDirectory(), loop::wakeUp, busyWaits));
+    private RoleService openService() throws IOException {
+        Exchange exchange = Exchange.readBinaryFile(topology.exchangeFile());
+        FileDisk disk = addResource(new FileDisk(config.dataDirectory(), loop::wakeUp, settings.usesBusyWait()));
         var environment = new NodeEnvironment(loop, new SystemEpochMicroClock(), network, disk, new SplittableRandom());
         return RoleService.open(
                 settings.createServiceContext(exchange, environment), Worker.create("event-archive", loop));

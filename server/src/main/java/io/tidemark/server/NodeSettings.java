@@ -15,7 +15,6 @@ import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.channel.ChannelConfig;
-import io.tidemark.replication.log.InlineSyncs;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Setting;
@@ -86,9 +85,8 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
         return isOpen ? Access.PUBLIC : Access.READ_ONLY;
     }
 
-    boolean usesBusyWait(int accountCount) {
-        return new HostSharing(topology, node)
-                .usesBusyWait(accountCount, Runtime.getRuntime().availableProcessors());
+    boolean usesBusyWait() {
+        return new HostSharing(topology, node).usesBusyWait();
     }
 
     LogConfig createLogConfig(int accountCount) {
@@ -103,7 +101,7 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                 .setAllowsEarlyCommit(topology.layout().getRole(node.getGroup()) == Role.GATEWAY
                         && tuning.getText(Setting.FOLLOWER_ANSWERS).equals("auto"))
                 .setFillsSegments(host.fillsSegments())
-                .setInlineSyncs(usesBusyWait(accountCount) ? InlineSyncs.NONE : host.selectInlineSyncs())
+                .setInlineSyncs(host.selectInlineSyncs())
                 .setBatchesFollowerApplies(host.hasLongEntryInterval())
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
                 .setLostReplica(lostReplica)

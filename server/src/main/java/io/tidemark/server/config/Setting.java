@@ -18,7 +18,11 @@ public enum Setting {
     LOG_INLINE_SYNCS("auto", List.of("auto", "off")),
     FOLLOWER_ANSWERS("auto", List.of("auto", "off")),
     SPECULATION("auto", List.of("auto", "off")),
-    BUSY_WAIT("auto", List.of("auto", "on", "off")),
+    /**
+     * Lowers a gateway's median latency by a fifth, but not reliably its p99, and occupies two cores. Turn it on where each
+     * gateway node has dedicated cores (journal/speculation.md).
+     */
+    BUSY_WAIT("off", List.of("off", "on")),
 
     /** Saves packets but delays fills, cancels and credit. Set it if the automatic pacing is too weak (journal/packet-rate.md). */
     CHANNEL_FLUSH_INTERVAL_US(0, 0, 100_000),

@@ -114,14 +114,6 @@ final class BatchIntake {
 
     /** Accounts for newly applied requests, and returns when the rate limit next admits a batch. */
     long poll(long nowNs) {
-        releaseAppliedRequests();
-        while (!unsentResults.isEmpty() && unsentResults.peekLong() < firstUnappliedId && output.canSend()) {
-            sendResult(unsentResults.removeLong(), Reason.get((short) unsentResults.removeLong()));
-        }
-        return rateLimiter.getDeadlineNs(nowNs);
-    }
-
-    void releaseAppliedRequests() {
         if (firstUnappliedId < firstUnsubmittedId && !service.getReplica().isSpeculative()) {
             // An id below firstUnappliedId means that the group has evicted the client and drops its requests.
             long nextRequestId = nextRequestIdSource.getAsLong();
@@ -130,6 +122,10 @@ final class BatchIntake {
                             ? firstUnsubmittedId
                             : Math.min(nextRequestId, firstUnsubmittedId));
         }
+        while (!unsentResults.isEmpty() && unsentResults.peekLong() < firstUnappliedId && output.canSend()) {
+            sendResult(unsentResults.removeLong(), Reason.get((short) unsentResults.removeLong()));
+        }
+        return rateLimiter.getDeadlineNs(nowNs);
     }
 
     /** Sends the result of a committed request, if it is this client's. */

@@ -44,7 +44,7 @@ final class GatewayOutput implements GatewayListener, SpeculationListener {
 
     @Override
     public void onSpeculationStarted() {
-        service.releaseAppliedRequests();
+
         ring.withholdEvents(service.getGateway().getEventPosition());
     }
 

@@ -86,13 +86,6 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         intakes.remove(intake);
     }
 
-    /** Lets each intake account for its applied requests, which it cannot do while the state is speculative. */
-    final void releaseAppliedRequests() {
-        for (int i = 0; i < intakes.size(); i++) {
-            intakes.get(i).releaseAppliedRequests();
-        }
-    }
-
     /** Sends the result of a committed request to its client, if that has a session here. */
     final void routeRequestResult(int member, long clientId, long requestId, Reason reason) {
         recentResults.addResult(member, clientId, requestId, reason);
