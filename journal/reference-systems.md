@@ -51,8 +51,8 @@ of about 4 ms, so the peer has not been shown at its best here.
 **Open:** nearly every run has a stall of 20 to 35 ms. Suspects are the archive's 128 MB segment rollover and page faults in
 the client's new term buffers. One run each gave a p99 of 48 ms unchanged, 217 ms with
 `-Daeron.archive.segment.file.length=1g`, 79 ms with `-Daeron.pre.touch.mapped.memory=true` in the client, and 13 ms with
-both. The load average was 37 to 60 and the generator's own p99 lateness reached 10 ms, so they show nothing. Repeat them on
-a quiet machine.
+both. The load average was 37 to 60 and the generator's own p99 lateness reached 10 ms, so they show nothing. On
+a quiet machine both together [gained nothing](speculation.md#wrong-guesses).
 
 ## Aeron's class path
 

@@ -124,5 +124,4 @@ Commit cc74ff1 and the result of the second round, alternately on a machine that
 | 204 processes at 50,000, 100,000 and 200,000/s | 16.4, 25.6, 26.7 | 13.8, 16.2, 15.1 |
 | 16 cores at 300,000/s, three runs | 18.1, 8.5, 9.4 | 5.4, 4.5, 4.5 |
 
-The next step on 16 cores would be to apply an entry while it commits, and to hold its output back. That takes the 0.3 ms of
-applying off the path, but a deposed leader must then rebuild its state. It would not reach half of the peer's p99 by itself.
+[Speculation](speculation.md) continues the work on 16 cores.

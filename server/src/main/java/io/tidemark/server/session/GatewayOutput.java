@@ -44,7 +44,6 @@ final class GatewayOutput implements GatewayListener, SpeculationListener {
 
     @Override
     public void onSpeculationStarted() {
-
         ring.withholdEvents(service.getGateway().getEventPosition());
     }
 
