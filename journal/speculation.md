@@ -32,6 +32,16 @@ In other runs each of these lowered the median by 2 to 5%, and none was kept: a 
 standby is used, and writing only 40% of the bytes, which stood in for compression. Compiler threads at nice 19 did not shorten
 the first 70 ms of trading, which still take 5 to 25 ms an order.
 
+## Result
+
+Alternately on the first machine, over 30 s with two gateways. The later version also allocates less, and its load generator
+keeps its compiled code, also for the peer. The ranges of p99 overlap.
+
+| Version | p50, ms | p99 | p99.9 |
+|---|---|---|---|
+| Before (9dca31f, unaudited) | 1.75, 1.69, 1.60 | 3.90, 3.78, 3.15 | 7.1, 6.9, 5.8 |
+| After (8539acc) | 1.45, 1.43, 1.56 | 2.89, 2.79, 3.55 | 4.7, 4.6, 5.8 |
+
 ## Wrong guesses
 
 - *Polling removes the wake-ups, so it must shorten the tail.* With all nine gateway replicas polling on both threads, the p99
