@@ -49,8 +49,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The state machine of one matching engine: the authority on the fills and the marks of its contracts. */
 public final class Engine implements StateMachine, GroupView.EngineView {
-    private static final int SNAPSHOT_VERSION = 1;
-
     // Growth pauses trading, so the engines together start with room for this many orders of each account.
     private static final int INITIAL_ORDERS_PER_ACCOUNT = 4;
     private static final int MAX_INITIAL_ORDER_COUNT = 1 << 19;
@@ -173,7 +171,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
 
     @Override
     public void writeSnapshot(DataOutput output) throws IOException {
-        output.writeByte(SNAPSHOT_VERSION);
+        output.writeByte(Snapshots.STATE_VERSION);
         for (int epoch : firstUnfencedEpoch) {
             output.writeInt(epoch);
         }
@@ -187,8 +185,8 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     }
 
     @Override
-    public void readSnapshot(DataInput input) throws IOException {
-        Snapshots.checkVersion(input, "engine snapshot", SNAPSHOT_VERSION);
+    public void readSnapshot(DataInput snapshot) throws IOException {
+        DataInput input = Snapshots.openState(snapshot, "engine snapshot");
         for (int gateway = 0; gateway < firstUnfencedEpoch.length; gateway++) {
             firstUnfencedEpoch[gateway] = input.readInt();
         }

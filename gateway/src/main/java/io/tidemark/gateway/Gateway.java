@@ -59,8 +59,6 @@ import org.jspecify.annotations.Nullable;
  * its acceptance on, an order belongs to {@link OrderLifecycle}. Nothing is allocated unless a request has to wait.
  */
 public final class Gateway implements StateMachine {
-    private static final int SNAPSHOT_VERSION = 1;
-
     // A slice takes 150 bytes. A gateway at full size uses a third of the base count in 25 s of peak traffic.
     private static final int BASE_RESERVED_SLICE_COUNT = 1 << 15;
     private static final int RESERVED_SLICES_PER_ACCOUNT = 3;
@@ -249,7 +247,7 @@ public final class Gateway implements StateMachine {
 
     @Override
     public void writeSnapshot(DataOutput output) throws IOException {
-        output.writeByte(SNAPSHOT_VERSION);
+        output.writeByte(Snapshots.STATE_VERSION);
         settings.writeSnapshot(output);
         holder.writeSnapshot(output);
         deduplicator.writeSnapshot(output);
@@ -267,8 +265,8 @@ public final class Gateway implements StateMachine {
     }
 
     @Override
-    public void readSnapshot(DataInput input) throws IOException {
-        Snapshots.checkVersion(input, "gateway snapshot", SNAPSHOT_VERSION);
+    public void readSnapshot(DataInput snapshot) throws IOException {
+        DataInput input = Snapshots.openState(snapshot, "gateway snapshot");
         settings.readSnapshot(input);
         holder.readSnapshot(input);
         deduplicator.readSnapshot(input);

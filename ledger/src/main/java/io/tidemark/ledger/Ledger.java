@@ -51,8 +51,6 @@ import org.jspecify.annotations.Nullable;
  * queries to the components; docs/ledger.md describes their rules. Only the replica's event-loop thread may call.
  */
 public final class Ledger implements StateMachine, GroupView.LedgerView {
-    private static final int SNAPSHOT_VERSION = 1;
-
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
     private final MarkDecoder markDecoder = new MarkDecoder();
     private final LeaseRequestDecoder leaseRequestDecoder = new LeaseRequestDecoder();
@@ -189,7 +187,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public void writeSnapshot(DataOutput output) throws IOException {
         Set<Long> writtenVersions = new HashSet<>();
-        output.writeByte(SNAPSHOT_VERSION);
+        output.writeByte(Snapshots.STATE_VERSION);
         shard.writeSnapshot(output);
         marks.writeSnapshot(output);
         members.writeSnapshot(output, writtenVersions);
@@ -205,8 +203,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
-    public void readSnapshot(DataInput input) throws IOException {
-        Snapshots.checkVersion(input, "ledger snapshot", SNAPSHOT_VERSION);
+    public void readSnapshot(DataInput snapshot) throws IOException {
+        DataInput input = Snapshots.openState(snapshot, "ledger snapshot");
         Map<Long, Valuation> readVersions = new HashMap<>();
         shard.readSnapshot(input);
         marks.readSnapshot(input);

@@ -8,6 +8,9 @@ import java.util.Collection;
 
 /** Writes and reads the format version and the collections of stored state. */
 public final class Snapshots {
+    /** The version that a gateway, an engine or a shard writes. Release 0.1.0 wrote version 1. */
+    public static final int STATE_VERSION = 2;
+
     @FunctionalInterface
     public interface ElementWriter<T> {
         void writeElement(T element) throws IOException;
@@ -26,6 +29,20 @@ public final class Snapshots {
         if (version != expectedVersion) {
             throw new IOException(format + " has format version " + version + ", expected " + expectedVersion);
         }
+    }
+
+    /** Reads the version byte of a state machine's snapshot, and returns an input that {@link #getVersion} knows. */
+    public static DataInput openState(DataInput snapshot, String format) throws IOException {
+        int version = snapshot.readUnsignedByte();
+        if (version < 1 || version > STATE_VERSION) {
+            throw new IOException(format + " has format version " + version + ", expected 1 to " + STATE_VERSION);
+        }
+        return version == STATE_VERSION ? snapshot : new OlderSnapshotInput(snapshot, version);
+    }
+
+    /** Returns the version of the snapshot that {@code input} reads. A field that was added later is absent from it. */
+    public static int getVersion(DataInput input) {
+        return input instanceof OlderSnapshotInput older ? older.getVersion() : STATE_VERSION;
     }
 
     public static <T> void writeEach(DataOutput output, Collection<T> elements, ElementWriter<T> writer)
