@@ -18,6 +18,9 @@ import java.util.List;
  * orders of its account wait with it. The id of its claim is the account.
  */
 final class Matcher {
+    /** The outcome of an order that waits for a top-up. */
+    private static final Reason WAITING = Reason.NULL_VAL;
+
     private final int engine;
     private final int engineCount;
     private final OrderTable orders;
@@ -143,35 +146,44 @@ final class Matcher {
 
     /** Trades, then rests or ends the order. Returns false if it must wait for a top-up instead. */
     private boolean tryCompleteOrder(Order taker) {
-        ClaimResult topUp = matchOrder(taker);
-        if (topUp == ClaimResult.PENDING) {
+        Reason outcome = matchOrder(taker);
+        if (outcome == WAITING) {
             return false;
         }
         releasePinnedCredit(taker);
         if (taker.getOpenQuantity() == 0) {
             orders.removeOrder(taker);
-        } else if (topUp != ClaimResult.GRANTED) {
-            endOrder(taker, getReason(topUp));
+        } else if (outcome != Reason.NONE) {
+            endOrder(taker, outcome);
         } else if (taker.isImmediateOrCancel()) {
             endOrder(taker, Reason.IOC_UNFILLED);
+        } else if (orders.isBeyondCapacity(taker.getGateway())) {
+            endOrder(taker, Reason.OVERLOADED);
         } else {
             books.addOrder(taker);
         }
         return true;
     }
 
-    /** Trades while {@code taker} crosses the book, and returns the outcome of the top-up that stopped it, if any. */
-    private ClaimResult matchOrder(Order taker) {
+    /** Trades while {@code taker} crosses the book, and returns what stopped it, or {@code NONE}. */
+    private Reason matchOrder(Order taker) {
         for (Order maker = books.findMaker(taker);
                 maker != null && taker.getOpenQuantity() > 0;
                 maker = books.findMaker(taker)) {
+            if (!reporter.canReportFill(referenceData, taker)) {
+                return Reason.OVERLOADED;
+            }
+            if (!reporter.canReportFill(referenceData, maker)) {
+                cancelOrder(maker, Reason.OVERLOADED);
+                continue;
+            }
             int quantity = Math.min(taker.getOpenQuantity(), maker.getOpenQuantity());
             long lotMargin = referenceData.computeLotMargin(maker.getContract(), maker.getPrice());
             long takerTopUp = computeTopUp(taker, quantity, lotMargin);
             if (takerTopUp > pinnedCredit) {
                 ClaimResult result = pinTopUp(taker, takerTopUp);
                 if (result != ClaimResult.GRANTED) {
-                    return result;
+                    return result == ClaimResult.PENDING ? WAITING : getReason(result);
                 }
             }
             // A resting order trades at its own price, so it is short only after a rise of the margin rate. It cannot
@@ -185,7 +197,7 @@ final class Matcher {
                 executeTrade(taker, maker, quantity, lotMargin);
             }
         }
-        return ClaimResult.GRANTED;
+        return Reason.NONE;
     }
 
     private ClaimResult pinTopUp(Order order, long amount) {

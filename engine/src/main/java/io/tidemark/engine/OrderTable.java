@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +19,11 @@ final class OrderTable {
     private static final int MIN_BUCKET_COUNT = 1 << 10;
     private static final int BUCKET_GROWTH_FACTOR = 4;
 
+    /** About 750 MB. Without it, the orders that all gateways may hold would exceed an engine's memory. */
+    private static final int MAX_ORDER_COUNT = 1 << 23;
+
+    private static final int MAX_ORDERS_PER_FREE_SLOT = 7;
+
     private final OrderPool pool;
     private final Order result;
     private final Order candidate;
@@ -28,6 +32,7 @@ final class OrderTable {
     private final int[][] bucketsByGateway;
 
     private final int[] orderCountsByGateway;
+    private int orderCount;
 
     OrderTable(OrderPool pool, int gatewayCount, int initialCapacity) {
         this.pool = pool;
@@ -44,6 +49,7 @@ final class OrderTable {
         if (++orderCountsByGateway[gateway] > bucketsByGateway[gateway].length / 2) {
             growBuckets(gateway);
         }
+        orderCount++;
         result.moveTo(pool.takeSlot());
         result.setGateway(gateway);
         result.setKey(key);
@@ -81,6 +87,7 @@ final class OrderTable {
             candidate.setNextInBucket(order.getNextInBucket());
         }
         orderCountsByGateway[order.getGateway()]--;
+        orderCount--;
         pool.releaseSlot(order.getSlot());
     }
 
@@ -102,7 +109,12 @@ final class OrderTable {
     }
 
     int getOrderCount() {
-        return IntStream.of(orderCountsByGateway).sum();
+        return orderCount;
+    }
+
+    /** A gateway's limit shrinks with the free slots, so that no gateway can leave the others without any. */
+    boolean isBeyondCapacity(int gateway) {
+        return orderCountsByGateway[gateway] > MAX_ORDERS_PER_FREE_SLOT * (MAX_ORDER_COUNT - orderCount);
     }
 
     /** {@code visitor} may link the order to another bucket. */

@@ -25,6 +25,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /** Tells gateways and ledger shards what happened to orders. */
 final class Reporter {
     private final GroupLayout layout;
+    private final MessageSink sink;
     private final MessageWriter writer;
     private final long[] fillCountsByShard;
     private final FixedMessage<OrderFilledEncoder> filled;
@@ -36,12 +37,21 @@ final class Reporter {
 
     Reporter(GroupLayout layout, MessageSink sink) {
         this.layout = layout;
+        this.sink = sink;
         writer = new MessageWriter(sink);
         filled = new FixedMessage<>(new OrderFilledEncoder(), sink);
         removed = new FixedMessage<>(new OrderRemovedEncoder(), sink);
         amended = new FixedMessage<>(new OrderAmendedEncoder(), sink);
         fillReport = new FixedMessage<>(new FillReportEncoder(), sink);
         fillCountsByShard = new long[layout.shardCount()];
+    }
+
+    /** Returns whether every channel that carries the fills of {@code order} has room for one more. */
+    boolean canReportFill(ReferenceData referenceData, Order order) {
+        int accountGroup = referenceData.getAccountGroup(order.getAccount());
+        return !sink.isFull(order.getGateway())
+                && !isShardFull(referenceData.getAccountMember(order.getAccount()))
+                && (accountGroup == ReferenceData.NO_GROUP || !isShardFull(accountGroup));
     }
 
     /** Reports one side of a trade. {@code lotMargin} is the margin of one lot at {@code price}. */
@@ -109,6 +119,10 @@ final class Reporter {
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readLongs(input, fillCountsByShard);
+    }
+
+    private boolean isShardFull(int owner) {
+        return sink.isFull(layout.getShardGroup(layout.getOwnerShard(owner)));
     }
 
     private void sendFillReport(int shard) {

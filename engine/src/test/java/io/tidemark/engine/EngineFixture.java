@@ -27,6 +27,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -54,6 +55,7 @@ final class EngineFixture implements Outbox {
     final List<String> gatewayOutput = new ArrayList<>();
     final List<String> shardOutput = new ArrayList<>();
     final List<Long> gatewayMarks = new ArrayList<>();
+    final BitSet fullChannels = new BitSet();
     Engine engine = createEngine();
     boolean isGatewayResponsive = true;
     int epoch;
@@ -112,6 +114,11 @@ final class EngineFixture implements Outbox {
         engine.writeSnapshot(new DataOutputStream(bytes));
         engine = createEngine();
         engine.readSnapshot(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    }
+
+    @Override
+    public boolean isFull(int group) {
+        return fullChannels.get(group);
     }
 
     @Override

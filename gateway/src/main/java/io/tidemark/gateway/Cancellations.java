@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.KeyedHash;
 import io.tidemark.protocol.wire.Reason;
 import java.util.Comparator;
 import java.util.List;
@@ -70,9 +71,10 @@ final class Cancellations {
     /** Cancels the orders that each client entered, if their keys are below that client's bound. */
     void cancelDisconnectedClients(Map<Long, Long> keyBoundsByClient) {
         Long2LongHashMap keyBounds = new Long2LongHashMap(/* missingValue= */ 0);
-        keyBounds.putAll(keyBoundsByClient);
+        keyBoundsByClient.forEach(
+                (clientId, keyBound) -> keyBounds.put(KeyedHash.mixValue(clientId), keyBound.longValue()));
         for (Order order : orders.listOrders()) {
-            if (order.key < keyBounds.get(order.clientId)) {
+            if (order.key < keyBounds.get(KeyedHash.mixValue(order.clientId))) {
                 lifecycle.requestRemoval(order, Reason.DISCONNECTED);
             }
         }

@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.KeyedHash;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -35,8 +36,6 @@ final class OrderTable {
 
     /** This many low bits of an order id are not mixed, so an account's consecutive ids share a cache line. */
     private static final int UNMIXED_BITS = 4;
-
-    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     // Growth pauses trading, so the table starts large. Unused buckets cost cache misses, whereas unused orders do not.
     private static final int EXPECTED_ORDERS_PER_ACCOUNT = 3;
@@ -138,8 +137,8 @@ final class OrderTable {
     }
 
     int toBucket(int account, long orderId) {
-        long mixed = ((orderId >>> UNMIXED_BITS) + account * GOLDEN_RATIO) * GOLDEN_RATIO;
-        int hash = (int) (mixed >>> (Long.SIZE - SLOT_BITS)) ^ ((int) orderId & ((1 << UNMIXED_BITS) - 1));
+        int hash = (int) KeyedHash.mixPair(account, orderId >>> UNMIXED_BITS)
+                ^ ((int) orderId & ((1 << UNMIXED_BITS) - 1));
         return hash & (buckets.length - 1);
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.KeyedHash;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -25,7 +26,6 @@ final class PositionTable {
     private static final long NO_KEY = 0;
     private static final int MIN_CAPACITY = 16;
     private static final int SPARE_ROWS_PER_ACCOUNT = 4;
-    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     private final AccountTable accounts;
 
@@ -174,7 +174,7 @@ final class PositionTable {
 
     /** Scales the high bits of the hash to the array, so that a rebuild writes the rows almost in sequence. */
     private int toFirstRow(long key) {
-        long hash = (key * GOLDEN_RATIO) >>> Integer.SIZE;
+        long hash = KeyedHash.mixValue(key) >>> Integer.SIZE;
         return (int) ((hash * rows.length) >>> Integer.SIZE) & -ROW_LENGTH;
     }
 

@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /** The undecided requests of one account, in order of arrival. A cancel finds those of its order in constant time. */
 final class RequestQueue {
     private final Set<Request> requests = new LinkedHashSet<>();
-    private final Long2ObjectHashMap<Deque<Request>> requestsByOrderId = new Long2ObjectHashMap<>();
+
+    /** A {@code HashMap} keeps colliding keys in a tree, so chosen order ids cannot slow it. */
+    private final Map<Long, Deque<Request>> requestsByOrderId = new HashMap<>();
 
     /** The log time at which the ledger last answered the first request. */
     long progressTimeNs;

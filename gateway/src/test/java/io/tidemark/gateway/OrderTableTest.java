@@ -6,7 +6,11 @@ import io.tidemark.margin.ExchangeSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderTableTest {
     private record Entry(int account, long orderId, long key) {}
@@ -48,6 +52,19 @@ class OrderTableTest {
         assertThat(orders.getOrderCount()).isEqualTo(917_504);
         assertThat(orders.hasCapacity(accounts.getAccount(GatewayFixture.OTHER_ACCOUNT).member))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 16, 1L << 20, 1L << 32, 1L << 46, 47_539_441_168L})
+    void orderIdsWithAnyStrideSpreadOverTheBuckets(long stride) {
+        OrderTable orders = new OrderTable(createAccounts());
+
+        var chainLengths = LongStream.range(0, 60_000)
+                .mapToObj(index -> orders.toBucket(GatewayFixture.ACCOUNT, 1 + index * stride))
+                .collect(Collectors.groupingBy(bucket -> bucket, Collectors.counting()));
+
+        // The mean is below 4, and a random function exceeds 32 in fewer than 1 of 10^15 runs.
+        assertThat(chainLengths.values()).allMatch(length -> length <= 32);
     }
 
     private static AccountTable createAccounts() {

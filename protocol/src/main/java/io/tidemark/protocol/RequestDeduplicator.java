@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.protocol.base.KeyedHash;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import java.io.DataInput;
@@ -45,7 +46,10 @@ public final class RequestDeduplicator {
     }
 
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
+
+    /** By {@link KeyedHash#mixValue} of the client id. */
     private final Long2ObjectHashMap<Client> clients = new Long2ObjectHashMap<>();
+
     private long useCount;
 
     /** Applies a well-formed batch, unless it leaves a gap in the request ids or has another member's client id. */
@@ -55,7 +59,7 @@ public final class RequestDeduplicator {
         if (requestId > getNextRequestId(clientId) || !claimClientId(clientId, batch.member())) {
             return;
         }
-        Client client = clients.get(clientId);
+        Client client = clients.get(KeyedHash.mixValue(clientId));
         int position = offset + Messages.getFixedLength(buffer, offset);
         for (; position < offset + length; position += Messages.getFixedLength(buffer, position), requestId++) {
             if (requestId == client.nextRequestId) {
@@ -67,19 +71,19 @@ public final class RequestDeduplicator {
 
     /** Returns the id of the client's first request that is not applied yet. */
     public long getNextRequestId(long clientId) {
-        Client client = clients.get(clientId);
+        Client client = clients.get(KeyedHash.mixValue(clientId));
         return client == null ? clientId : client.nextRequestId;
     }
 
     /** Returns the member that owns {@code clientId}, or -1 if it is unused or an operator's. */
     public int getOwner(long clientId) {
-        Client client = clients.get(clientId);
+        Client client = clients.get(KeyedHash.mixValue(clientId));
         return client == null ? -1 : client.member;
     }
 
     /** Returns whether {@code clientId} is unused or belongs to {@code member}. */
     public boolean canUseClientId(long clientId, int member) {
-        Client client = clients.get(clientId);
+        Client client = clients.get(KeyedHash.mixValue(clientId));
         return client == null || client.member == member;
     }
 
@@ -107,18 +111,18 @@ public final class RequestDeduplicator {
         useCount = input.readLong();
         Snapshots.readEach(input, () -> {
             Client client = new Client(input.readLong(), input.readInt(), input.readLong(), input.readLong());
-            clients.put(client.clientId, client);
+            clients.put(KeyedHash.mixValue(client.clientId), client);
         });
     }
 
     private Client getOrAddClient(long clientId, int member) {
-        Client client = clients.get(clientId);
+        Client client = clients.get(KeyedHash.mixValue(clientId));
         if (client == null) {
             if (clients.size() == MAX_CLIENT_COUNT) {
                 evictClientsOfLargestMember();
             }
             client = new Client(clientId, member, clientId, 0);
-            clients.put(clientId, client);
+            clients.put(KeyedHash.mixValue(clientId), client);
         }
         return client;
     }
@@ -127,7 +131,7 @@ public final class RequestDeduplicator {
         Map<Integer, List<Client>> clientsByMember = listClientsByActivity().stream()
                 .collect(Collectors.groupingBy(client -> client.member, LinkedHashMap::new, Collectors.toList()));
         List<Client> largest = Collections.max(clientsByMember.values(), Comparator.comparingInt(List::size));
-        largest.subList(0, (largest.size() + 1) / 2).forEach(idle -> clients.remove(idle.clientId));
+        largest.subList(0, (largest.size() + 1) / 2).forEach(idle -> clients.remove(KeyedHash.mixValue(idle.clientId)));
     }
 
     private List<Client> listClientsByActivity() {

@@ -15,4 +15,9 @@ public record ObservedOutbox(Outbox outbox, MessageSink observer) implements Out
     public boolean isResponsive(int group) {
         return outbox.isResponsive(group);
     }
+
+    @Override
+    public boolean isFull(int group) {
+        return outbox.isFull(group);
+    }
 }

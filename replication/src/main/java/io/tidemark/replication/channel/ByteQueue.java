@@ -2,7 +2,6 @@ package io.tidemark.replication.channel;
 
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.base.Invariant;
-import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import org.agrona.MutableDirectBuffer;
@@ -19,6 +18,14 @@ public final class ByteQueue {
     private long firstBytePosition;
     private long startPosition;
     private long endPosition;
+
+    public ByteQueue() {}
+
+    ByteQueue(long position) {
+        firstBytePosition = position;
+        startPosition = position;
+        endPosition = position;
+    }
 
     public long getStartPosition() {
         return startPosition;
@@ -70,19 +77,13 @@ public final class ByteQueue {
         }
     }
 
-    public void writeSnapshot(DataOutput output) throws IOException {
-        output.writeLong(startPosition);
-        output.writeInt(getLength());
+    void writeBytes(DataOutput output) throws IOException {
         output.write(bytes, getOffset(startPosition), getLength());
     }
 
-    public void readSnapshot(DataInput input) throws IOException {
-        startPosition = input.readLong();
-        endPosition = startPosition;
-        firstBytePosition = startPosition;
-        int length = input.readInt();
-        int offset = append(length);
-        input.readFully(bytes, offset, length);
+    /** Frees the unused capacity. */
+    void trimToLength() {
+        moveTo(new byte[getLength()]);
     }
 
     /** Leaves at least half of the array free, so that each byte is moved a constant number of times on average. */

@@ -7,7 +7,7 @@ final class ChannelSender {
 
     private final int destinationGroup;
     private final LeaderContext context;
-    private final ByteQueue backlog;
+    private final Backlog backlog;
     private final AckMonitor monitor;
     private long nextPosition;
     private long ackPosition;
@@ -83,12 +83,9 @@ final class ChannelSender {
 
     /** Copies the next frames into {@code packet} and returns their length. */
     int putPayload(ChannelPacket packet) {
-        int offset = backlog.getOffset(nextPosition);
-        int length = (int) (backlog.getEndPosition() - nextPosition);
-        if (length > ChannelPacket.MAX_PAYLOAD_LENGTH) {
-            length = MessageFrames.getCompleteLength(backlog.getBuffer(), offset, ChannelPacket.MAX_PAYLOAD_LENGTH);
-        }
-        packet.putPayload(backlog.getBuffer(), offset, length);
+        ByteQueue segment = backlog.getSegment(nextPosition);
+        int length = MessageFrames.getPayloadLength(segment, nextPosition);
+        packet.putPayload(segment.getBuffer(), segment.getOffset(nextPosition), length);
         return length;
     }
 

@@ -13,15 +13,18 @@ public final class ChannelState implements Outbox {
     /** State machines observe this limit, so it is part of the log's meaning and cannot be configured per node. */
     static final int MAX_RESPONSIVE_BACKLOG_BYTES = 8 << 20;
 
+    /** Also part of the log's meaning. It holds the reports of a million fills. */
+    static final int FULL_BACKLOG_BYTES = 64 << 20;
+
     private static final int PREFETCH_LENGTH = 256;
 
-    private final ByteQueue[] backlogs;
+    private final Backlog[] backlogs;
     private final boolean[] stalled;
     private final long[] receivedPositions;
 
     public ChannelState(int groupCount) {
-        backlogs = new ByteQueue[groupCount];
-        Arrays.setAll(backlogs, group -> new ByteQueue());
+        backlogs = new Backlog[groupCount];
+        Arrays.setAll(backlogs, group -> new Backlog());
         stalled = new boolean[groupCount];
         receivedPositions = new long[groupCount];
     }
@@ -29,7 +32,7 @@ public final class ChannelState implements Outbox {
     @Override
     public void send(int group, DirectBuffer buffer, int offset, int length) {
         Invariant.check(length <= MAX_MESSAGE_LENGTH, "message length is within its limit", length);
-        MessageFrames.appendFrame(backlogs[group], buffer, offset, length);
+        backlogs[group].appendFrame(buffer, offset, length);
     }
 
     @Override
@@ -37,13 +40,18 @@ public final class ChannelState implements Outbox {
         return !stalled[group] && backlogs[group].getLength() <= MAX_RESPONSIVE_BACKLOG_BYTES;
     }
 
+    @Override
+    public boolean isFull(int group) {
+        return backlogs[group].getLength() >= FULL_BACKLOG_BYTES;
+    }
+
     /** Loads where the next few messages to each group will be stored into the processor's cache. */
     public void prefetchBacklogs() {
         // The first loop loads the queues themselves, so that no branch of the second waits for a cache miss.
-        for (ByteQueue backlog : backlogs) {
+        for (Backlog backlog : backlogs) {
             backlog.prefetchTail(0);
         }
-        for (ByteQueue backlog : backlogs) {
+        for (Backlog backlog : backlogs) {
             backlog.prefetchTail(PREFETCH_LENGTH);
         }
     }
@@ -55,7 +63,7 @@ public final class ChannelState implements Outbox {
 
     /** Returns the length of the unacknowledged messages to all groups. */
     public long getBacklogBytes() {
-        return Arrays.stream(backlogs).mapToLong(ByteQueue::getLength).sum();
+        return Arrays.stream(backlogs).mapToLong(Backlog::getLength).sum();
     }
 
     /** Returns the length of the stream applied from {@code group}. */
@@ -95,7 +103,7 @@ public final class ChannelState implements Outbox {
         }
     }
 
-    ByteQueue getBacklog(int group) {
+    Backlog getBacklog(int group) {
         return backlogs[group];
     }
 

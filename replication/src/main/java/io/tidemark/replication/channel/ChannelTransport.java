@@ -174,13 +174,17 @@ public final class ChannelTransport implements Network.Listener {
 
     /** Hands the group's messages to itself to the log. The acknowledgement follows them, so it cannot commit first. */
     private void pollLoopback(LeaderContext leader) {
-        ByteQueue backlog = leader.state().getBacklog(localGroup);
+        Backlog backlog = leader.state().getBacklog(localGroup);
         while (loopbackPosition < backlog.getEndPosition()) {
-            int offset = backlog.getOffset(loopbackPosition);
-            int maxLength =
-                    (int) Math.min(backlog.getEndPosition() - loopbackPosition, ChannelPacket.MAX_PAYLOAD_LENGTH);
-            int length = MessageFrames.getCompleteLength(backlog.getBuffer(), offset, maxLength);
-            leader.input().addMessages(localGroup, loopbackPosition, backlog.getBuffer(), offset, length);
+            ByteQueue segment = backlog.getSegment(loopbackPosition);
+            int length = MessageFrames.getPayloadLength(segment, loopbackPosition);
+            leader.input()
+                    .addMessages(
+                            localGroup,
+                            loopbackPosition,
+                            segment.getBuffer(),
+                            segment.getOffset(loopbackPosition),
+                            length);
             loopbackPosition += length;
             leader.input().addAcknowledgement(localGroup, loopbackPosition, false);
         }

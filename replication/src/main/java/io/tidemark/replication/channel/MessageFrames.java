@@ -14,10 +14,12 @@ public final class MessageFrames {
         return Short.toUnsignedInt(buffer.getShort(frameOffset, LITTLE_ENDIAN));
     }
 
-    static void appendFrame(ByteQueue queue, DirectBuffer buffer, int offset, int length) {
-        int frameOffset = queue.append(HEADER_LENGTH + length);
-        queue.getBuffer().putShort(frameOffset, (short) length, LITTLE_ENDIAN);
-        queue.getBuffer().putBytes(frameOffset + HEADER_LENGTH, buffer, offset, length);
+    /** Returns the total length of the frames from {@code position} in {@code segment} that fit in one packet. */
+    static int getPayloadLength(ByteQueue segment, long position) {
+        int length = (int) (segment.getEndPosition() - position);
+        return length <= ChannelPacket.MAX_PAYLOAD_LENGTH
+                ? length
+                : getCompleteLength(segment.getBuffer(), segment.getOffset(position), ChannelPacket.MAX_PAYLOAD_LENGTH);
     }
 
     /** Returns the total length of the complete frames among the {@code length} bytes at {@code offset}. */

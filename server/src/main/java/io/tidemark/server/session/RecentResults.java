@@ -19,7 +19,15 @@ final class RecentResults {
     static final int MAX_RESULT_COUNT = 32_768;
 
     /** Clients choose their first request id, so the request ids of two clients may overlap. */
-    private record RequestKey(long clientId, long requestId) {}
+    private record RequestKey(long clientId, long requestId) implements Comparable<RequestKey> {
+        /** Lets a hash map keep colliding keys in a tree. */
+        @Override
+        public int compareTo(RequestKey other) {
+            return clientId == other.clientId
+                    ? Long.compare(requestId, other.requestId)
+                    : Long.compare(clientId, other.clientId);
+        }
+    }
 
     private final Map<Integer, Map<RequestKey, Reason>> resultsByMember = new HashMap<>();
     private int resultCount;
