@@ -217,6 +217,17 @@
     <data name="actor" id="3" type="Text"/>
   </sbe:message>
 
+  <!-- Shard to engines and shards while a gateway is silent, and to every group after the shard's own outage. -->
+  <sbe:message name="PeerProbe" id="180" sinceVersion="2">
+    <field name="outageNs" id="1" type="int64" description="The outage that the shard has just ended, or 0"/>
+  </sbe:message>
+
+  <!-- The response to a PeerProbe. -->
+  <sbe:message name="PeerReport" id="181" sinceVersion="2">
+    <field name="connectedGatewayCount" id="1" type="int32" description="The gateways that renew their leases at the sender"/>
+    <field name="ranDuringOutage" id="2" type="Flag"/>
+  </sbe:message>
+
   <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
   <sbe:message name="PeerHello" id="200">
     <field name="protocolVersion" id="1" type="int32"/>

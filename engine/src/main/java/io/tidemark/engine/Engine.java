@@ -5,6 +5,7 @@ import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.Uptime;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceData;
@@ -28,6 +29,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FenceDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
@@ -65,6 +67,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     private final DayCloser dayCloser;
     private final MarkRequests requests;
     private final int[] firstUnfencedEpoch;
+    private final Uptime uptime = new Uptime();
 
     private final PlaceOrderDecoder placeDecoder = new PlaceOrderDecoder();
     private final RemoveOrderDecoder removeDecoder = new RemoveOrderDecoder();
@@ -125,12 +128,15 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     @Override
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         nowNs = logTimeNs;
+        uptime.beginEntry(logTimeNs, wallTimeUs);
         holder.beginEntry(logTimeNs);
         marks.beginEntry(wallTimeUs);
     }
 
     @Override
-    public void onLeaderChange() {}
+    public void onLeaderChange() {
+        uptime.onLeaderChange();
+    }
 
     @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
@@ -149,6 +155,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
                 onAmend(sourceGroup, Messages.wrapDecoder(amendDecoder, buffer, offset));
             case FenceDecoder.TEMPLATE_ID -> onFence(Messages.wrapDecoder(fenceDecoder, buffer, offset));
             case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
+            case PeerProbeDecoder.TEMPLATE_ID -> uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);
             default -> onChangeMessage(sourceGroup, buffer, offset);
         }
     }
@@ -175,6 +182,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         for (int epoch : firstUnfencedEpoch) {
             output.writeInt(epoch);
         }
+        uptime.writeSnapshot(output);
         settings.writeSnapshot(output);
         dayCloser.writeSnapshot(output);
         requests.writeSnapshot(output);
@@ -190,6 +198,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         for (int gateway = 0; gateway < firstUnfencedEpoch.length; gateway++) {
             firstUnfencedEpoch[gateway] = input.readInt();
         }
+        uptime.readSnapshot(input);
         settings.readSnapshot(input);
         matcher.setReferenceData(settings.getReferenceData());
         dayCloser.readSnapshot(input);

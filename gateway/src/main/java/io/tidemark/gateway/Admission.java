@@ -100,6 +100,10 @@ final class Admission {
         if (!orders.hasCapacity(account.member)) {
             return Reason.OVERLOADED;
         }
+        Reason epochOutcome = credit.checkEpoch(request, account);
+        if (epochOutcome != Reason.NONE) {
+            return epochOutcome;
+        }
         if (request.isOpening) {
             return evaluateOpeningOrder(request, account);
         }

@@ -85,6 +85,17 @@ final class CreditCheck {
         return outcome;
     }
 
+    /** Returns {@code NONE} if the epoch may take orders, else {@link Request#PARKED} or the reason to reject. */
+    Reason checkEpoch(Request request, AccountState account) {
+        if (leases.isEpochConfirmed()) {
+            return Reason.NONE;
+        }
+        releasePins(request.pins, account, MEMBER_LIMIT);
+        return leases.isConfirmationExpected(request.arrivalNs + LEASE_WAIT_TIMEOUT_NS)
+                ? Request.PARKED
+                : Reason.CREDIT_UNAVAILABLE;
+    }
+
     /** Announces the credit that a queued order will claim, so that its slices are refilled while it waits. */
     void announceClaims(Request request, AccountState account, Contract contract) {
         visitAnnouncedClaims(request, account, contract, holder::announceClaim);

@@ -37,6 +37,7 @@ import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
+import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
@@ -180,7 +181,7 @@ public final class Gateway implements StateMachine {
         this.nowNs = logTimeNs;
         this.wallTimeUs = wallTimeUs;
         holder.beginEntry(logTimeNs);
-        leases.beginEntry(logTimeNs);
+        leases.beginEntry(logTimeNs, wallTimeUs);
         parkedRequests.beginEntry(logTimeNs);
         massCancels.beginEntry(logTimeNs);
         fixAcceptor.beginEntry(logTimeNs, wallTimeUs);
@@ -188,7 +189,7 @@ public final class Gateway implements StateMachine {
 
     @Override
     public void onLeaderChange() {
-        leases.dropAll();
+        leases.onLeaderChange();
         cancelOnDisconnect.onLeaderChange(nowNs);
         fixAcceptor.onLeaderChange();
     }
@@ -271,7 +272,7 @@ public final class Gateway implements StateMachine {
         holder.readSnapshot(input);
         deduplicator.readSnapshot(input);
         counters.readSnapshot(input);
-        leases.readSnapshot(input);
+        leases.readSnapshot(input, holder.getEpoch());
         credit.readSnapshot(input);
         contracts.readSnapshot(input);
         accounts.readSnapshot(input);
@@ -307,6 +308,7 @@ public final class Gateway implements StateMachine {
                 holder.recordLedgerRoundTrip(grant.requestTimeNs());
                 parkedRequests.retryLeaseWaits();
             }
+            case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case EpochFencedDecoder.TEMPLATE_ID -> onEpochFenced(wrapDecoder(new EpochFencedDecoder(), buffer, offset));
             case MarginCallStatusDecoder.TEMPLATE_ID -> {
                 MarginCallStatusDecoder status = wrapDecoder(new MarginCallStatusDecoder(), buffer, offset);
@@ -327,7 +329,7 @@ public final class Gateway implements StateMachine {
     /** The engines cancel the orders of the fenced epoch, and the holder drops what those release. */
     private void onEpochFenced(EpochFencedDecoder fence) {
         if (fence.epoch() >= holder.getEpoch()) {
-            leases.dropAll();
+            leases.startEpoch();
             holder.advanceEpoch(fence.epoch() + 1);
         }
     }
@@ -345,12 +347,19 @@ public final class Gateway implements StateMachine {
                 accounts.applySettings();
                 cancellations.cancelBlockedAccounts();
             }
-            case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
+            case MemberTokenDecoder.TEMPLATE_ID -> onTokenReplaced(settings.applyMemberToken(buffer, offset));
             case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
             case ChangeEndDecoder.TEMPLATE_ID ->
                 ExchangeSettings.acknowledgeChange(sourceGroup, buffer, offset, writer);
             default -> throw Invariant.createViolation("a gateway cannot handle message template " + templateId);
         }
+    }
+
+    /** No request that was sent with the old token may pass later, since the change may be reported as complete. */
+    private void onTokenReplaced(int member) {
+        leases.restartConfirmation();
+        parkedRequests.rejectMatchingRequests(
+                (account, request) -> account.member.index == member, Reason.CREDIT_UNAVAILABLE);
     }
 
     /** Each engine expires the orders that precede {@code DayClosed} in its channel. */

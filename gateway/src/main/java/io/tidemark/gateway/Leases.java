@@ -1,8 +1,11 @@
 package io.tidemark.gateway;
 
 import io.tidemark.escrow.LeaseTerms;
+import io.tidemark.escrow.Uptime;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LeaseRequestEncoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
@@ -11,10 +14,14 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
 
 /**
  * The gateway's lease from each ledger shard, without which it takes no credit that the shard has lent. Money does not
  * depend on a lease. It bounds how stale the slices can be, and it runs out before the shard may fence the epoch.
+ *
+ * <p>Operators' changes complete without a fenced gateway, so a new epoch takes no order until shard 0's first grant has
+ * <em>confirmed</em> it. Those changes precede the grant in the channel, and shard 0 awaits the gateway for later ones.
  */
 final class Leases {
     private static final long RENEWAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
@@ -23,6 +30,7 @@ final class Leases {
     private final Outbox outbox;
     private final MessageWriter writer;
     private final LeaseRequestEncoder encoder = new LeaseRequestEncoder();
+    private final Uptime uptime = new Uptime();
 
     // Log times, by shard.
     private final long[] expiryNs;
@@ -31,6 +39,7 @@ final class Leases {
     /** Answers to requests up to this log time are ignored. */
     private long dropTimeNs = -1;
 
+    private boolean isEpochConfirmed = true;
     private long nowNs;
 
     Leases(GroupLayout layout, Outbox outbox, MessageWriter writer) {
@@ -41,8 +50,18 @@ final class Leases {
         renewalNs = new long[layout.shardCount()];
     }
 
-    void beginEntry(long nowNs) {
+    void beginEntry(long nowNs, long wallTimeUs) {
         this.nowNs = nowNs;
+        uptime.beginEntry(nowNs, wallTimeUs);
+    }
+
+    boolean isEpochConfirmed() {
+        return isEpochConfirmed;
+    }
+
+    /** Returns whether the confirmation of the epoch can still arrive before {@code deadlineNs}. */
+    boolean isConfirmationExpected(long deadlineNs) {
+        return nowNs < deadlineNs && isResponsive(LedgerRequest.AUTHORITY_SHARD);
     }
 
     boolean areAllHeld() {
@@ -66,20 +85,36 @@ final class Leases {
                 && (!account.hasGroup() || isHeldOrExpected(account.groupShard));
     }
 
+    /** Log time omits an unknown interval here, so no lease is still known to be valid. */
+    void onLeaderChange() {
+        uptime.onLeaderChange();
+        dropAll();
+    }
+
+    void startEpoch() {
+        isEpochConfirmed = false;
+        dropAll();
+    }
+
     /**
-     * Drops every lease and asks again: in a new epoch, and at a leader change, where log time omits an unknown
-     * interval.
+     * Delays a pending confirmation by a round trip from this entry. Requests that the server authenticated before it
+     * applied the entry are in the log by then.
      */
-    void dropAll() {
-        Arrays.fill(expiryNs, 0);
-        Arrays.fill(renewalNs, 0);
-        dropTimeNs = getRequestTimeNs();
+    void restartConfirmation() {
+        if (!isEpochConfirmed) {
+            dropAll();
+        }
+    }
+
+    void onPeerProbe(int sourceGroup, DirectBuffer buffer, int offset) {
+        uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);
     }
 
     /** The lease counts from the request, so a delayed grant never extends it. */
     void onGrant(int shard, long requestTimeNs) {
         if (requestTimeNs > dropTimeNs) {
             expiryNs[shard] = requestTimeNs + LeaseTerms.DURATION_NS;
+            isEpochConfirmed |= shard == LedgerRequest.AUTHORITY_SHARD;
         }
     }
 
@@ -111,15 +146,25 @@ final class Leases {
             output.writeLong(expiryNs[shard]);
             output.writeLong(renewalNs[shard]);
         }
+        output.writeBoolean(isEpochConfirmed);
+        uptime.writeSnapshot(output);
     }
 
-    void readSnapshot(DataInput input) throws IOException {
+    void readSnapshot(DataInput input, int epoch) throws IOException {
         nowNs = input.readLong();
         dropTimeNs = input.readLong();
         for (int shard = 0; shard < expiryNs.length; shard++) {
             expiryNs[shard] = input.readLong();
             renewalNs[shard] = input.readLong();
         }
+        isEpochConfirmed = Snapshots.getVersion(input) >= 2 ? input.readBoolean() : epoch == 0;
+        uptime.readSnapshot(input);
+    }
+
+    private void dropAll() {
+        Arrays.fill(expiryNs, 0);
+        Arrays.fill(renewalNs, 0);
+        dropTimeNs = getRequestTimeNs();
     }
 
     /** Log time may stand still across a leader change, yet a request after a drop must differ from those before. */

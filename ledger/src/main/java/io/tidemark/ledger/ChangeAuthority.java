@@ -13,6 +13,7 @@ import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
@@ -78,12 +79,14 @@ final class ChangeAuthority {
         if (probedSettlement != null) {
             checkProbe(probedSettlement);
         }
-        int precedingStageCount = Integer.MAX_VALUE;
+        if (rolloutsByNumber.isEmpty()) {
+            return;
+        }
+        Map<String, Integer> maxStageCountsBySubject = new HashMap<>();
         for (Iterator<Rollout> rollouts = rolloutsByNumber.values().iterator(); rollouts.hasNext(); ) {
             Rollout rollout = rollouts.next();
-            if (rollout.plan.kind().isOrdered()) {
-                rollout.advanceStage(shard, precedingStageCount);
-                precedingStageCount = rollout.getStartedStageCount();
+            if (!rollout.areAllStagesStarted()) {
+                advanceInOrder(rollout, maxStageCountsBySubject);
             }
             if (rollout.isComplete(shard.layout, leases)) {
                 changeLog.finishCommand(rollout.key, Change.Status.COMPLETED, rollout.describeOutcome(shard.layout));
@@ -134,6 +137,18 @@ final class ChangeAuthority {
         });
     }
 
+    /** Keeps {@code rollout} behind the earlier rollouts of its subjects, and records its progress for later ones. */
+    private void advanceInOrder(Rollout rollout, Map<String, Integer> maxStageCountsBySubject) {
+        int maxStageCount = Integer.MAX_VALUE;
+        for (String subject : rollout.subjects) {
+            maxStageCount = Math.min(maxStageCount, maxStageCountsBySubject.getOrDefault(subject, maxStageCount));
+        }
+        rollout.advanceStages(shard, maxStageCount);
+        for (String subject : rollout.subjects) {
+            maxStageCountsBySubject.merge(subject, rollout.getStartedStageCount(), Math::min);
+        }
+    }
+
     private @Nullable ChangePlan planOrReject(String key, Command command) {
         try {
             ChangePlan plan = planner.createPlan(command);
@@ -168,7 +183,7 @@ final class ChangeAuthority {
     private void startRollout(String key, ChangePlan plan) {
         Rollout rollout = new Rollout(++changeCount, key, plan);
         rolloutsByNumber.put(rollout.changeNumber, rollout);
-        rollout.advanceStage(shard, 1);
+        rollout.advanceStages(shard, 1);
         if (plan.kind() != ChangePlan.Kind.MARK) {
             plan.messages().forEach(message -> receiver.onMessage(new UnsafeBuffer(message), 0));
         }

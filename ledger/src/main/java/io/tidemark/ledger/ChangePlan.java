@@ -12,25 +12,22 @@ import java.util.List;
  * How a valid command takes effect.
  *
  * @param messages sent to each group of {@code stages}, and applied by shard 0 at once unless the kind is {@code MARK}
- * @param stages sets of groups. Each is sent the messages once the previous one has acknowledged them
+ * @param stages sets of groups. They are sent the messages in this order, at times that {@code kind} decides
  */
 record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) {
     enum Kind {
         /** Goes to shards, then engines, then gateways, so that no group receives an index that it does not know. */
         REFERENCE,
-        /** Likewise, and gateways start the next day only when every shard has settled. */
+        /** Adds no index, so it goes to all groups without awaiting any, and a stopped group delays it at no other. */
+        SETTING,
+        /** Goes like {@code REFERENCE}, and gateways start the next day only when every shard has settled. */
         SETTLEMENT,
         /** Precedes a settlement and changes nothing. It shows that all engines and shards are reachable. */
         PROBE,
         /** Goes straight to gateways and engines, so it overtakes other changes and binds an unreachable gateway too. */
         KILL_SWITCH,
         /** Goes straight to the contract's engine. */
-        MARK;
-
-        /** Returns whether all groups must apply changes of this kind in the same order. */
-        boolean isOrdered() {
-            return this == REFERENCE || this == SETTLEMENT;
-        }
+        MARK
     }
 
     void writeSnapshot(DataOutput output) throws IOException {

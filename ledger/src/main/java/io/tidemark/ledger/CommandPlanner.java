@@ -161,7 +161,11 @@ final class CommandPlanner {
                         splitRows(updates).stream().map(ExchangeSettings::encodeReferenceChange),
                         Stream.of(trailingMessages))
                 .toList();
-        return new ChangePlan(ChangePlan.Kind.REFERENCE, messages, listOrderedStages());
+        boolean addsIndexes = updates.stream()
+                .anyMatch(update ->
+                        update instanceof ReferenceUpdate.AddMember || update instanceof ReferenceUpdate.AddAccount);
+        return new ChangePlan(
+                addsIndexes ? ChangePlan.Kind.REFERENCE : ChangePlan.Kind.SETTING, messages, listOrderedStages());
     }
 
     private List<BitSet> listOrderedStages() {

@@ -2,18 +2,22 @@ package io.tidemark.ledger;
 
 import io.tidemark.escrow.LeaseTerms;
 import io.tidemark.escrow.Pool;
+import io.tidemark.escrow.Uptime;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.EpochFencedEncoder;
 import io.tidemark.protocol.wire.FenceEncoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
+import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
 
 /**
  * Renews the gateways' leases, fences a gateway that stays silent, and reclaims a fenced epoch's credit once every
@@ -31,6 +35,12 @@ final class Leases {
      * gateway. It exceeds the gateways' renewal interval, so a healthy cluster needs no entries for it.
      */
     static final long MAX_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
+    /** A gateway counts as connected for this long after a grant. It renews every 2 s. */
+    private static final long CONNECTED_DURATION_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** For this long before a fence, the shard checks whether it is itself the one that is cut off. */
+    private static final long PROBE_DURATION_NS = TimeUnit.SECONDS.toNanos(6);
 
     private static final int NO_EPOCH = -1;
     private static final long NO_REQUEST = -1;
@@ -79,16 +89,18 @@ final class Leases {
 
     private final Shard shard;
     private final GatewayState[] gateways;
+    private final Connectivity connectivity;
+    private final Uptime uptime = new Uptime();
     private final LeaseGrantEncoder grantEncoder = new LeaseGrantEncoder();
 
     /** Log time, less the intervals in which this shard was not running. */
     private long runningTimeNs;
 
     private long lastEntryTimeNs;
-    private long lastEntryWallTimeUs;
 
     Leases(Shard shard) {
         this.shard = shard;
+        connectivity = new Connectivity(shard);
         gateways = new GatewayState[shard.layout.gatewayCount()];
         Arrays.setAll(gateways, index -> new GatewayState(index, shard.layout.engineCount()));
     }
@@ -96,18 +108,33 @@ final class Leases {
     void beginEntry() {
         runningTimeNs += Math.min(MAX_STEP_NS, shard.getNowNs() - lastEntryTimeNs);
         lastEntryTimeNs = shard.getNowNs();
+        uptime.beginEntry(shard.getNowNs(), shard.getWallTimeUs());
     }
 
     /**
-     * Restarts the timeouts, because the old leader may have been the one that was cut off. A long gap in wall time
-     * suggests that the whole cluster is restarting; if a clock jumped instead, a fence merely comes later.
+     * Restarts the timeouts, because the old leader may have been the one that was cut off. After an outage the
+     * whole cluster may be restarting, until a peer reports otherwise. If a clock jumped instead, a fence comes later.
      */
     void onLeaderChange() {
-        boolean isRestart =
-                TimeUnit.MICROSECONDS.toNanos(shard.getWallTimeUs() - lastEntryWallTimeUs) > SILENCE_TIMEOUT_NS;
-        for (GatewayState gateway : gateways) {
-            gateway.fenceTimeNs =
-                    Math.max(gateway.fenceTimeNs, runningTimeNs + (isRestart ? START_TIMEOUT_NS : SILENCE_TIMEOUT_NS));
+        long outageNs = uptime.onLeaderChange();
+        if (outageNs > 0) {
+            connectivity.sendOutageProbes(outageNs);
+        }
+        postponeFences(outageNs > 0 ? START_TIMEOUT_NS : SILENCE_TIMEOUT_NS);
+    }
+
+    void onPeerProbe(int sourceGroup, DirectBuffer buffer, int offset) {
+        uptime.respondToProbe(sourceGroup, buffer, offset, countConnectedGateways(), shard.writer);
+    }
+
+    void onPeerReport(PeerReportDecoder report) {
+        if (report.ranDuringOutage() == Flag.TRUE) {
+            for (GatewayState gateway : gateways) {
+                gateway.fenceTimeNs = Math.min(gateway.fenceTimeNs, runningTimeNs + SILENCE_TIMEOUT_NS);
+            }
+        }
+        if (connectivity.isCutOff(countConnectedGateways(), report)) {
+            postponeFences(SILENCE_TIMEOUT_NS);
         }
     }
 
@@ -128,15 +155,24 @@ final class Leases {
     }
 
     void endEntry() {
-        lastEntryWallTimeUs = shard.getWallTimeUs();
+        boolean isFenceNear = false;
         for (GatewayState gateway : gateways) {
             // A gateway that can send but not receive cannot use or return its credit, so it counts as silent.
             if (gateway.requestTimeNs != NO_REQUEST && shard.outbox.isResponsive(gateway.index)) {
                 answerRequest(gateway);
             }
-            if (!hasCredit(gateway)) {
+            if (!isActive(gateway)) {
                 gateway.fenceTimeNs = runningTimeNs + SILENCE_TIMEOUT_NS;
-            } else if (runningTimeNs >= gateway.fenceTimeNs) {
+            }
+            isFenceNear |= computeTimeToProbeNs(gateway) <= 0;
+        }
+        if (isFenceNear && connectivity.isCutOff(countConnectedGateways())) {
+            postponeFences(SILENCE_TIMEOUT_NS);
+        } else if (isFenceNear) {
+            connectivity.sendDueProbes();
+        }
+        for (GatewayState gateway : gateways) {
+            if (runningTimeNs >= gateway.fenceTimeNs) {
                 sendFence(gateway);
             }
             if (shard.getNowNs() >= gateway.getReclaimTimeNs()) {
@@ -151,9 +187,11 @@ final class Leases {
         long deadlineNs = StateMachine.NO_DEADLINE;
         for (GatewayState gateway : gateways) {
             deadlineNs = Math.min(deadlineNs, gateway.getReclaimTimeNs());
-            if (hasCredit(gateway)) {
-                deadlineNs = Math.min(
-                        deadlineNs, lastEntryTimeNs + Math.min(MAX_STEP_NS, gateway.fenceTimeNs - runningTimeNs));
+            if (isActive(gateway)) {
+                long timeToProbeNs =
+                        Math.max(computeTimeToProbeNs(gateway), connectivity.getNextProbeNs() - lastEntryTimeNs);
+                long delayNs = Math.min(timeToProbeNs, gateway.fenceTimeNs - runningTimeNs);
+                deadlineNs = Math.min(deadlineNs, lastEntryTimeNs + Math.min(MAX_STEP_NS, delayNs));
             }
         }
         return deadlineNs;
@@ -164,7 +202,10 @@ final class Leases {
         return gateways[gateway].getLiveEpoch();
     }
 
-    /** Returns whether the gateway's credit has been reclaimed and it has not appeared in a later epoch. */
+    /**
+     * Returns whether the gateway's credit has been reclaimed and it has not appeared in a later epoch. If this is shard
+     * 0, none of the gateway's orders can then trade until it has received all that this shard has sent so far.
+     */
     boolean isLost(int gateway) {
         return gateways[gateway].requestedEpoch <= gateways[gateway].reclaimedEpoch;
     }
@@ -189,7 +230,8 @@ final class Leases {
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(runningTimeNs);
         output.writeLong(lastEntryTimeNs);
-        output.writeLong(lastEntryWallTimeUs);
+        uptime.writeSnapshot(output);
+        connectivity.writeSnapshot(output);
         for (GatewayState gateway : gateways) {
             Snapshots.writeLongs(output, gateway.barrierEpochs);
             output.writeInt(gateway.requestedEpoch);
@@ -204,7 +246,12 @@ final class Leases {
     void readSnapshot(DataInput input) throws IOException {
         runningTimeNs = input.readLong();
         lastEntryTimeNs = input.readLong();
-        lastEntryWallTimeUs = input.readLong();
+        if (Snapshots.getVersion(input) < 2) {
+            // The wall time of the last entry.
+            input.readLong();
+        }
+        uptime.readSnapshot(input);
+        connectivity.readSnapshot(input);
         for (GatewayState gateway : gateways) {
             Snapshots.readLongs(input, gateway.barrierEpochs);
             gateway.requestedEpoch = input.readInt();
@@ -216,8 +263,27 @@ final class Leases {
         }
     }
 
-    private boolean hasCredit(GatewayState gateway) {
-        return shard.lender.hasLent(gateway.index, gateway.getLiveEpoch());
+    /** Returns whether the live epoch may have credit or orders. A closing order needs no credit. */
+    private boolean isActive(GatewayState gateway) {
+        return gateway.requestedEpoch > gateway.fencedEpoch
+                || shard.lender.hasLent(gateway.index, gateway.getLiveEpoch());
+    }
+
+    private long computeTimeToProbeNs(GatewayState gateway) {
+        return gateway.fenceTimeNs - PROBE_DURATION_NS - runningTimeNs;
+    }
+
+    private int countConnectedGateways() {
+        long minLeaseEndNs = shard.getNowNs() - CONNECTED_DURATION_NS + LeaseTerms.DURATION_NS;
+        return (int) Arrays.stream(gateways)
+                .filter(gateway -> gateway.leaseEndNs > minLeaseEndNs)
+                .count();
+    }
+
+    private void postponeFences(long timeoutNs) {
+        for (GatewayState gateway : gateways) {
+            gateway.fenceTimeNs = Math.max(gateway.fenceTimeNs, runningTimeNs + timeoutNs);
+        }
     }
 
     private void answerRequest(GatewayState gateway) {

@@ -33,6 +33,8 @@ import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.protocol.wire.PeerProbeDecoder;
+import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
@@ -149,6 +151,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 leases.onBarrier(
                         shard.layout.getIndexInRole(sourceGroup),
                         Messages.wrapDecoder(new BarrierDecoder(), buffer, offset));
+            case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
+            case PeerReportDecoder.TEMPLATE_ID ->
+                leases.onPeerReport(Messages.wrapDecoder(new PeerReportDecoder(), buffer, offset));
             case DayClosedDecoder.TEMPLATE_ID ->
                 settlement.onDayClosed(Messages.wrapDecoder(new DayClosedDecoder(), buffer, offset));
             case ChangeAckDecoder.TEMPLATE_ID ->

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -20,6 +21,7 @@ final class Rollout {
     final long changeNumber;
     final String key;
     final ChangePlan plan;
+    final Set<String> subjects;
 
     /** The groups of the current stage that have not applied the change. */
     private final BitSet unappliedGroups = new BitSet();
@@ -34,6 +36,7 @@ final class Rollout {
         this.changeNumber = changeNumber;
         this.key = key;
         this.plan = plan;
+        subjects = ChangeSubjects.listSubjects(plan);
     }
 
     void onAck(int group, ChangeAckDecoder ack) {
@@ -44,15 +47,20 @@ final class Rollout {
         }
     }
 
-    /** Starts the next stage if the current one is done and fewer than {@code maxStageCount} have started. */
-    void advanceStage(Shard shard, int maxStageCount) {
+    /** Starts each stage whose predecessor is done, until {@code maxStageCount} have started. */
+    void advanceStages(Shard shard, int maxStageCount) {
+        while (startedStageCount < Math.min(maxStageCount, plan.stages().size()) && isStageDone()) {
+            startStage(shard);
+        }
+    }
+
+    private boolean isStageDone() {
         boolean opensNextDay = plan.kind() == ChangePlan.Kind.SETTLEMENT
                 && startedStageCount == plan.stages().size() - 1;
-        BitSet awaitedGroups = opensNextDay ? incompleteGroups : unappliedGroups;
-        if (!awaitedGroups.isEmpty()
-                || startedStageCount >= Math.min(maxStageCount, plan.stages().size())) {
-            return;
-        }
+        return plan.kind() == ChangePlan.Kind.SETTING || (opensNextDay ? incompleteGroups : unappliedGroups).isEmpty();
+    }
+
+    private void startStage(Shard shard) {
         BitSet stage = plan.stages().get(startedStageCount++);
         unappliedGroups.or(stage);
         incompleteGroups.or(stage);
@@ -66,13 +74,17 @@ final class Rollout {
         });
     }
 
+    boolean areAllStagesStarted() {
+        return startedStageCount == plan.stages().size();
+    }
+
     int getStartedStageCount() {
         return startedStageCount;
     }
 
     /** A lost gateway is not awaited: the change waits in its channel, and the outcome says so. */
     boolean isComplete(GroupLayout layout, Leases leases) {
-        return startedStageCount == plan.stages().size()
+        return areAllStagesStarted()
                 && incompleteGroups.stream()
                         .allMatch(group -> layout.getRole(group) == Role.GATEWAY && leases.isLost(group));
     }

@@ -2,11 +2,11 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LostGatewayTest {
@@ -84,7 +84,7 @@ class LostGatewayTest {
     void gatewayHasLongerToReturnAfterTheWholeClusterRestarts() {
         cluster.isolateGroup(LOST_GATEWAY);
         cluster.pauseFor(Duration.ofHours(1));
-        cluster.layout.listGroups(Role.LEDGER).forEach(cluster::changeLeader);
+        IntStream.range(0, cluster.layout.getGroupCount()).forEach(cluster::changeLeader);
 
         cluster.runFor(Duration.ofSeconds(119));
         assertThat(exchange.getCounter(0, LedgerCounter.RECLAIMS_TOTAL)).isZero();

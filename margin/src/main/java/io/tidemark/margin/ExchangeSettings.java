@@ -74,6 +74,12 @@ public final class ExchangeSettings {
 
     /** Applies a {@code ReferenceChange} and returns its updates. Shard 0 has validated them. */
     public List<ReferenceUpdate> applyReferenceChange(DirectBuffer buffer, int offset) {
+        List<ReferenceUpdate> updates = decodeReferenceChange(buffer, offset);
+        referenceData = referenceData.applyAll(updates);
+        return updates;
+    }
+
+    public static List<ReferenceUpdate> decodeReferenceChange(DirectBuffer buffer, int offset) {
         ReferenceChangeDecoder change = Messages.wrapDecoder(new ReferenceChangeDecoder(), buffer, offset);
         byte[] bytes = new byte[change.updatesLength()];
         change.getUpdates(bytes, 0, bytes.length);
@@ -86,7 +92,6 @@ public final class ExchangeSettings {
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
-        referenceData = referenceData.applyAll(updates);
         return updates;
     }
 
@@ -95,9 +100,11 @@ public final class ExchangeSettings {
         getBlocked(message.partyType()).set(message.party(), message.engaged() == Flag.TRUE);
     }
 
-    public void applyMemberToken(DirectBuffer buffer, int offset) {
+    /** Applies a {@code MemberToken} and returns its member. */
+    public int applyMemberToken(DirectBuffer buffer, int offset) {
         MemberTokenDecoder message = Messages.wrapDecoder(new MemberTokenDecoder(), buffer, offset);
         tokenHashesByMember.put(message.member(), message.tokenHash());
+        return message.member();
     }
 
     /** Answers the {@code ChangeEnd} that a gateway or an engine received from {@code sourceGroup}. */
