@@ -228,6 +228,35 @@
     <field name="ranDuringOutage" id="2" type="Flag"/>
   </sbe:message>
 
+  <!-- Engine to every shard and to the other engines of the product: an operator's mark or a settlement price.
+       closedDay and stamp order it among the product's trades. -->
+  <sbe:message name="MarkAnchor" id="160" sinceVersion="2">
+    <field name="price" id="1" type="int64"/>
+    <field name="stamp" id="2" type="int64"/>
+    <field name="wallTimeUs" id="3" type="int64" description="Of the log entry at the engine, for metrics"/>
+    <field name="closedDay" id="4" type="int32"/>
+    <field name="contract" id="5" type="int32"/>
+  </sbe:message>
+
+  <!-- On the same routes: a trade that counts toward the marks of its product. It may be repeated. -->
+  <sbe:message name="MarkTrade" id="161" sinceVersion="2">
+    <field name="price" id="1" type="int64"/>
+    <field name="stamp" id="2" type="int64"/>
+    <field name="closedDay" id="3" type="int32"/>
+    <field name="contract" id="4" type="int32"/>
+    <field name="quantity" id="5" type="int32"/>
+  </sbe:message>
+
+  <!-- Engine to shard: the preceding messages include all of the engine's first markCount trades and anchors that
+       still affect a mark. -->
+  <sbe:message name="FeedProgress" id="162" sinceVersion="2">
+    <field name="markCount" id="1" type="int64"/>
+    <field name="probeResponse" id="2" type="Flag"/>
+  </sbe:message>
+
+  <!-- Shard to engine, which responds with its unpublished marks and a FeedProgress. -->
+  <sbe:message name="FeedProbe" id="163" sinceVersion="2"/>
+
   <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
   <sbe:message name="PeerHello" id="200">
     <field name="protocolVersion" id="1" type="int32"/>

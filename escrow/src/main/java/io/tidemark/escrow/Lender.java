@@ -191,8 +191,15 @@ public final class Lender {
     }
 
     public void endHold(Pool pool) {
-        pool.hold = 0;
-        markDirty(pool);
+        setHold(pool, 0);
+    }
+
+    /** Withholds {@code amount} from grants. Slices are swept only while the pool has less than that. */
+    public void setHold(Pool pool, long amount) {
+        if (pool.hold != amount) {
+            pool.hold = amount;
+            markDirty(pool);
+        }
     }
 
     /** Stops lending to {@code epoch} of {@code holder} and to its older epochs. */
