@@ -74,6 +74,7 @@
     <field name="epoch" id="8" type="int32" description="The gateway epoch of the order"/>
     <field name="side" id="9" type="Side"/>
     <field name="effect" id="10" type="Effect"/>
+    <field name="wallTimeUs" id="11" type="int64" sinceVersion="2" description="The engine's time of the match"/>
   </sbe:message>
 
   <!-- Holder to shard. It replaces the holder's previous request. Unless a smaller claim starts to wait or the
@@ -256,6 +257,31 @@
 
   <!-- Shard to engine, which responds with its unpublished marks and a FeedProgress. -->
   <sbe:message name="FeedProbe" id="163" sinceVersion="2"/>
+
+  <!-- A shard's leader to its own log. -->
+  <sbe:message name="ArchiveCheckpoint" id="175">
+    <field name="storedSegmentEnd" id="1" type="int32" description="Two replicas have synced the files of all lower segments"/>
+    <field name="firstTradingDay" id="2" type="int32" description="Earlier days expire"/>
+    <field name="segmentBytes" id="3" type="int32" description="The size at which segments are sealed from now on"/>
+  </sbe:message>
+
+  <!-- A shard's follower to its leader. -->
+  <sbe:message name="ArchiveProgress" id="176">
+    <field name="writtenSegmentEnd" id="1" type="int32" description="It has synced all lower segments that no checkpoint covers"/>
+  </sbe:message>
+
+  <!-- Between the replicas of a shard. -->
+  <sbe:message name="ArchiveChunkRequest" id="177">
+    <field name="segment" id="1" type="int32"/>
+    <field name="position" id="2" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="ArchiveChunk" id="178">
+    <field name="segment" id="1" type="int32"/>
+    <field name="position" id="2" type="int32"/>
+    <field name="fileLength" id="3" type="int32"/>
+    <data name="content" id="4" type="Bytes" description="Empty if the sender has no such file"/>
+  </sbe:message>
 
   <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
   <sbe:message name="PeerHello" id="200">
