@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tidemark</groupId>
   <artifactId>tidemark-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A replicated pre-trade margin and position-limit gate for a futures exchange</description>
 
@@ -16,6 +16,7 @@
     <module>gateway</module>
     <module>engine</module>
     <module>ledger</module>
+    <module>upgrade</module>
     <module>client</module>
     <module>server</module>
     <module>workload</module>
@@ -101,6 +102,10 @@
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
           <version>3.5.0</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-antrun-plugin</artifactId>
+          <version>3.1.0</version>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>

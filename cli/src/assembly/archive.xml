@@ -24,7 +24,11 @@
         <include>CONTRIBUTING.md</include>
         <include>LICENSE*</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>client/examples/**</include>
+        <include>client/src/main/**</include>
+        <include>protocol/src/main/resources/*.xml</include>
+        <include>server/src/main/resources/**/openapi.*</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -16,7 +16,7 @@
   <sbe:message name="NewOrder" id="2">
     <field name="orderId" id="1" type="int64"/>
     <field name="quantity" id="2" type="int64"/>
-    <field name="price" id="3" type="int64" description="The smallest int64 for a market order"/>
+    <field name="price" id="3" type="int64" presence="optional" description="Null, the smallest int64, for a market order"/>
     <field name="account" id="4" type="int32"/>
     <field name="contract" id="5" type="int32"/>
     <field name="side" id="6" type="Side"/>
@@ -45,15 +45,15 @@
     <field name="orderId" id="3" type="int64"/>
     <field name="tradeId" id="4" type="int64"/>
     <field name="quantity" id="5" type="int64"/>
-    <field name="price" id="6" type="int64"/>
+    <field name="price" id="6" type="int64" presence="optional"/>
     <field name="amount" id="7" type="int64"/>
-    <field name="freezePrice" id="8" type="int64"/>
+    <field name="freezePrice" id="8" type="int64" presence="optional"/>
     <field name="account" id="9" type="int32"/>
     <field name="contract" id="10" type="int32" description="-1 if unknown"/>
     <field name="eventType" id="11" type="EventType"/>
-    <field name="side" id="12" type="Side"/>
-    <field name="effect" id="13" type="Effect"/>
-    <field name="timeInForce" id="14" type="TimeInForce"/>
+    <field name="side" id="12" type="Side" presence="optional"/>
+    <field name="effect" id="13" type="Effect" presence="optional"/>
+    <field name="timeInForce" id="14" type="TimeInForce" presence="optional"/>
     <field name="reason" id="15" type="Reason"/>
   </sbe:message>
 
@@ -125,6 +125,7 @@
     <field name="sliceHitCount" id="10" type="int64" description="Those of them answered without waiting for the ledger"/>
     <field name="ledgerRequestCount" id="11" type="int64"/>
     <field name="offersEvents" id="12" type="Flag" description="A follower that commits before its leader invites a Subscribe"/>
+    <field name="release" id="13" type="ReleaseName" sinceVersion="2" description="Such as 0.2.0"/>
   </sbe:message>
 
   <!-- To a leader, before any RequestBatch or Transfer. Answered by SessionOpened, or by the NodeStatus redirect. It
@@ -174,7 +175,7 @@
       <field name="orderId" id="4" type="int64"/>
       <field name="quantity" id="5" type="int64" description="The total, filled lots included"/>
       <field name="filledQuantity" id="6" type="int64"/>
-      <field name="price" id="7" type="int64"/>
+      <field name="price" id="7" type="int64" presence="optional"/>
       <field name="frozenAmount" id="8" type="int64"/>
       <field name="contract" id="9" type="int32"/>
       <field name="side" id="10" type="Side"/>
@@ -266,7 +267,7 @@
     <field name="member" id="1" type="int32"/>
     <field name="account" id="2" type="int32" description="-1 for all accounts"/>
     <field name="contract" id="3" type="int32" description="-1 for all contracts"/>
-    <field name="side" id="4" type="Side" description="255 for both sides"/>
+    <field name="side" id="4" type="Side" presence="optional" description="Null, 255, for both sides"/>
   </sbe:message>
 
   <!-- In a gateway's log only: a session with cancel on disconnect has opened. -->

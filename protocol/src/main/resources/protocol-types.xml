@@ -7,6 +7,7 @@
     <type name="schemaId" primitiveType="uint16"/>
     <type name="version" primitiveType="uint16"/>
   </composite>
+  <type name="ReleaseName" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
   <composite name="GroupSize">
     <type name="blockLength" primitiveType="uint16"/>
     <type name="numInGroup" primitiveType="uint32" maxValue="1073741824"/>

@@ -12,6 +12,7 @@ import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.server.config.Topology;
@@ -53,12 +54,11 @@ public final class ClusterAudit {
                 node -> Optional.of(topology.nodes().get(node).dataDirectory())
                         .filter(Files::isDirectory)
                         .map(ClusterAudit::openDisk);
-        return run(
-                Exchange.readBinaryFile(topology.exchangeFile()),
-                topology.layout(),
-                topology.tuning().createAllocationPolicy(),
-                disks,
-                historyFile);
+        return new ClusterAudit(
+                        Exchange.readBinaryFile(topology.exchangeFile()),
+                        topology.layout(),
+                        topology.tuning().createAllocationPolicy())
+                .checkAll(topology.createPreviousRelease()::createFactory, disks, historyFile);
     }
 
     /** Like {@link #run(Topology, Path)}, for disks of any kind. {@code disks} is indexed by node id. */
@@ -68,18 +68,23 @@ public final class ClusterAudit {
             AllocationPolicy policy,
             IntFunction<Optional<Disk>> disks,
             @Nullable Path historyFile) {
-        return new ClusterAudit(exchange, layout, policy).checkAll(disks, historyFile);
+        return new ClusterAudit(exchange, layout, policy)
+                .checkAll(group -> PredecessorFactory.NONE, disks, historyFile);
     }
 
-    private AuditReport checkAll(IntFunction<Optional<Disk>> disks, @Nullable Path historyFile) {
+    private AuditReport checkAll(
+            IntFunction<PredecessorFactory> predecessors,
+            IntFunction<Optional<Disk>> disks,
+            @Nullable Path historyFile) {
         CompletableFuture<Void> historyTask = historyFile == null
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.runAsync(() -> readHistory(historyFile));
-        LogAudit.Coverage coverage = LogAudit.run(logs, disks);
+        LogAudit.Coverage coverage = LogAudit.run(logs, predecessors, disks);
         notes.addAll(coverage.notes());
         if (logs.getRestoredGroupCount() > 0) {
-            notes.add(logs.getRestoredGroupCount()
-                    + " groups have trimmed their logs and were checked from their oldest snapshot");
+            notes.add(
+                    logs.getRestoredGroupCount()
+                            + " groups have trimmed their logs or were upgraded, and were checked from their oldest snapshot or the upgrade");
         }
         if (!logs.isQuiescent()) {
             notes.add("messages were in transit, so loans and positions were not compared across groups");

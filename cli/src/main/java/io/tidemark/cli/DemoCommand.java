@@ -144,9 +144,10 @@ final class DemoCommand implements Callable<Integer> {
     }
 
     private void auditCluster(Path directory, Path historyFile) {
-        CommandLine audit = spec.root().subcommands().get("audit");
-        if (Objects.requireNonNull(audit).execute("--data", directory.toString(), "--history", historyFile.toString())
-                != ExitCode.OK) {
+        CommandLine audit = Tidemark.createCommandLine(new AuditCommand())
+                .setOut(spec.commandLine().getOut())
+                .setErr(spec.commandLine().getErr());
+        if (audit.execute("--data", directory.toString(), "--history", historyFile.toString()) != ExitCode.OK) {
             throw new CommandFailedException("the audit failed");
         }
     }

@@ -1,8 +1,8 @@
 package io.tidemark.cli;
 
 import io.tidemark.cli.desk.DeskCommand;
+import io.tidemark.protocol.Release;
 import java.util.List;
-import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -18,7 +18,7 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         sortOptions = false,
         usageHelpWidth = 100,
-        versionProvider = Tidemark.ManifestVersion.class)
+        versionProvider = Tidemark.ReleaseVersion.class)
 public final class Tidemark {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
@@ -69,11 +69,10 @@ public final class Tidemark {
                 .setExecutionExceptionHandler(errorReporter);
     }
 
-    static final class ManifestVersion implements IVersionProvider {
+    static final class ReleaseVersion implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = Tidemark.class.getPackage().getImplementationVersion();
-            return new String[] {"tidemark " + Objects.requireNonNullElse(version, "(not packaged)")};
+            return new String[] {"tidemark " + Release.VERSION};
         }
     }
 }

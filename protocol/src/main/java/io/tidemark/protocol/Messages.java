@@ -63,7 +63,8 @@ public final class Messages {
         return value ? Flag.TRUE : Flag.FALSE;
     }
 
-    private static int getVersion(DirectBuffer buffer, int offset) {
+    /** Returns the schema version in the header at {@code offset}. */
+    public static int getVersion(DirectBuffer buffer, int offset) {
         return getUnsignedShort(buffer, offset + MessageHeaderDecoder.versionEncodingOffset());
     }
 

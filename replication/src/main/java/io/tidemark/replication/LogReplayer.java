@@ -20,14 +20,28 @@ public final class LogReplayer<S extends StateMachine> {
     public LogReplayer(
             CommittedLogReader reader, int groupCount, Function<Outbox, S> stateMachineFactory, MessageSink observer)
             throws IOException {
+        this(reader, groupCount, stateMachineFactory, PredecessorFactory.NONE, observer);
+    }
+
+    /** Replays a log that the previous release may have written. {@code observer} sees none of its messages. */
+    public LogReplayer(
+            CommittedLogReader reader,
+            int groupCount,
+            Function<Outbox, S> stateMachineFactory,
+            PredecessorFactory predecessorFactory,
+            MessageSink observer)
+            throws IOException {
         this.reader = reader;
         state = new ReplicatedState<>(
-                groupCount, outbox -> stateMachineFactory.apply(new ObservedOutbox(outbox, observer)));
+                groupCount,
+                outbox -> stateMachineFactory.apply(new ObservedOutbox(outbox, observer)),
+                predecessorFactory);
         reader.loadSnapshot(state::readSnapshot);
     }
 
+    /** Returns the state behind the last applied entry. Within the previous release's entries, each call copies it. */
     public S getStateMachine() {
-        return state.getStateMachine();
+        return state.isAwaitingUpgrade() ? state.copyPredecessor() : state.getStateMachine();
     }
 
     /** Makes the entries available that a running replica has committed in the meantime. */

@@ -24,6 +24,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     private final ReplicaConfig config;
     private final Function<Outbox, S> stateMachineFactory;
+    private final PredecessorFactory predecessorFactory;
     private final NodeEnvironment environment;
     private final ChannelTransport channels;
     private final ReplicatedLog log;
@@ -46,10 +47,20 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
      *     that is loaded
      */
     public Replica(ReplicaConfig config, Function<Outbox, S> stateMachineFactory, NodeEnvironment environment) {
+        this(config, stateMachineFactory, PredecessorFactory.NONE, environment);
+    }
+
+    /** Opens a log that the previous release may have written. */
+    public Replica(
+            ReplicaConfig config,
+            Function<Outbox, S> stateMachineFactory,
+            PredecessorFactory predecessorFactory,
+            NodeEnvironment environment) {
         this.config = config;
+        this.predecessorFactory = predecessorFactory;
         this.stateMachineFactory = stateMachineFactory;
         this.environment = environment;
-        state = new ReplicatedState<>(config.groupCount(), stateMachineFactory);
+        state = new ReplicatedState<>(config.groupCount(), stateMachineFactory, predecessorFactory);
         channels = new ChannelTransport(
                 NodeIds.getGroup(config.node()),
                 config.groupCount(),
@@ -172,7 +183,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     /** Returns true from a restart until this replica has recovered and then applied every committed entry once. */
     public boolean isReplaying() {
-        return log.isReplaying();
+        return log.isReplaying() || state.isAwaitingUpgrade();
     }
 
     /** Returns whether this replica is a follower that learns of commits before its leader. */
@@ -266,7 +277,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     private void replaceState() {
         Invariant.check(!isLeader(), "an established leader keeps its state");
-        state = new ReplicatedState<>(config.groupCount(), stateMachineFactory);
+        state = new ReplicatedState<>(config.groupCount(), stateMachineFactory, predecessorFactory);
         if (isSpeculative) {
             isSpeculative = false;
             requireNonNull(speculationListener).onSpeculationDiscarded();

@@ -28,15 +28,20 @@ public final class DataDirectoryLock implements AutoCloseable {
 
     private final FileChannel channel;
 
-    /** Creates {@code directory} if it is missing. {@code owner} is one line of text. */
-    DataDirectoryLock(Path directory, String owner) throws IOException {
+    /**
+     * Creates {@code directory} if it is missing.
+     *
+     * @param owner one line of text
+     * @param previousOwner what the previous release recorded. It is replaced, so that release refuses the directory
+     */
+    DataDirectoryLock(Path directory, String owner, String previousOwner) throws IOException {
         createDirectoryDurably(directory.toAbsolutePath());
         channel = FileChannel.open(directory.resolve(FILE_NAME), CREATE, READ, WRITE, SYNC);
         try {
             if (channel.tryLock() == null) {
                 throw new IOException(directory + " is in use by another process");
             }
-            claimDirectory(directory, owner);
+            claimDirectory(directory, owner, previousOwner);
         } catch (IOException | RuntimeException e) {
             channel.close();
             throw e;
@@ -49,12 +54,13 @@ public final class DataDirectoryLock implements AutoCloseable {
     }
 
     /** A record with a bad checksum is replaced, because a damaged disk must not prevent the node's recovery. */
-    private void claimDirectory(Path directory, String owner) throws IOException {
+    private void claimDirectory(Path directory, String owner, String previousOwner) throws IOException {
         String content = new String(Channels.newInputStream(channel).readNBytes(MAX_FILE_LENGTH), ISO_8859_1);
         String recordedOwner = content.lines().skip(1).findFirst().orElse("");
-        if (!content.equals(formatRecord(recordedOwner))) {
-            Channels.newOutputStream(channel.truncate(0))
-                    .write(formatRecord(owner).getBytes(ISO_8859_1));
+        if (recordedOwner.equals(previousOwner) || !content.equals(formatRecord(recordedOwner))) {
+            byte[] record = formatRecord(owner).getBytes(ISO_8859_1);
+            Channels.newOutputStream(channel.position(0)).write(record);
+            channel.truncate(record.length);
         } else if (!recordedOwner.equals(owner)) {
             throw new InvalidInputException(directory + " holds the data of " + recordedOwner + ", but this is " + owner
                     + "; restore the topology and exchange files, or use an empty directory");

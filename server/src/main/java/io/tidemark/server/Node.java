@@ -66,9 +66,9 @@ public final class Node implements AutoCloseable {
         config = settings.node();
         tlsContext = topology.createNodeTlsContext(config);
         NodeCredentials credentials = NodeCredentials.read(topology.nodeCredentialsFile());
-        long openingDigest = settings.computeOpeningDigest();
+        long openingDigest = settings.computeOpeningDigest(NodeSettings.STATE_MACHINE_VERSION);
         try {
-            addResource(lockDataDirectory(settings, openingDigest));
+            addResource(lockDataDirectory(settings));
             AdminJson.warmUp(topology.layout().getRole(config.getGroup()));
             if (tlsContext != null) {
                 TlsWarmUp.runHandshake(tlsContext);
@@ -87,7 +87,7 @@ public final class Node implements AutoCloseable {
 
     /** Writes the zeros of a new log, which the constructor otherwise does. Blocks. */
     public static void preallocateLog(NodeSettings settings, int accountCount) throws IOException {
-        try (DataDirectoryLock lock = lockDataDirectory(settings, settings.computeOpeningDigest());
+        try (DataDirectoryLock lock = lockDataDirectory(settings);
                 var disk = new FileDisk(settings.node().dataDirectory(), () -> {})) {
             ZeroFiles.createFiles(disk, settings.createLogConfig(accountCount));
         }
@@ -115,14 +115,11 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private static DataDirectoryLock lockDataDirectory(NodeSettings settings, long openingDigest) throws IOException {
-        String owner = "node %s of cluster %016x with opening digest %016x and state machine version %d"
-                .formatted(
-                        settings.node().name(),
-                        settings.topology().clusterId(),
-                        openingDigest,
-                        NodeSettings.STATE_MACHINE_VERSION);
-        return new DataDirectoryLock(settings.node().dataDirectory(), owner);
+    private static DataDirectoryLock lockDataDirectory(NodeSettings settings) throws IOException {
+        return new DataDirectoryLock(
+                settings.node().dataDirectory(),
+                settings.describeOwner(NodeSettings.STATE_MACHINE_VERSION),
+                settings.describeOwner(NodeSettings.PREVIOUS_STATE_MACHINE_VERSION));
     }
 
     private <R extends AutoCloseable> R addResource(R resource) {

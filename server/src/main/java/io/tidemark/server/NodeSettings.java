@@ -39,7 +39,10 @@ import java.util.List;
 public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) {
 
     /** Raised when a log or a snapshot changes its meaning, so that a node refuses it instead of misreading it. */
-    static final int STATE_MACHINE_VERSION = 2;
+    static final int STATE_MACHINE_VERSION = 3;
+
+    /** That of release 0.1.0, whose data this release upgrades. */
+    static final int PREVIOUS_STATE_MACHINE_VERSION = 2;
 
     public ServiceContext createServiceContext(Exchange exchange, NodeEnvironment environment) {
         GroupLayout layout = topology.layout();
@@ -61,22 +64,33 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                 exchange,
                 opening,
                 policy,
+                topology.createPreviousRelease(),
                 topology.tuning(),
                 createReplicaConfig(referenceData.getAccountCount()),
                 environment);
     }
 
     /** Hashes everything besides the log on which the nodes of a cluster must agree. */
-    long computeOpeningDigest() throws IOException {
+    long computeOpeningDigest(int stateMachineVersion) throws IOException {
         MessageDigest digest = Tokens.createSha256();
         Files.copy(topology.exchangeFile(), new DigestOutputStream(OutputStream.nullOutputStream(), digest));
         List<Object> sharedSettings = List.of(
-                STATE_MACHINE_VERSION,
+                stateMachineVersion,
                 topology.layout().shardCount(),
                 topology.tuning().getText(Setting.PARK_TIMEOUT_MS));
 
         return ByteBuffer.wrap(digest.digest(sharedSettings.toString().getBytes(UTF_8)))
                 .getLong();
+    }
+
+    /** Returns the line with which a release of {@code stateMachineVersion} marks this node's data directory. */
+    String describeOwner(int stateMachineVersion) throws IOException {
+        return "node %s of cluster %016x with opening digest %016x and state machine version %d"
+                .formatted(
+                        node.name(),
+                        topology.clusterId(),
+                        computeOpeningDigest(stateMachineVersion),
+                        stateMachineVersion);
     }
 
     Access getMetricsAccess() {

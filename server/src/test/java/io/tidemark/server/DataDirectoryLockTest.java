@@ -15,11 +15,20 @@ class DataDirectoryLockTest {
     Path directory;
 
     @Test
-    void directoryOfAnotherNodeIsRefused() throws IOException {
-        new DataDirectoryLock(directory, "node a").close();
-        new DataDirectoryLock(directory, "node a").close();
+    void previousReleaseRefusesAnUpgradedDirectory() throws IOException {
+        new DataDirectoryLock(directory, "old node a", "none").close();
+        new DataDirectoryLock(directory, "node a", "old node a").close();
 
-        assertThatThrownBy(() -> new DataDirectoryLock(directory, "node b"))
+        assertThatThrownBy(() -> new DataDirectoryLock(directory, "old node a", "none"))
+                .hasMessageContaining("holds the data of node a");
+    }
+
+    @Test
+    void directoryOfAnotherNodeIsRefused() throws IOException {
+        new DataDirectoryLock(directory, "node a", "old node a").close();
+        new DataDirectoryLock(directory, "node a", "old node a").close();
+
+        assertThatThrownBy(() -> new DataDirectoryLock(directory, "node b", "old node b"))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("holds the data of node a, but this is node b");
     }
@@ -27,11 +36,11 @@ class DataDirectoryLockTest {
     @Test
     void damagedRecordIsReplaced() throws IOException {
         Path file = directory.resolve(DataDirectoryLock.FILE_NAME);
-        new DataDirectoryLock(directory, "node a").close();
+        new DataDirectoryLock(directory, "node a", "old node a").close();
         String intactRecord = Files.readString(file);
         Files.writeString(file, intactRecord.replace("node a", "node abc"));
 
-        new DataDirectoryLock(directory, "node a").close();
+        new DataDirectoryLock(directory, "node a", "old node a").close();
         assertThat(Files.readString(file)).isEqualTo(intactRecord);
     }
 }

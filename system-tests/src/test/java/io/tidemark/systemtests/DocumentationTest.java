@@ -33,6 +33,10 @@ class DocumentationTest {
     @ParameterizedTest
     @MethodSource("listPages")
     void relativeLinksResolve(Path page) throws IOException {
+        checkLinks(page);
+    }
+
+    static void checkLinks(Path page) throws IOException {
         for (var link : RELATIVE_LINK.matcher(readProse(page)).results().toList()) {
             Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
             assertThat(target).as("a link in %s", page).exists();

@@ -37,10 +37,12 @@ class ModuleDependencyTest {
             gateway     | protocol margin escrow replication
             engine      | protocol margin escrow replication
             ledger      | protocol margin escrow replication
+            upgrade     | protocol replication frozen
+            frozen      | frozen
             client      | protocol
-            server      | protocol margin escrow replication gateway engine ledger client
+            server      | protocol margin escrow replication gateway engine ledger upgrade client
             workload    | protocol margin client
-            audit       | protocol margin escrow replication gateway engine ledger client server workload
+            audit       | protocol margin escrow replication gateway engine ledger upgrade client server workload
             simulation  | protocol margin escrow replication gateway engine ledger client server workload audit
             """)
     void moduleDependsOnlyOnTheModulesBelowIt(String module, String allowedModules) {

@@ -3,6 +3,7 @@ package io.tidemark.audit.log;
 import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.store.CommittedLogReader;
@@ -30,6 +31,7 @@ final class GroupReplay {
 
     private final ClusterChecker checker;
     private final int group;
+    private final PredecessorFactory predecessorFactory;
     private final IntFunction<Optional<Disk>> disks;
     private final List<ReplicaLog> logs = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
@@ -65,7 +67,12 @@ final class GroupReplay {
         }
     }
 
-    GroupReplay(ClusterChecker checker, int group, IntFunction<Optional<Disk>> disks) {
+    GroupReplay(
+            ClusterChecker checker,
+            int group,
+            PredecessorFactory predecessorFactory,
+            IntFunction<Optional<Disk>> disks) {
+        this.predecessorFactory = predecessorFactory;
         this.checker = checker;
         this.group = group;
         this.disks = disks;
@@ -108,7 +115,9 @@ final class GroupReplay {
     private long replayEntries() throws IOException {
         CommittedLogReader start = selectStart();
         var state = new ReplicatedState<>(
-                checker.getLayout().getGroupCount(), outbox -> checker.createStateMachine(group, outbox));
+                checker.getLayout().getGroupCount(),
+                outbox -> checker.createStateMachine(group, outbox),
+                predecessorFactory);
         start.loadSnapshot(state::readSnapshot);
         state.getStateMachine().setChannelPositions(state.getChannels());
         appliedIndex = start.getSnapshotIndex();
@@ -117,12 +126,18 @@ final class GroupReplay {
             long index = next.entryIndex;
             checkSnapshots(state, index);
             if (index == Long.MAX_VALUE) {
+                if (state.isAwaitingUpgrade()) {
+                    upgradeState(state);
+                }
                 return entryCount;
             }
             UnsafeBuffer payload = next.getPayload();
             checkAgreement(next, payload);
             if (index > appliedIndex) {
                 appliedIndex = index;
+                if (state.isUpgradeEntry(payload, 0)) {
+                    upgradeState(state);
+                }
                 applyEntry(state, payload);
                 entryCount++;
             }
@@ -132,6 +147,12 @@ final class GroupReplay {
                 }
             }
         }
+    }
+
+    /** The checks know today's rules only, so they start here as they would from a snapshot. */
+    private static void upgradeState(ReplicatedState<GroupChecker> state) {
+        state.upgradeState();
+        state.getStateMachine().setChannelPositions(state.getChannels());
     }
 
     private static void applyEntry(ReplicatedState<?> state, UnsafeBuffer payload) {

@@ -1,6 +1,7 @@
 package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.Tasks;
+import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.io.Disk;
 import java.util.List;
 import java.util.Optional;
@@ -23,13 +24,19 @@ public final class LogAudit {
      * @param disks gives the directory of a node id, unless it is missing
      */
     public static Coverage run(ClusterChecker checker, IntFunction<Optional<Disk>> disks) {
+        return run(checker, group -> PredecessorFactory.NONE, disks);
+    }
+
+    /** Runs every check on logs that the previous release may have written. {@code predecessors} is indexed by group. */
+    public static Coverage run(
+            ClusterChecker checker, IntFunction<PredecessorFactory> predecessors, IntFunction<Optional<Disk>> disks) {
         ExecutorService executor =
                 Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
         try {
             List<CompletableFuture<Coverage>> replays = IntStream.range(
                             0, checker.getLayout().getGroupCount())
                     .mapToObj(group -> CompletableFuture.supplyAsync(
-                            new GroupReplay(checker, group, disks)::replayGroup, executor))
+                            new GroupReplay(checker, group, predecessors.apply(group), disks)::replayGroup, executor))
                     .toList();
             List<Coverage> groups = replays.stream().map(Tasks::awaitResult).toList();
             checker.checkFinalState();

@@ -256,6 +256,7 @@ public final class LocalCluster {
                 isLeader,
                 state,
                 pid,
+                status.map(NodeStatus::release).orElse(null),
                 node.address().toString(),
                 node.httpAddress().toString(),
                 node.fixAddress() == null ? null : node.fixAddress().toString(),

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One row of {@code cluster status}.
  *
  * @param pid null if the node is not running
+ * @param version the release that the node runs, or null if it does not respond
  */
 public record NodeReport(
         String node,
@@ -15,6 +16,7 @@ public record NodeReport(
         boolean leader,
         State state,
         @Nullable Long pid,
+        @Nullable String version,
         String address,
         String httpAddress,
         @Nullable String fixAddress,

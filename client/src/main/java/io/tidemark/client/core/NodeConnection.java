@@ -8,6 +8,7 @@ import io.tidemark.protocol.net.FramedConnection;
 import io.tidemark.protocol.wire.HeartbeatEncoder;
 import io.tidemark.protocol.wire.LogonAcceptedDecoder;
 import io.tidemark.protocol.wire.LogonEncoder;
+import io.tidemark.protocol.wire.MessageHeaderEncoder;
 import io.tidemark.protocol.wire.NodeStatusDecoder;
 import io.tidemark.protocol.wire.ProtocolErrorDecoder;
 import java.io.IOException;
@@ -41,7 +42,8 @@ final class NodeConnection implements FrameHandler {
     /** Only cleans up half-open connections: a failover is announced by the new leader. */
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final byte[] HEARTBEAT = Messages.encode(new HeartbeatEncoder(), heartbeat -> {});
+    private static final byte[] HEARTBEAT =
+            markAsFirstVersion(Messages.encode(new HeartbeatEncoder(), heartbeat -> {}));
 
     private final NodeStatusDecoder status = new NodeStatusDecoder();
     private final UnsafeBuffer messageView = new UnsafeBuffer();
@@ -74,11 +76,11 @@ final class NodeConnection implements FrameHandler {
             closeWithError(error);
             return;
         }
-        sendNow(Messages.encode(new LogonEncoder(), logon -> {
+        sendNow(markAsFirstVersion(Messages.encode(new LogonEncoder(), logon -> {
             var tokens = logon.protocolVersion(SessionProtocol.VERSION)
                     .tokensCount(config.tokens().size());
             config.tokens().forEach(token -> tokens.next().token(token));
-        }));
+        })));
     }
 
     boolean isOpen() {
@@ -155,6 +157,12 @@ final class NodeConnection implements FrameHandler {
             closeWithError(error);
         }
         return true;
+    }
+
+    /** A node of release 0.1.0 refuses any other schema version, and its status must be readable before an upgrade. */
+    private static byte[] markAsFirstVersion(byte[] message) {
+        new MessageHeaderEncoder().wrap(new UnsafeBuffer(message), 0).version(1);
+        return message;
     }
 
     private void dispatchFrame(UnsafeBuffer buffer, int offset, int length) throws IOException {

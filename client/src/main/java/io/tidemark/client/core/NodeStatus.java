@@ -16,7 +16,8 @@ public record NodeStatus(
         long term,
         long appliedIndex,
         long channelBacklogBytes,
-        long eventPosition) {
+        long eventPosition,
+        String release) {
     static NodeStatus decode(NodeStatusDecoder status) {
         return new NodeStatus(
                 status.pid(),
@@ -25,6 +26,7 @@ public record NodeStatus(
                 status.term(),
                 status.appliedIndex(),
                 status.channelBacklogBytes(),
-                status.eventPosition());
+                status.eventPosition(),
+                status.actingVersion() < NodeStatusDecoder.releaseSinceVersion() ? "0.1.0" : status.release());
     }
 }

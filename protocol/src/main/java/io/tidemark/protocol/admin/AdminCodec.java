@@ -43,8 +43,8 @@ public final class AdminCodec {
     }
 
     /** Returns an {@code AdminReply} whose body {@link AdminJson#readResult} parses. */
-    public static byte[] encodeResult(long correlationId, Object result) {
-        return encodeReply(correlationId, AdminStatus.OK, AdminJson.write(result));
+    public static byte[] encodeResult(long correlationId, byte[] resultJson) {
+        return encodeReply(correlationId, AdminStatus.OK, resultJson);
     }
 
     /** Returns an {@code AdminReply} whose body is {@code message} in UTF-8. */

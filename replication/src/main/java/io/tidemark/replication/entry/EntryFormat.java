@@ -19,7 +19,10 @@ import org.agrona.DirectBuffer;
  * its predecessor's last entry and so cannot know the log time yet.
  */
 final class EntryFormat {
-    static final byte VERSION = 1;
+    /** Names the state machines that give the entry its meaning. The layout of both versions is the same. */
+    static final byte VERSION = 2;
+
+    static final byte PREDECESSOR_VERSION = 1;
     static final int IS_FIRST_OFFSET = 1;
     static final int LEADER_TIME_OFFSET = 2;
     static final int WALL_TIME_OFFSET = 10;

@@ -1,39 +1,87 @@
 package io.tidemark.replication.entry;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.replication.Outbox;
+import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.ChannelState;
 import io.tidemark.replication.channel.MessageFrames;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
+import java.io.DataInputStream;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** Everything that is a function of a group's log: its state machine, its channels and the log time. */
+/**
+ * Everything that is a function of a group's log: its state machine, its channels and the log time.
+ *
+ * <p>Entries of the previous release go to that release's state machine, the predecessor. The first entry of this release is
+ * the upgrade: the state machine is restored from the predecessor's snapshot before it applies that entry. So the upgrade
+ * happens at one index on every replica, and is repeated after a crash like any other entry.
+ */
 public final class ReplicatedState<S extends StateMachine> {
-    private static final int SNAPSHOT_VERSION = 1;
 
     /** A shorter entry sends to few groups, so loading all backlogs would cost more than it saves. */
     private static final int MIN_PREFETCHED_ENTRY_LENGTH = 1 << 10;
 
     private final InputCursor preview = new InputCursor();
     private final ChannelState channels;
+    private final Function<Outbox, S> stateMachineFactory;
+    private final PredecessorFactory predecessorFactory;
     private final S stateMachine;
+    private @Nullable StateMachine predecessor;
+    private boolean hasCurrentVersion;
     private long logTimeNs;
     private long leaderStartTimeNs;
 
     public ReplicatedState(int groupCount, Function<Outbox, S> stateMachineFactory) {
+        this(groupCount, stateMachineFactory, PredecessorFactory.NONE);
+    }
+
+    public ReplicatedState(
+            int groupCount, Function<Outbox, S> stateMachineFactory, PredecessorFactory predecessorFactory) {
+        this.stateMachineFactory = stateMachineFactory;
+        this.predecessorFactory = predecessorFactory;
         channels = new ChannelState(groupCount);
         stateMachine = stateMachineFactory.apply(channels);
     }
 
+    /** Returns the state machine, which stays in its opening state while {@link #isAwaitingUpgrade}. */
     public S getStateMachine() {
         return stateMachine;
+    }
+
+    /** Returns whether the state is held by the predecessor. */
+    public boolean isAwaitingUpgrade() {
+        return predecessor != null;
+    }
+
+    /** Returns whether the entry at {@code offset} is the upgrade. */
+    public boolean isUpgradeEntry(DirectBuffer buffer, int offset) {
+        return predecessor != null && buffer.getByte(offset) == EntryFormat.VERSION;
+    }
+
+    /** Moves the state from the predecessor to the state machine. Only entries of this release may follow. */
+    public void upgradeState() {
+        copyPredecessorTo(stateMachine);
+        predecessor = null;
+        hasCurrentVersion = true;
+    }
+
+    /** Returns a new state machine with the state of the predecessor, for reads only. */
+    public S copyPredecessor() {
+        S copy = stateMachineFactory.apply(channels);
+        copyPredecessorTo(copy);
+        return copy;
     }
 
     public ChannelState getChannels() {
@@ -47,8 +95,7 @@ public final class ReplicatedState<S extends StateMachine> {
 
     /** Applies the next committed entry. */
     public void applyEntry(DirectBuffer buffer, int offset, int length) {
-        byte version = buffer.getByte(offset);
-        Invariant.check(version == EntryFormat.VERSION, "entry version is supported", version, EntryFormat.VERSION);
+        StateMachine target = selectStateMachine(buffer.getByte(offset));
         boolean isFirst = buffer.getByte(offset + EntryFormat.IS_FIRST_OFFSET) != 0;
         if (isFirst) {
             leaderStartTimeNs = logTimeNs;
@@ -57,61 +104,95 @@ public final class ReplicatedState<S extends StateMachine> {
         Invariant.check(entryTimeNs >= logTimeNs, "log time does not decrease", entryTimeNs, logTimeNs);
         logTimeNs = entryTimeNs;
 
-        stateMachine.beginEntry(logTimeNs, buffer.getLong(offset + EntryFormat.WALL_TIME_OFFSET, LITTLE_ENDIAN));
+        target.beginEntry(logTimeNs, buffer.getLong(offset + EntryFormat.WALL_TIME_OFFSET, LITTLE_ENDIAN));
         if (isFirst) {
-            stateMachine.onLeaderChange();
+            target.onLeaderChange();
         }
         int recordOffset = offset + EntryFormat.HEADER_LENGTH;
         if (length >= MIN_PREFETCHED_ENTRY_LENGTH) {
             channels.prefetchBacklogs();
         }
-        stateMachine.previewInput(preview.wrapRecords(buffer, recordOffset, offset + length));
+        target.previewInput(preview.wrapRecords(buffer, recordOffset, offset + length));
         while (recordOffset < offset + length) {
             int recordLength = EntryFormat.getRecordLength(buffer, recordOffset);
-            applyRecord(buffer, recordOffset, recordLength);
+            applyRecord(target, buffer, recordOffset, recordLength);
             recordOffset += recordLength;
         }
-        stateMachine.endEntry();
+        target.endEntry();
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
-        output.writeByte(SNAPSHOT_VERSION);
+        output.writeByte(predecessor == null ? EntryFormat.VERSION : EntryFormat.PREDECESSOR_VERSION);
         output.writeLong(logTimeNs);
         output.writeLong(leaderStartTimeNs);
         channels.writeSnapshot(output);
-        stateMachine.writeSnapshot(output);
+        (predecessor == null ? stateMachine : predecessor).writeSnapshot(output);
     }
 
     /** Restores a newly created instance. */
     public void readSnapshot(DataInput input) throws IOException {
-        Snapshots.checkVersion(input, "snapshot", SNAPSHOT_VERSION);
+        byte version = input.readByte();
+        if (version != EntryFormat.VERSION && version != EntryFormat.PREDECESSOR_VERSION) {
+            throw new IOException("snapshot has format version " + version + ", expected 1 to " + EntryFormat.VERSION);
+        }
         logTimeNs = input.readLong();
         leaderStartTimeNs = input.readLong();
         channels.readSnapshot(input);
-        stateMachine.readSnapshot(input);
+        selectStateMachine(version).readSnapshot(input);
     }
 
-    private void applyRecord(DirectBuffer buffer, int offset, int length) {
+    private StateMachine selectStateMachine(byte version) {
+        if (version == EntryFormat.VERSION) {
+            if (predecessor != null) {
+                upgradeState();
+            }
+            hasCurrentVersion = true;
+            return stateMachine;
+        }
+        Invariant.check(
+                version == EntryFormat.PREDECESSOR_VERSION && !hasCurrentVersion,
+                "entry version is supported and does not decrease",
+                version);
+        if (predecessor == null) {
+            predecessor = predecessorFactory.createPredecessor(channels);
+        }
+        return predecessor;
+    }
+
+    private void copyPredecessorTo(StateMachine target) {
+        var snapshot = new ByteArrayOutputStream();
+        try {
+            requireNonNull(predecessor).writeSnapshot(new DataOutputStream(snapshot));
+            var input = new ByteArrayInputStream(snapshot.toByteArray());
+            target.readSnapshot(new DataInputStream(input));
+            Invariant.check(input.available() == 0, "the upgrade reads the whole snapshot", input.available());
+        } catch (IOException error) {
+            throw new UncheckedIOException("cannot upgrade the state of the previous release", error);
+        }
+    }
+
+    private void applyRecord(StateMachine target, DirectBuffer buffer, int offset, int length) {
         byte type = buffer.getByte(offset);
         if (type == EntryFormat.COMMAND) {
             int headerLength = EntryFormat.COMMAND_HEADER_LENGTH;
-            stateMachine.onCommand(buffer, offset + headerLength, length - headerLength);
+            target.onCommand(buffer, offset + headerLength, length - headerLength);
             return;
         }
         int group = EntryFormat.getUnsignedShort(buffer, offset + EntryFormat.GROUP_OFFSET);
         long position = buffer.getLong(offset + EntryFormat.POSITION_OFFSET, LITTLE_ENDIAN);
         if (type == EntryFormat.MESSAGES) {
-            applyMessages(group, position, buffer, offset + EntryFormat.CHANNEL_HEADER_LENGTH, offset + length);
+            applyMessages(target, group, position, buffer, offset + EntryFormat.CHANNEL_HEADER_LENGTH, offset + length);
         } else {
             channels.applyAcknowledgement(group, position, buffer.getByte(offset + EntryFormat.IS_STALLED_OFFSET) != 0);
         }
     }
 
-    private void applyMessages(int sourceGroup, long position, DirectBuffer buffer, int startOffset, int endOffset) {
+    private void applyMessages(
+            StateMachine target, int sourceGroup, long position, DirectBuffer buffer, int startOffset, int endOffset) {
         long expectedPosition = channels.getReceivedPosition(sourceGroup);
         Invariant.check(position == expectedPosition, "channel has no gap or duplicate", position, expectedPosition);
         channels.advanceReceivedPosition(sourceGroup, endOffset - startOffset);
-        deliverMessages(stateMachine, sourceGroup, buffer, startOffset, endOffset);
+        deliverMessages(target, sourceGroup, buffer, startOffset, endOffset);
     }
 
     /** Passes the {@link MessageFrames} between the two offsets to {@code stateMachine}. */

@@ -4,12 +4,14 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Tls;
 import io.tidemark.replication.NodeIds;
+import io.tidemark.upgrade.PreviousRelease;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,12 @@ public record Topology(
 
     public static Topology read(Path file) {
         return new TopologyReader(file).readTopology();
+    }
+
+    /** Returns the state machines that replay the log entries of release 0.1.0. */
+    public PreviousRelease createPreviousRelease() {
+        return new PreviousRelease(
+                exchangeFile, layout, TimeUnit.MILLISECONDS.toNanos(tuning.getLong(Setting.PARK_TIMEOUT_MS)));
     }
 
     public NodeConfig getNode(String name) {

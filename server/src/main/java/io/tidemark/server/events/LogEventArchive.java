@@ -4,6 +4,7 @@ import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
 import io.tidemark.replication.LogReplayer;
 import io.tidemark.replication.Outbox;
+import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.server.loop.ThrottledLog;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public final class LogEventArchive implements EventArchive {
     private final Disk disk;
     private final int groupCount;
     private final BiFunction<Outbox, GatewayListener, Gateway> gatewayFactory;
+    private final Function<GatewayListener, PredecessorFactory> predecessors;
     private final ThrottledLog log = new ThrottledLog(LogEventArchive.class, System::nanoTime);
 
     /** Stands where the previous chunk ended, which is where its client continues. */
@@ -30,7 +33,12 @@ public final class LogEventArchive implements EventArchive {
 
     private GatewayListener eventSink = (position, member, buffer, offset, length) -> {};
 
-    public LogEventArchive(Disk disk, int groupCount, BiFunction<Outbox, GatewayListener, Gateway> gatewayFactory) {
+    public LogEventArchive(
+            Disk disk,
+            int groupCount,
+            BiFunction<Outbox, GatewayListener, Gateway> gatewayFactory,
+            Function<GatewayListener, PredecessorFactory> predecessors) {
+        this.predecessors = predecessors;
         this.disk = disk;
         this.groupCount = groupCount;
         this.gatewayFactory = gatewayFactory;
@@ -74,7 +82,7 @@ public final class LogEventArchive implements EventArchive {
                 hasRescanned = true;
             }
         }
-        return collector.finishChunk(gateway.getEventPosition());
+        return collector.finishChunk(source.getStateMachine().getEventPosition());
     }
 
     private LogReplayer<Gateway> getOrOpenReplayer(long position) throws IOException {
@@ -108,6 +116,7 @@ public final class LogEventArchive implements EventArchive {
                 new CommittedLogReader(disk, minSnapshotIndex),
                 groupCount,
                 outbox -> gatewayFactory.apply(outbox, listener),
+                predecessors.apply(listener),
                 (group, buffer, offset, length) -> {});
     }
 

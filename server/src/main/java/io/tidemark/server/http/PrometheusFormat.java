@@ -10,10 +10,13 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
+import io.tidemark.protocol.Release;
 import io.tidemark.server.http.NodeMetrics.Sample;
 import io.tidemark.server.session.LatencyHistogram;
 import java.io.ByteArrayOutputStream;
@@ -32,6 +35,13 @@ final class PrometheusFormat {
 
     static Response formatMetrics(NodeMetrics metrics) throws IOException {
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+        snapshots.metricSnapshot(InfoSnapshot.builder()
+                .name(PREFIX + "build")
+                .help("The release that the node runs")
+                .dataPoint(InfoDataPointSnapshot.builder()
+                        .labels(Labels.of("version", Release.VERSION))
+                        .build())
+                .build());
         metrics.samples().forEach(sample -> snapshots.metricSnapshot(convertSample(sample)));
         readJvmSamples().forEach(sample -> snapshots.metricSnapshot(convertSample(sample)));
         metrics.groupCounters()

@@ -28,7 +28,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class PeerHandshake {
     static final int UNKNOWN_NODE = -1;
 
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final PeerIdentity identity;
@@ -96,7 +96,8 @@ final class PeerHandshake {
 
     private void checkHello(PeerHelloDecoder hello) throws ProtocolException {
         if (hello.protocolVersion() != VERSION) {
-            throw new ProtocolException("its protocol version is " + hello.protocolVersion() + ", not " + VERSION);
+            throw new ProtocolException("its protocol version is " + hello.protocolVersion() + ", not " + VERSION
+                    + "; all nodes must run one release");
         }
         if (hello.clusterId() != identity.clusterId()) {
             throw new ProtocolException(

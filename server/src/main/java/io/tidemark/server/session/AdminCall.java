@@ -1,6 +1,7 @@
 package io.tidemark.server.session;
 
 import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
@@ -8,6 +9,7 @@ import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.loop.Worker;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.LoggerFactory;
@@ -16,6 +18,7 @@ import org.slf4j.LoggerFactory;
  * Serves one query or operator command. JSON is parsed and written by the worker, and the event loop only reads the
  * state, behind a read barrier.
  *
+ * @param resultFilter adapts the JSON of the result to the client
  * @param replySink receives the one {@code AdminReply}, on the event loop
  */
 record AdminCall(
@@ -25,6 +28,7 @@ record AdminCall(
         Identity identity,
         QueryBudget budget,
         long correlationId,
+        UnaryOperator<byte[]> resultFilter,
         Consumer<byte[]> replySink) {
     private static final byte[] NO_COMMAND = {};
 
@@ -72,7 +76,9 @@ record AdminCall(
         long startNs = clock.nanoTime();
         try {
             Object result = service.readResult(request);
-            worker.submit(() -> AdminCodec.encodeResult(correlationId, result), this::sendReply);
+            worker.submit(
+                    () -> AdminCodec.encodeResult(correlationId, resultFilter.apply(AdminJson.write(result))),
+                    this::sendReply);
         } catch (RuntimeException e) {
             sendFailure(e);
         }

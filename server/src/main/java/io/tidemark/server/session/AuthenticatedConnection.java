@@ -187,7 +187,7 @@ final class AuthenticatedConnection implements Poller {
         call.getRequest(json, 0, json.length);
         FrameChecks.checkFrameEnd(call, offset + length);
         pendingCallCount++;
-        registry.startAdminCall(identity, call.correlationId(), json, this::finishCall);
+        registry.startAdminCall(identity, call.correlationId(), json, call.actingVersion(), this::finishCall);
     }
 
     private void finishCall(byte[] reply) {

@@ -87,7 +87,9 @@ final class BatchIntake {
         int firstNewOffset = frameEnd;
         long requestId = firstRequestId;
         batchResults.clear();
-        for (int next = offset + HEADER_LENGTH; next < frameEnd; next += Messages.getFixedLength(buffer, next)) {
+        for (int next = offset + Messages.getFixedLength(buffer, offset);
+                next < frameEnd;
+                next += Messages.getFixedLength(buffer, next)) {
             Reason refusal = checker.checkRequest(buffer, next, frameEnd - next);
             Reason reason = refusal != Reason.NONE ? refusal : findEarlierResult(requestId);
             if (reason != null) {

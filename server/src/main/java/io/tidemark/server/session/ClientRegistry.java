@@ -10,12 +10,14 @@ import io.tidemark.server.config.Topology;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.ThrottledLog;
 import io.tidemark.server.loop.Worker;
+import io.tidemark.upgrade.PreviousResults;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,8 +129,20 @@ public final class ClientRegistry implements Poller {
                 replySink);
     }
 
-    void startAdminCall(Identity identity, long correlationId, byte[] json, Consumer<byte[]> replySink) {
-        new AdminCall(service, worker, clock, identity, getQueryBudget(identity), correlationId, replySink).start(json);
+    void startAdminCall(
+            Identity identity, long correlationId, byte[] json, int schemaVersion, Consumer<byte[]> replySink) {
+        UnaryOperator<byte[]> resultFilter =
+                result -> schemaVersion == 1 ? PreviousResults.removeNewFields(json, result) : result;
+        new AdminCall(
+                        service,
+                        worker,
+                        clock,
+                        identity,
+                        getQueryBudget(identity),
+                        correlationId,
+                        resultFilter,
+                        replySink)
+                .start(json);
     }
 
     QueryBudget getQueryBudget(Identity identity) {

@@ -34,9 +34,14 @@ final class FrameChecks {
         return decoder;
     }
 
-    /** Checks that {@code decoder} has consumed the frame, which ends at the offset {@code frameEnd}. */
+    /**
+     * Checks that {@code decoder} has consumed the frame, which ends at the offset {@code frameEnd}. A later version of the
+     * schema may have appended groups or variable-length fields.
+     */
     static void checkFrameEnd(MessageDecoderFlyweight decoder, int frameEnd) throws ProtocolViolationException {
-        if (decoder.limit() != frameEnd) {
+        boolean isLaterVersion = Messages.getVersion(decoder.buffer(), decoder.offset() - Messages.HEADER_LENGTH)
+                > decoder.sbeSchemaVersion();
+        if (decoder.limit() != frameEnd && !isLaterVersion) {
             throw createMalformed(
                     getMessageName(decoder) + " is followed by " + (frameEnd - decoder.limit()) + " bytes");
         }

@@ -12,6 +12,7 @@ import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
 import io.tidemark.protocol.wire.FixDisconnectEncoder;
 import io.tidemark.replication.Outbox;
+import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.events.EventRing;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -51,11 +53,13 @@ public final class GatewayService extends RoleService {
                 outbox,
                 listener);
         ring = new EventRing(context.tuning().getInt(Setting.EVENT_RING_CAPACITY));
+        Function<GatewayListener, PredecessorFactory> predecessors =
+                listener -> context.previousRelease().createFactory(getGroup(), listener::onAccountEvent);
         var archive = new LogEventArchive(
-                context.environment().disk(), context.layout().getGroupCount(), factory);
+                context.environment().disk(), context.layout().getGroupCount(), factory, predecessors);
         eventStream = new EventStream(ring, archive, archiveWorker);
         var output = new GatewayOutput(this, ring);
-        replica = context.openReplica(outbox -> factory.apply(outbox, output));
+        replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
         if (context.tuning().getText(Setting.SPECULATION).equals("auto")) {
             replica.enableSpeculation(output);
         }

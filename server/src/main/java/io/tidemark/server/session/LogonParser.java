@@ -28,9 +28,12 @@ final class LogonParser {
                     "protocolVersion is " + logon.protocolVersion() + "; this node supports "
                             + SessionProtocol.VERSION);
         }
-        LogonDecoder.TokensDecoder group =
-                FrameChecks.wrapMessage(logon, buffer, offset, length).tokens();
-        FrameChecks.checkRange("the blockLength of tokens", group.actingBlockLength(), 0, 0);
+        LogonDecoder.TokensDecoder group = FrameChecks.wrapMessage(
+                        logon, buffer, offset, length - LogonDecoder.TokensDecoder.HEADER_SIZE)
+                .tokens();
+        if (logon.actingVersion() <= LogonDecoder.SCHEMA_VERSION) {
+            FrameChecks.checkRange("the blockLength of tokens", group.actingBlockLength(), 0, 0);
+        }
         FrameChecks.checkRange("the number of tokens", group.count(), 1, SessionProtocol.MAX_TOKEN_COUNT);
         List<String> tokens = new ArrayList<>();
         for (LogonDecoder.TokensDecoder entry : group) {

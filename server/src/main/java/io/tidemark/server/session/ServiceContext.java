@@ -8,10 +8,12 @@ import io.tidemark.protocol.Role;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Outbox;
+import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.server.config.Tuning;
+import io.tidemark.upgrade.PreviousRelease;
 import java.util.function.Function;
 
 /** What a node's state machine and its replica are built from, in a real process or a simulated one. */
@@ -20,6 +22,7 @@ public record ServiceContext(
         Exchange exchange,
         OpeningAllocation opening,
         AllocationPolicy policy,
+        PreviousRelease previousRelease,
         Tuning tuning,
         ReplicaConfig replicaConfig,
         NodeEnvironment environment) {
@@ -33,9 +36,14 @@ public record ServiceContext(
         return layout.getIndexInRole(getGroup());
     }
 
-    /** Opens the log, and the channels to every group of another role. */
     <S extends StateMachine> Replica<S> openReplica(Function<Outbox, S> stateMachineFactory) {
-        Replica<S> replica = new Replica<>(replicaConfig, stateMachineFactory, environment);
+        return openReplica(stateMachineFactory, previousRelease.createFactory(getGroup()));
+    }
+
+    /** Opens the log, and the channels to every group of another role. */
+    <S extends StateMachine> Replica<S> openReplica(
+            Function<Outbox, S> stateMachineFactory, PredecessorFactory predecessorFactory) {
+        Replica<S> replica = new Replica<>(replicaConfig, stateMachineFactory, predecessorFactory, environment);
         for (int group = 0; group < layout.getGroupCount(); group++) {
             if (layout.getRole(group) != layout.getRole(getGroup())) {
                 replica.openChannel(group);

@@ -1,6 +1,7 @@
 package io.tidemark.server.session;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Release;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.wire.NodeStatusEncoder;
@@ -48,6 +49,7 @@ final class StatusReporter {
                 .term(replica.getTerm())
                 .appliedIndex(replica.getAppliedIndex())
                 .pid(pid)
+                .release(Release.VERSION)
                 .leaderReplica(replica.getLeaderReplica())
                 .isLeader(Messages.toFlag(replica.isLeader()))
                 .isReady(Messages.toFlag(service.isReady()))

@@ -18,9 +18,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.replication.log.store.CommittedLogReader;
-import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.systemtests.FixClient;
 import io.tidemark.systemtests.TestCluster;
 import java.io.IOException;
@@ -37,7 +35,7 @@ import quickfix.field.MsgType;
 @EnabledIfSystemProperty(named = "fixture", matches = ".+")
 class FixtureRecorder {
     /** One lot needs a margin equal to its price. */
-    private static final Exchange EXCHANGE = createExchange();
+    static final Exchange EXCHANGE = createExchange();
 
     private long fillerOrderId;
 
@@ -50,16 +48,7 @@ class FixtureRecorder {
             sendRequests(cluster);
             cluster.runCommand("audit").assertSuccess();
             cluster.runCommand("cluster", "stop").assertSuccess();
-            replaceSecrets(cluster.getDirectory());
-            Fixtures.packFixture(
-                    cluster.getDirectory().path(),
-                    List.of(
-                            ClusterFiles.TOPOLOGY_FILE,
-                            ClusterFiles.EXCHANGE_FILE,
-                            ClusterFiles.USER_CREDENTIALS_FILE,
-                            ClusterFiles.NODE_CREDENTIALS_FILE,
-                            ClusterFiles.DATA_DIRECTORY),
-                    fixture);
+            Fixtures.packCluster(cluster.getDirectory(), fixture);
         }
     }
 
@@ -141,16 +130,5 @@ class FixtureRecorder {
 
     private static void executeCommand(RiskDesk desk, String key, Command command) throws IOException {
         assertThat(desk.executeCommand(key, command).status()).isEqualTo(Change.Status.COMPLETED);
-    }
-
-    private static void replaceSecrets(ClusterDirectory directory) throws IOException {
-        Path userFile = directory.path().resolve(ClusterFiles.USER_CREDENTIALS_FILE);
-        Files.writeString(
-                userFile, Files.readString(userFile).replaceAll("(\\w+)(\"? = \")\\w+", "$1$2placeholder-$1"));
-        Path nodeFile = directory.topology().nodeCredentialsFile();
-        NodeCredentials.generate(directory.readCredentials()).write(nodeFile);
-        Files.writeString(
-                nodeFile,
-                Files.readString(nodeFile).replaceFirst("(peer_secret = \")\\w+", "$1" + "placeholder".repeat(3)));
     }
 }

@@ -3,7 +3,6 @@ package io.tidemark.systemtests.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.client.Order;
@@ -17,16 +16,12 @@ import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
-import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.systemtests.FixClient;
-import io.tidemark.systemtests.ForkPorts;
 import io.tidemark.systemtests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,14 +32,14 @@ import quickfix.field.MsgType;
 class StoredDataTest {
     static List<Path> listFixtures() throws IOException {
         try (Stream<Path> files = Files.list(Fixtures.DIRECTORY)) {
-            return files.sorted().toList();
+            return files.filter(Files::isRegularFile).sorted().toList();
         }
     }
 
     @ParameterizedTest
     @MethodSource("listFixtures")
     void clusterContinuesFromTheDataOfARelease(Path fixture, @TempDir Path workDirectory) throws Exception {
-        try (var cluster = new TestCluster(restoreDirectory(fixture, workDirectory.resolve("data")))) {
+        try (var cluster = new TestCluster(Fixtures.restoreCluster(fixture, workDirectory.resolve("data")))) {
             assertThat(cluster.runCommand("audit").assertSuccess()).contains("3 groups have trimmed their logs");
             cluster.startMissingNodes();
 
@@ -54,21 +49,6 @@ class StoredDataTest {
             cluster.runCommand("cluster", "stop").assertSuccess();
             cluster.runCommand("audit").assertSuccess();
         }
-    }
-
-    private static ClusterDirectory restoreDirectory(Path fixture, Path path) throws IOException {
-        Fixtures.unpackFixture(fixture, path);
-        for (String name : List.of(ClusterFiles.USER_CREDENTIALS_FILE, ClusterFiles.NODE_CREDENTIALS_FILE)) {
-            Files.setPosixFilePermissions(path.resolve(name), PosixFilePermissions.fromString("rw-------"));
-        }
-        ClusterDirectory recorded = ClusterDirectory.open(path);
-        int portOffset = ForkPorts.findFreeRange(recorded.topology().layout())
-                - recorded.topology().nodes().get(0).address().port();
-        String topology = Pattern.compile("(?<=port = )[0-9]+")
-                .matcher(Files.readString(recorded.getTopologyFile()))
-                .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + portOffset));
-        Files.writeString(recorded.getTopologyFile(), topology);
-        return ClusterDirectory.open(path);
     }
 
     private static void checkLedger(TestCluster cluster) throws IOException {

@@ -9,12 +9,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A long series of random faults. {@code system-tests/check-promises} runs it. The seed fixes the faults, not the timing. */
-@EnabledIfSystemProperty(named = "faultSeconds", matches = "[0-9]+")
+/**
+ * Random faults, with the promises and a deposit checked after every few. The build runs one round, and {@code
+ * system-tests/check-promises} as many as fit in {@code faultSeconds}. The seed fixes the faults, not the timing.
+ */
 class RandomFaultTest {
     private static final int FAULTS_PER_CHECK = 8;
 
@@ -23,7 +24,7 @@ class RandomFaultTest {
 
     @Test
     void promisesHoldThroughRandomFaults() throws Exception {
-        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(Long.getLong("faultSeconds"));
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(Long.getLong("faultSeconds", 0));
         try (var run =
                 new FaultRun(directory, Long.getLong("faultSeed", 1), /* shardCount= */ 2, /* loadFactor= */ 5)) {
             Findings findings;

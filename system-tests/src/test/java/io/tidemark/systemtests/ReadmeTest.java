@@ -1,0 +1,80 @@
+package io.tidemark.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Release;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the README's commands through the launcher, as a user does. Only {@code mvn verify} builds what they need. */
+@DisabledIfSystemProperty(named = "quick", matches = ".*")
+class ReadmeTest {
+    private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
+    private static final GroupLayout SMALL_LAYOUT = new GroupLayout(3, 2, 1);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void commandsRunInTheCheckout() throws Exception {
+        runReadmeCommands(CHECKOUT);
+    }
+
+    @Test
+    void commandsRunInTheArchive() throws Exception {
+        String name = "tidemark-" + Release.VERSION;
+        runCommand(directory, "tar xzf '" + CHECKOUT.resolve("cli/target/" + name + ".tar.gz") + "'");
+        Path home = directory.resolve(name);
+
+        runReadmeCommands(home);
+        try (Stream<Path> files = Files.walk(home)) {
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                DocumentationTest.checkLinks(page);
+            }
+        }
+    }
+
+    /** Only the directory and the ports are changed, so that tests can run side by side. */
+    private void runReadmeCommands(Path home) throws Exception {
+        List<String> commands = Pattern.compile("(?m)^\\./tidemark [^#\\n]*")
+                .matcher(Files.readString(home.resolve("README.md")))
+                .results()
+                .map(command -> command.group().replace("/tmp/", directory + "/"))
+                .toList();
+        assertThat(commands).hasSizeGreaterThan(5);
+        try {
+            for (String command : commands) {
+                boolean opensPorts = command.contains(" demo") || command.contains(" cluster start");
+                String output = runCommand(
+                        home, command + (opensPorts ? " --base-port " + ForkPorts.findFreeRange(SMALL_LAYOUT) : ""));
+                if (command.contains(" demo") || command.contains(" audit")) {
+                    assertThat(output).contains("Audit passed");
+                }
+            }
+        } finally {
+            if (ClusterDirectory.isInitialized(directory.resolve("cluster"))) {
+                new TestCluster(ClusterDirectory.open(directory.resolve("cluster"))).close();
+            }
+        }
+    }
+
+    private static String runCommand(Path workingDirectory, String command) throws Exception {
+        Process process = new ProcessBuilder("bash", "-c", command)
+                .directory(workingDirectory.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as("%s%n%s", command, output).isZero();
+        return output;
+    }
+}
