@@ -130,6 +130,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         nowNs = logTimeNs;
         uptime.beginEntry(logTimeNs, wallTimeUs);
         holder.beginEntry(logTimeNs);
+        reporter.beginEntry(wallTimeUs);
         marks.beginEntry(wallTimeUs);
     }
 

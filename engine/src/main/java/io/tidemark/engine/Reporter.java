@@ -35,6 +35,8 @@ final class Reporter {
     private final EpochFencedEncoder epochFenced = new EpochFencedEncoder();
     private final BarrierEncoder barrier = new BarrierEncoder();
 
+    private long wallTimeUs;
+
     Reporter(GroupLayout layout, MessageSink sink) {
         this.layout = layout;
         this.sink = sink;
@@ -52,6 +54,10 @@ final class Reporter {
         return !sink.isFull(order.getGateway())
                 && !isShardFull(referenceData.getAccountMember(order.getAccount()))
                 && (accountGroup == ReferenceData.NO_GROUP || !isShardFull(accountGroup));
+    }
+
+    void beginEntry(long entryWallTimeUs) {
+        wallTimeUs = entryWallTimeUs;
     }
 
     /** Reports one side of a trade. {@code lotMargin} is the margin of one lot at {@code price}. */
@@ -78,7 +84,8 @@ final class Reporter {
                 .quantity(quantity)
                 .epoch(order.getEpoch())
                 .side(order.isBuy() ? Side.BUY : Side.SELL)
-                .effect(order.isOpening() ? Effect.OPEN : Effect.CLOSE);
+                .effect(order.isOpening() ? Effect.OPEN : Effect.CLOSE)
+                .wallTimeUs(wallTimeUs);
         int memberShard = layout.getOwnerShard(referenceData.getAccountMember(order.getAccount()));
         sendFillReport(memberShard);
         int accountGroup = referenceData.getAccountGroup(order.getAccount());

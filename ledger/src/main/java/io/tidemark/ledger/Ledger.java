@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
+import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
@@ -22,6 +23,7 @@ import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.ArchiveCheckpointDecoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.CreditRequestDecoder;
@@ -71,6 +73,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final ChangeReceiver receiver;
     private final ChangeAuthority authority;
     private final LedgerReports reports;
+    private final ArchiveRecorder recorder;
 
     public Ledger(
             int index,
@@ -91,6 +94,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         changeLog = new ChangeLog(shard);
         transfers = new Transfers(shard, marks, members, corrector, monitor, changeLog, listener);
         settlement = new Settlement(shard, marks, members, corrector, monitor);
+        recorder = new ArchiveRecorder(shard, members, settlement);
+        transfers.setAppliedListener(recorder::addTransfer);
         receiver = new ChangeReceiver(shard, members, corrector, limits, settlement);
         authority =
                 new ChangeAuthority(shard, new CommandPlanner(shard, marks, settlement), receiver, changeLog, leases);
@@ -101,6 +106,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         shard.beginEntry(logTimeNs, wallTimeUs);
         leases.beginEntry();
+        recorder.beginEntry();
     }
 
     @Override
@@ -108,7 +114,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         leases.onLeaderChange();
     }
 
-    /** Applies a {@code LoggedTransfer} or a {@code LoggedCommand}, as {@code AdminCodec} encodes them. */
+    /** Applies a {@code LoggedTransfer} or a {@code LoggedCommand}, as {@code AdminCodec} encodes them, or a checkpoint. */
     @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
         feeds.publishFills();
@@ -118,6 +124,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 transfers.onTransfer(Messages.wrapDecoder(new LoggedTransferDecoder(), buffer, offset));
             case LoggedCommandDecoder.TEMPLATE_ID ->
                 authority.onCommand(Messages.wrapDecoder(new LoggedCommandDecoder(), buffer, offset));
+            case ArchiveCheckpointDecoder.TEMPLATE_ID ->
+                getArchive().applyCheckpoint(Messages.wrapDecoder(new ArchiveCheckpointDecoder(), buffer, offset));
             default -> throw Invariant.createViolation("a shard has no command with template " + templateId);
         }
     }
@@ -125,8 +133,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
         switch (Messages.getTemplateId(buffer, offset)) {
-            case FillReportDecoder.TEMPLATE_ID ->
+            case FillReportDecoder.TEMPLATE_ID -> {
                 feeds.onFill(sourceGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
+                recorder.addFill(fillDecoder);
+            }
             case MarkDecoder.TEMPLATE_ID ->
                 feeds.onMark(sourceGroup, Messages.wrapDecoder(markDecoder, buffer, offset));
             case CreditRequestDecoder.TEMPLATE_ID -> {
@@ -173,6 +183,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         leases.endEntry();
         corrector.runSlice(monitor::onFiguresChanged);
         settlement.settleIfReady();
+        recorder.followSettlement();
         transfers.advanceWithdrawals();
         monitor.reviewMembers();
         shard.lender.endEntry();
@@ -205,6 +216,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         settlement.writeSnapshot(output);
         receiver.writeSnapshot(output);
         authority.writeSnapshot(output);
+        recorder.writeSnapshot(output);
     }
 
     @Override
@@ -223,6 +235,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         settlement.readSnapshot(input);
         receiver.readSnapshot(input);
         authority.readSnapshot(input);
+        recorder.readSnapshot(input);
     }
 
     public ReferenceData getReferenceData() {
@@ -236,6 +249,17 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
 
     public int getFirstUnfencedEpoch(int gateway) {
         return shard.lender.getFirstUnfencedEpoch(gateway);
+    }
+
+    /** Returns the replicated part of the archive, for reads only. */
+    public ArchiveState getArchive() {
+        return recorder.getArchive();
+    }
+
+    /** Returns whether the statements of {@code tradingDay} are recent enough to be in memory, besides the archive. */
+    public boolean hasStatements(int tradingDay) {
+        return tradingDay < getTradingDay()
+                && tradingDay >= Math.max(1, getTradingDay() - Settlement.RETAINED_DAY_COUNT);
     }
 
     public int getTradingDay() {

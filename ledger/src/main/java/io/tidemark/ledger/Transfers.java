@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Applies each deposit and withdrawal once. A deposit applies at once; a member's withdrawals run one at a time. */
@@ -33,6 +34,8 @@ final class Transfers {
     /** No queue is empty between entries. */
     private final Map<Integer, Deque<Withdrawal>> withdrawalsByMember = new TreeMap<>();
 
+    private Consumer<TransferRequest> appliedListener = transfer -> {};
+
     Transfers(
             Shard shard,
             Marks marks,
@@ -48,6 +51,11 @@ final class Transfers {
         this.monitor = monitor;
         this.changeLog = changeLog;
         this.listener = listener;
+    }
+
+    /** Sets the receiver of each transfer that moves money. Retries do not reach it. */
+    void setAppliedListener(Consumer<TransferRequest> listener) {
+        appliedListener = listener;
     }
 
     void onTransfer(LoggedTransferDecoder transfer) {
@@ -163,6 +171,9 @@ final class Transfers {
         monitor.onFiguresChanged(member);
         getHistory(member.index).addOutcome(request, reason);
         changeLog.addTransfer(actor, request, reason);
+        if (reason == Reason.NONE) {
+            appliedListener.accept(request);
+        }
         sendResult(request, reason);
     }
 

@@ -1,0 +1,190 @@
+package io.tidemark.ledger;
+
+import io.tidemark.ledger.archive.ArchiveDay;
+import io.tidemark.ledger.archive.ArchiveState;
+import io.tidemark.ledger.archive.RecordType;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.admin.Statement;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TransferType;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.agrona.collections.LongArrayList;
+
+/** Adds the shard's fills, transfers and statements to its archive, and attributes each day's profit to accounts. */
+final class ArchiveRecorder {
+    private final ArchiveState archive = new ArchiveState();
+    private final Shard shard;
+    private final Members members;
+    private final Settlement settlement;
+    private final long[] fillFields = new long[RecordType.FILL.getFieldCount()];
+
+    /**
+     * By account, the value of its positions at the last settlement plus what it has paid for lots since. The sums wrap
+     * around, which leaves their differences exact for any profit that a statement can show.
+     */
+    private final LongArrayList costs = new LongArrayList();
+
+    ArchiveRecorder(Shard shard, Members members, Settlement settlement) {
+        this.shard = shard;
+        this.members = members;
+        this.settlement = settlement;
+    }
+
+    ArchiveState getArchive() {
+        return archive;
+    }
+
+    /** Starts the archive in the first entry, which after an upgrade from 0.1.0 can be in the middle of a day. */
+    void beginEntry() {
+        if (archive.isStarted()) {
+            return;
+        }
+        boolean isWhole = settlement.getRequestedDay() == settlement.getTradingDay();
+        for (MemberState member : members.listMembers()) {
+            isWhole &= member.fillCount == 0 && member.deposits == 0 && member.withdrawals == 0;
+            member.accounts.forEachInt(account -> setCost(account, computeSettledValue(account)));
+        }
+        archive.startDay(settlement.getTradingDay(), shard.getWallTimeUs(), isWhole);
+    }
+
+    void addFill(FillReportDecoder fill) {
+        ReferenceData referenceData = shard.getReferenceData();
+        int member = referenceData.getAccountMember(fill.account());
+        if (!shard.isOwnerOf(member)) {
+            return;
+        }
+        long signedLots = fill.side() == Side.BUY ? fill.quantity() : -fill.quantity();
+        long paidValue = signedLots * referenceData.computeLotValue(fill.contract(), fill.price());
+        setCost(fill.account(), getCost(fill.account()) + paidValue);
+        fillFields[0] = fill.account();
+        fillFields[1] = fill.contract();
+        fillFields[2] = signedLots;
+        fillFields[3] = fill.effect() == Effect.OPEN ? 1 : 0;
+        fillFields[4] = fill.price();
+        fillFields[5] = fill.tradeId();
+        // An engine of release 0.1.0 sent no time.
+        fillFields[6] = fill.wallTimeUs() == FillReportDecoder.wallTimeUsNullValue()
+                ? shard.getWallTimeUs()
+                : fill.wallTimeUs();
+        archive.addRecord(RecordType.FILL, member, fillFields);
+    }
+
+    /** Adds a transfer that has moved money. */
+    void addTransfer(TransferRequest transfer) {
+        long signedCents = transfer.type() == TransferType.DEPOSIT ? transfer.amount() : -transfer.amount();
+        archive.addRecord(
+                RecordType.TRANSFER, transfer.member(), transfer.transferId(), signedCents, shard.getWallTimeUs());
+    }
+
+    /** Adds the statements and starts the next day, if the day has just been settled. */
+    void followSettlement() {
+        ArchiveDay day = archive.getCurrentDay();
+        if (day.tradingDay() == settlement.getTradingDay()) {
+            return;
+        }
+        archive.beginStatements();
+        for (MemberState member : members.listMembers()) {
+            String name = shard.getReferenceData().getMember(member.index).name();
+            addStatement(member.index, settlement.getStatement(name, day.tradingDay()));
+            member.accounts.forEachInt(account -> settleAccount(member.index, account, day.isWhole()));
+        }
+        archive.startDay(settlement.getTradingDay(), shard.getWallTimeUs(), /* isWhole= */ true);
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        archive.writeSnapshot(output);
+        for (MemberState member : members.listMembers()) {
+            for (int index = 0; index < member.accounts.size(); index++) {
+                output.writeLong(getCost(member.accounts.getInt(index)));
+            }
+        }
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        if (Snapshots.getVersion(input) < 2) {
+            return;
+        }
+        archive.readSnapshot(input);
+        for (MemberState member : members.listMembers()) {
+            for (int index = 0; index < member.accounts.size(); index++) {
+                setCost(member.accounts.getInt(index), input.readLong());
+            }
+        }
+    }
+
+    private void addStatement(int member, Statement statement) {
+        archive.addRecord(
+                RecordType.STATEMENT,
+                member,
+                statement.openingCash(),
+                statement.deposits(),
+                statement.withdrawals(),
+                statement.profit(),
+                statement.closingCash(),
+                statement.requirement(),
+                statement.marginCall(),
+                statement.fillCount());
+        for (Statement.Line line : statement.positions()) {
+            int contract = shard.getReferenceData().requireContract(line.contract());
+            archive.addRecord(
+                    RecordType.MEMBER_POSITION,
+                    member,
+                    contract,
+                    line.longLots(),
+                    line.shortLots(),
+                    line.settlementPrice());
+        }
+    }
+
+    private void settleAccount(int member, int account, boolean isCostKnown) {
+        PositionStore positions = members.getAccountPositions();
+        long value = computeSettledValue(account);
+        long profit = value - getCost(account);
+        setCost(account, value);
+        if (isCostKnown && (profit != 0 || positions.getEntryCount(account) > 0)) {
+            archive.addRecord(RecordType.ACCOUNT_PROFIT, member, account, profit);
+        }
+        for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
+            int contract = positions.getEntryContract(account, entry);
+            archive.addRecord(
+                    RecordType.ACCOUNT_POSITION,
+                    member,
+                    account,
+                    contract,
+                    positions.getEntryLongLots(account, entry),
+                    positions.getEntryShortLots(account, entry),
+                    shard.getReferenceData().getContract(contract).settlementPrice());
+        }
+    }
+
+    private long getCost(int account) {
+        return account < costs.size() ? costs.getLong(account) : 0;
+    }
+
+    private void setCost(int account, long cost) {
+        while (costs.size() <= account) {
+            costs.addLong(0);
+        }
+        costs.setLong(account, cost);
+    }
+
+    private long computeSettledValue(int account) {
+        ReferenceData referenceData = shard.getReferenceData();
+        PositionStore positions = members.getAccountPositions();
+        long value = 0;
+        for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
+            int contract = positions.getEntryContract(account, entry);
+            long netLots = positions.getEntryLongLots(account, entry) - positions.getEntryShortLots(account, entry);
+            value += netLots
+                    * referenceData.computeLotValue(
+                            contract, referenceData.getContract(contract).settlementPrice());
+        }
+        return value;
+    }
+}
