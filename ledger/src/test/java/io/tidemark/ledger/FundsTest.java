@@ -44,13 +44,13 @@ class FundsTest {
     }
 
     @Test
-    void lossIsRecordedAtOnceAndGainIsNotAndBothRoundDown() {
+    void lossIsRecordedAtOnceAndGainIsNotAndBothAreTheSameWholeCents() {
         exchange.executeTrade("S0", "X1", Side.BUY, 1, "100");
 
         exchange.setMark("X1", "100.0625");
 
         assertThat(exchange.getFunds("SMALL"))
-                .returns(1_000_62L, LedgerFunds::markedEquity)
+                .returns(1_000_63L, LedgerFunds::markedEquity)
                 .returns(1_000_00L, LedgerFunds::recordedEquity);
         assertThat(exchange.getFunds("LARGE"))
                 .returns(999_999_37L, LedgerFunds::markedEquity)

@@ -39,6 +39,9 @@ public final class Bounds {
     /** A mark may lie outside the daily limits, up to this multiple of the one that is larger in absolute value. */
     public static final int MAX_MARK_FACTOR = 4;
 
+    /** Without a {@code min_margin}, one daily limit is at most this multiple of the other. */
+    public static final int MAX_LIMIT_RATIO = 10;
+
     private Bounds() {}
 
     /** Returns whether {@code name} has 1 to 32 characters of {@code A-Z a-z 0-9 _ . -}. */

@@ -10,6 +10,7 @@ import java.math.BigDecimal;
  * A row of {@code contracts.csv}. The multiplier, the tick size and the prices are in units of 10<sup>-9</sup>.
  *
  * @param product the index of its product
+ * @param settlementPrice may lie between ticks
  * @param weight what one lot counts toward position limits and spreads
  */
 public record Contract(
@@ -30,15 +31,10 @@ public record Contract(
         Bounds.checkRange("tick_size", tickSize, 1, Long.MAX_VALUE, Prices.SCALE);
         Bounds.checkMoneyPerLot("min_margin", minMarginCents);
         Bounds.checkRange("weight", weight, 1, Bounds.MAX_WEIGHT);
-        BigDecimal tickValue = multiply(tickSize, multiplier);
-        if (tickValue.scale() > MarginMath.VALUE_SCALE) {
-            throw new InvalidInputException(
-                    "tick_size * multiplier is " + tickValue.toPlainString() + ", which has more than 4 decimals");
-        }
-        checkPrice("tick_size", tickSize, tickSize, multiplier);
-        checkPrice("settlement_price", settlementPrice, tickSize, multiplier);
-        checkPrice("lower_limit", lowerLimit, tickSize, multiplier);
-        checkPrice("upper_limit", upperLimit, tickSize, multiplier);
+        checkPrice("tick_size", tickSize, multiplier);
+        checkPrice("settlement_price", settlementPrice, multiplier);
+        checkLimit("lower_limit", lowerLimit, tickSize, multiplier);
+        checkLimit("upper_limit", upperLimit, tickSize, multiplier);
         if (settlementPrice < lowerLimit || settlementPrice > upperLimit) {
             throw new InvalidInputException("settlement_price " + Prices.format(settlementPrice)
                     + " must be between lower_limit " + Prices.format(lowerLimit) + " and upper_limit "
@@ -72,10 +68,19 @@ public record Contract(
                 : MarginMath.selectFreezePrice(limitPrice, mark);
     }
 
-    long computeTickValue() {
-        return multiply(tickSize, multiplier)
-                .movePointRight(MarginMath.VALUE_SCALE)
-                .longValueExact();
+    /**
+     * Refuses daily limits within which the margin of a lot can all but vanish, so that a member without funds could open
+     * any position. The constructor accepts them, because stored data may have them.
+     */
+    public void checkMarginFloor() {
+        long nearestPrice = Math.max(0, Math.max(lowerLimit, -upperLimit));
+        if (minMarginCents == 0 && nearestPrice <= (Math.abs(getMarketFreezePrice()) - 1) / Bounds.MAX_LIMIT_RATIO) {
+            throw new InvalidInputException("lower_limit " + Prices.format(lowerLimit) + " and upper_limit "
+                    + Prices.format(upperLimit)
+                    + " allow prices near zero, where the margin vanishes because min_margin is 0:"
+                    + " set a min_margin, or limits of one sign that differ by a factor of at most "
+                    + Bounds.MAX_LIMIT_RATIO);
+        }
     }
 
     Contract withPrices(long settlement, long lower, long upper) {
@@ -83,13 +88,17 @@ public record Contract(
                 name, product, engine, multiplier, tickSize, settlement, lower, upper, minMarginCents, weight);
     }
 
-    private static void checkPrice(String field, long price, long tickSize, long multiplier) {
-        long maxPrice = Long.MAX_VALUE / Bounds.MAX_MARK_FACTOR;
-        Bounds.checkRange(field, price, -maxPrice, maxPrice, Prices.SCALE);
+    private static void checkLimit(String field, long price, long tickSize, long multiplier) {
+        checkPrice(field, price, multiplier);
         if (price % tickSize != 0) {
             throw new InvalidInputException(
                     field + " " + Prices.format(price) + " is not a multiple of tick_size " + Prices.format(tickSize));
         }
+    }
+
+    private static void checkPrice(String field, long price, long multiplier) {
+        long maxPrice = Long.MAX_VALUE / Bounds.MAX_MARK_FACTOR;
+        Bounds.checkRange(field, price, -maxPrice, maxPrice, Prices.SCALE);
         BigDecimal maxLotValue = BigDecimal.valueOf(Bounds.MAX_LOT_VALUE_CENTS, Money.SCALE);
         if (multiply(Math.abs(price), multiplier).compareTo(maxLotValue) > 0) {
             throw new InvalidInputException(field + " " + Prices.format(price) + " * multiplier "
@@ -98,8 +107,6 @@ public record Contract(
     }
 
     private static BigDecimal multiply(long price, long multiplier) {
-        return BigDecimal.valueOf(price, Prices.SCALE)
-                .multiply(BigDecimal.valueOf(multiplier, Prices.SCALE))
-                .stripTrailingZeros();
+        return BigDecimal.valueOf(price, Prices.SCALE).multiply(BigDecimal.valueOf(multiplier, Prices.SCALE));
     }
 }

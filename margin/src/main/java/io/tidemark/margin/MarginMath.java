@@ -1,14 +1,12 @@
 package io.tidemark.margin;
 
 /**
- * Exact, allocation-free arithmetic for the margin rules. A <em>value</em> (of a tick, a lot or a profit) counts units
- * of 10<sup>-4</sup>, because a tick may be worth a fraction of a cent.
+ * Exact, allocation-free arithmetic for the margin rules. A <em>value</em> (of a lot or a profit) counts units
+ * of 10<sup>-4</sup>. A lot value is whole cents, but a profit from release 0.1.0 may include a fraction of one.
  */
 public final class MarginMath {
     public static final int VALUE_SCALE = 4;
     public static final long VALUE_UNITS_PER_CENT = 100;
-
-    private static final long RATED_VALUE_UNITS_PER_CENT = VALUE_UNITS_PER_CENT * Bounds.RATE_ONE;
 
     private MarginMath() {}
 
@@ -23,7 +21,7 @@ public final class MarginMath {
         return (first | second) >>> 31 == 0 ? first * second : multiplyLargeSaturated(first, second);
     }
 
-    /** Rounds a value toward negative infinity. A member's profit is summed first and rounded once. */
+    /** Rounds a value toward negative infinity.  */
     public static long roundDownToCents(long value) {
         return Math.floorDiv(value, VALUE_UNITS_PER_CENT);
     }
@@ -59,11 +57,6 @@ public final class MarginMath {
     private static long multiplyLargeSaturated(long first, long second) {
         long product = first * second;
         return Math.multiplyHigh(first, second) != 0 || product < 0 ? Long.MAX_VALUE : product;
-    }
-
-    static long computeLotMargin(long lotValue, long marginRate, long minMarginCents) {
-        long ratedValue = Math.multiplyExact(Math.abs(lotValue), marginRate);
-        return Math.max(minMarginCents, -Math.floorDiv(-ratedValue, RATED_VALUE_UNITS_PER_CENT));
     }
 
     /** Returns {@code floor(creditRate * usedDelta * scanCents / delta)}, where {@code 0 <= usedDelta <= delta}. */

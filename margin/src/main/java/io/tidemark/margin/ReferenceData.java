@@ -229,7 +229,7 @@ public final class ReferenceData {
 
     private MarginTerms createMarginTerms(Contract contract) {
         long marginRate = getProduct(contract.product()).marginRate();
-        return new MarginTerms(contract.tickSize(), contract.computeTickValue(), marginRate, contract.minMarginCents());
+        return new MarginTerms(contract, marginRate);
     }
 
     static long toLimitKey(LimitScope scope, int owner, int product) {

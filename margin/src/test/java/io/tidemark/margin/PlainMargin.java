@@ -10,6 +10,10 @@ record PlainMargin(ReferenceData data, List<Long> marks) {
     record Position(int contract, long longLots, long shortLots) {}
 
     BigDecimal computeLotValue(int contract, long price) {
+        return computeExactValue(contract, price).setScale(2, RoundingMode.HALF_UP);
+    }
+
+    private BigDecimal computeExactValue(int contract, long price) {
         return BigDecimal.valueOf(price, 9)
                 .multiply(BigDecimal.valueOf(data.getContract(contract).multiplier(), 9));
     }
@@ -18,7 +22,7 @@ record PlainMargin(ReferenceData data, List<Long> marks) {
         Contract definition = data.getContract(contract);
         BigDecimal rate =
                 BigDecimal.valueOf(data.getProduct(definition.product()).marginRate(), 4);
-        return computeLotValue(contract, marks.get(contract))
+        return computeExactValue(contract, marks.get(contract))
                 .abs()
                 .multiply(rate)
                 .setScale(2, RoundingMode.CEILING)

@@ -134,7 +134,8 @@ class PortfolioCalculatorTest {
             store.applyFill(
                     account, contract, buy, opening, quantity, plain.data().computeLotValue(contract, price));
             lots[contract][side] += opening ? quantity : -quantity;
-            profit = profit.add(plain.computeLotValue(contract, plain.marks().get(contract) - price)
+            profit = profit.add(plain.computeLotValue(contract, plain.marks().get(contract))
+                    .subtract(plain.computeLotValue(contract, price))
                     .multiply(BigDecimal.valueOf(buy ? quantity : -quantity)));
         }
         return profit;

@@ -91,7 +91,7 @@ class ReferenceDataTest {
                         "margin_rate 1.0001 must be",
                         new SetLimitOverride(LimitScope.GROUP, "M", "P", 1),
                         "unknown group 'M'",
-                        new SetDailyPrices(List.of(new DailyPrices("C", 1, 0, Prices.ONE))),
+                        new SetDailyPrices(List.of(new DailyPrices("C", -1, 0, Prices.ONE))),
                         "contract 'C': settlement_price")
                 .forEach((update, message) -> assertThatThrownBy(() -> data.apply(update))
                         .isInstanceOf(InvalidInputException.class)

@@ -23,6 +23,10 @@ final class ExchangeFiles {
             BigDecimal marketOrderPrice,
             long minMargin,
             long weight) {
+        BigDecimal computeLotValue(BigDecimal price) {
+            return price.multiply(multiplier).setScale(2, RoundingMode.HALF_UP);
+        }
+
         long computeLotMargin(BigDecimal price) {
             BigDecimal cents = price.abs()
                     .multiply(multiplier)

@@ -145,9 +145,8 @@ final class FiguresCheck {
     private void addProfit(Position position, long boughtLots, BigDecimal price) {
         Contract contract = position.contract();
         Expected expected = getExpected(position.account().member());
-        expected.profit = expected.profit.add(getMark(contract)
-                .subtract(price)
-                .multiply(contract.multiplier())
+        expected.profit = expected.profit.add(contract.computeLotValue(getMark(contract))
+                .subtract(contract.computeLotValue(price))
                 .multiply(BigDecimal.valueOf(boughtLots)));
     }
 

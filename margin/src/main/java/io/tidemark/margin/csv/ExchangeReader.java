@@ -4,6 +4,7 @@ import io.tidemark.margin.Bounds;
 import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.GroupSpellings;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.Member;
 import io.tidemark.margin.OpeningBooks;
@@ -18,15 +19,22 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Reads and validates an exchange directory, as docs/formats.md specifies it. */
 public final class ExchangeReader {
+    private static final Pattern TOTAL_LABEL =
+            Pattern.compile("(grand|sub)?[_.-]?totals?|sum", Pattern.CASE_INSENSITIVE);
+
     private final Path directory;
     private final ReferenceDataBuilder builder = ReferenceData.builder();
+    private final List<Long> productLineNumbers = new ArrayList<>();
     private final List<Long> memberLineNumbers = new ArrayList<>();
 
     private ExchangeReader(Path directory) {
@@ -55,7 +63,8 @@ public final class ExchangeReader {
         readFile(ExchangeFile.POSITIONS, csv -> readPositions(csv, referenceData, positions));
         Exchange exchange = new Exchange(referenceData, positions.build());
         checkEquity(exchange);
-        checkNoTotalRow(referenceData.getMembers());
+        checkNoTotalProduct(referenceData);
+        checkNoTotalMember(referenceData);
         return exchange;
     }
 
@@ -73,13 +82,16 @@ public final class ExchangeReader {
         Column memberLimit = csv.getColumn("member_limit");
         Column groupLimit = csv.getColumn("group_limit");
         Column maxQuantity = csv.getColumn(ExchangeFile.MAX_ORDER_QUANTITY);
-        csv.forEachRow(() -> builder.addProduct(new Product(
-                name.getString(),
-                marginRate.getDecimal(Bounds.RATE_SCALE),
-                calendarCharge.getMoney(),
-                memberLimit.getLong(),
-                groupLimit.getLong(),
-                maxQuantity.isEmpty() ? Bounds.MAX_ORDER_QUANTITY : maxQuantity.getLong())));
+        csv.forEachRow(() -> {
+            productLineNumbers.add(csv.getLineNumber());
+            builder.addProduct(new Product(
+                    name.getString(),
+                    marginRate.getDecimal(Bounds.RATE_SCALE),
+                    calendarCharge.getMoney(),
+                    memberLimit.getLong(),
+                    groupLimit.getLong(),
+                    maxQuantity.isEmpty() ? Bounds.MAX_ORDER_QUANTITY : maxQuantity.getLong()));
+        });
     }
 
     private void readContracts(CsvReader csv) {
@@ -94,17 +106,21 @@ public final class ExchangeReader {
         Column upperLimit = csv.getColumn("upper_limit");
         Column minMargin = csv.getColumn("min_margin");
         Column weight = csv.getColumn("weight");
-        csv.forEachRow(() -> builder.addContract(new Contract(
-                name.getString(),
-                defined.requireProduct(product.getText()),
-                engine.getInt(),
-                multiplier.getPrice(),
-                tickSize.getPrice(),
-                settlementPrice.getPrice(),
-                lowerLimit.getPrice(),
-                upperLimit.getPrice(),
-                minMargin.getMoney(),
-                weight.getInt())));
+        csv.forEachRow(() -> {
+            var contract = new Contract(
+                    name.getString(),
+                    defined.requireProduct(product.getText()),
+                    engine.getInt(),
+                    multiplier.getPrice(),
+                    tickSize.getPrice(),
+                    settlementPrice.getPrice(),
+                    lowerLimit.getPrice(),
+                    upperLimit.getPrice(),
+                    minMargin.getMoney(),
+                    weight.getInt());
+            contract.checkMarginFloor();
+            builder.addContract(contract);
+        });
     }
 
     private void readSpreads(CsvReader csv) {
@@ -136,8 +152,11 @@ public final class ExchangeReader {
         Column member = csv.getColumn("member");
         Column gateway = csv.getColumn("gateway");
         Column group = csv.getColumn("group");
-        csv.forEachRow(
-                () -> builder.addAccount(name.getString(), member.getString(), gateway.getInt(), group.getString()));
+        var spellings = new GroupSpellings(ReferenceData.builder().build());
+        csv.forEachRow(() -> {
+            builder.addAccount(name.getString(), member.getString(), gateway.getInt(), group.getString());
+            spellings.addGroup(group.getString());
+        });
     }
 
     private void readLimits(CsvReader csv) {
@@ -178,18 +197,33 @@ public final class ExchangeReader {
         }
     }
 
-    /** A spreadsheet's total row is a valid row of {@code members.csv}, where it would create a funded member. */
-    private void checkNoTotalRow(List<Member> members) {
-        int lastIndex = members.size() - 1;
-        Member last = members.get(lastIndex);
-        long otherCents = members.subList(0, lastIndex).stream()
-                .mapToLong(Member::equityCents)
-                .sum();
-        if (last.name().equalsIgnoreCase("total") && last.equityCents() == otherCents) {
-            throw CsvReader.createError(
-                    ExchangeFile.MEMBERS.getPath(directory),
-                    memberLineNumbers.get(lastIndex),
-                    "member '" + last.name() + "' has the sum of the other equities: remove the total row");
+    /** A spreadsheet's total row can be a valid row. A real product of that name has a contract. */
+    private void checkNoTotalProduct(ReferenceData data) {
+        BitSet usedProducts = new BitSet();
+        data.getContracts().forEach(contract -> usedProducts.set(contract.product()));
+        for (int index = 0; index < data.getProductCount(); index++) {
+            String name = data.getProduct(index).name();
+            if (!usedProducts.get(index) && TOTAL_LABEL.matcher(name).matches()) {
+                throw CsvReader.createError(
+                        ExchangeFile.PRODUCTS.getPath(directory),
+                        productLineNumbers.get(index),
+                        "product '" + name + "' has no contract: remove the total row");
+            }
+        }
+    }
+
+    /** A total row would create a funded member. A real member of that name has an account. */
+    private void checkNoTotalMember(ReferenceData data) {
+        BitSet usedMembers = new BitSet();
+        IntStream.range(0, data.getAccountCount()).map(data::getAccountMember).forEach(usedMembers::set);
+        for (int index = 0; index < data.getMemberCount(); index++) {
+            String name = data.getMember(index).name();
+            if (!usedMembers.get(index) && TOTAL_LABEL.matcher(name).matches()) {
+                throw CsvReader.createError(
+                        ExchangeFile.MEMBERS.getPath(directory),
+                        memberLineNumbers.get(index),
+                        "member '" + name + "' has no account: remove the total row");
+            }
         }
     }
 

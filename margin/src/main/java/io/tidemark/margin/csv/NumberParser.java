@@ -16,10 +16,10 @@ import java.util.regex.Pattern;
 final class NumberParser {
     private static final char UNKNOWN = 0;
     private static final Pattern DECORATED = Pattern.compile(
-            "(?<sign>[-+\u2212]?)\\p{Sc}?\\h?(?<digits>[\\d.,'\\h]{1,60}?)(?:[eE](?<exponent>[-+]?\\d{1,2}))?\\h?(?:(?<percent>%)|\\p{Sc})?");
+            "(?<sign>[-+\u2212]?)\\p{Sc}?\\h?(?<digits>[\\d.,\\h]{1,60}?)(?:[eE](?<exponent>[-+]?\\d{1,2}))?\\h?(?:(?<percent>%)|\\p{Sc})?");
     private static final Pattern WITH_DECIMAL_POINT =
-            Pattern.compile("(?=.*\\d)(\\d*|[1-9]\\d{0,2}([,'\\h]\\d{3})+)(\\.\\d*)?");
-    private static final Pattern WITH_DECIMAL_COMMA = Pattern.compile("(\\d+|[1-9]\\d{0,2}([.'\\h]\\d{3})+)(,\\d+)?");
+            Pattern.compile("(?=.*\\d)(\\d*|[1-9]\\d{0,2}([,\\h]\\d{3})+)(\\.\\d*)?");
+    private static final Pattern WITH_DECIMAL_COMMA = Pattern.compile("(\\d+|[1-9]\\d{0,2}([.\\h]\\d{3})+)(,\\d+)?");
 
     private final boolean pointMayGroupDigits;
     private char decimalSeparator = UNKNOWN;
@@ -48,6 +48,10 @@ final class NumberParser {
     }
 
     private long parseFormatted(String text, int scale) {
+        if (text.indexOf('\'') > 0 || text.indexOf('\u2019') > 0) {
+            throw new InvalidInputException(Decimals.quote(text)
+                    + " has an apostrophe, which may mean 32nds or thousands: write a plain decimal");
+        }
         boolean parenthesized = text.startsWith("(") && text.endsWith(")");
         Matcher parts = DECORATED.matcher(parenthesized ? "-" + text.substring(1, text.length() - 1) : text);
         if (!parts.matches()) {

@@ -17,9 +17,13 @@ public final class StatementWriter {
             .flatMap(List::stream)
             .toList();
 
-    /** Identifiers that a spreadsheet would read as a formula, a number, a date or a boolean. */
+    private static final String MONTH =
+            "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?";
+
+    /** Identifiers that a spreadsheet would read as a formula, a number, a time, a date or a boolean, in that order. */
     private static final Pattern CONVERTED_NAME = Pattern.compile(
-            "[-.0-9].*|true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[-.0-9]+", Pattern.CASE_INSENSITIVE);
+            "-.*|[.0-9]+e-?[0-9]+|[.0-9]+[ap]m|(?=.*[0-9])[-.0-9]*(" + MONTH + ")?[-.0-9]*|true|false",
+            Pattern.CASE_INSENSITIVE);
 
     private StatementWriter() {}
 

@@ -83,6 +83,15 @@ class CsvReaderTest {
     }
 
     @Test
+    void refusesAnUnclosedQuoteAndAcceptsAClosedOneOverSeveralLines() throws IOException {
+        assertThatThrownBy(() -> readRows("name,value,note\nx,1,\ny,2,\"checked by\nz,3,\n"))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("f.csv:3:")
+                .hasMessageContaining("quote");
+        assertThat(readRows("name,value,note\ny,2,\"checked\nby\"\nz,3,\n")).containsExactly("y=2", "z=3");
+    }
+
+    @Test
     void readsAllBlocksOfACompressedFileAndRefusesATruncatedOne() throws IOException {
         Path file = directory.resolve("f.csv.gz");
         try (var output = new ParallelCsvWriter(file, List.of("name", "value"))) {

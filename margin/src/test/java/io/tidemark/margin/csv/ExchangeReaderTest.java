@@ -70,6 +70,23 @@ class ExchangeReaderTest {
         assertThatThrownBy(() -> ExchangeReader.read(directory)).hasMessageContaining("members.csv:4: member 'Total'");
     }
 
+    @Test
+    void refusesATotalRowAmongTheProducts() throws IOException {
+        Files.writeString(directory.resolve("products.csv"), FILES.get("products") + "Total,0.12,5,109,59\n");
+
+        assertThatThrownBy(() -> ExchangeReader.read(directory))
+                .hasMessageContaining("products.csv:4: product 'Total'");
+    }
+
+    @Test
+    void acceptsLimitsAroundZeroWithAMinimumMargin() throws IOException {
+        Files.writeString(
+                directory.resolve("contracts.csv"), FILES.get("contracts").replace(",100,120,0,", ",-40,120,500,"));
+
+        assertThat(ExchangeReader.read(directory).referenceData().computeLotMargin(0, 0))
+                .isEqualTo(500_00);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             products  | 0.02     | 0.02001   | products.csv:2: margin_rate '0.02001' has more than 4 decimals
@@ -77,10 +94,13 @@ class ExchangeReaderTest {
             products  | Q,       | P,        | products.csv:3: duplicate product 'P'
             products  | ,100,    | ,29,      | positions.csv:3: member 'M' is long 30 weighted lots
             contracts | C,P      | C,X       | contracts.csv:2: unknown product 'X'
-            contracts | ,1000,   | ,10,      | contracts.csv:2: tick_size * multiplier is 0.15625
+            contracts | ,100,120 | ,-40,120  | contracts.csv:2: lower_limit -40 and upper_limit 120 allow prices near zero
+            contracts | ,100,120 | ,11,120   | contracts.csv:2: lower_limit 11 and upper_limit 120 allow prices near zero
+            contracts | ,110,    | ,110'165, | contracts.csv:2: settlement_price '110'165' has an apostrophe
+            accounts  | B,M,0,   | B,M,0,g   | accounts.csv:3: group 'g' differs from group 'G' only in letter case
             contracts | ,1000,   | ,1e9,     | contracts.csv:2: settlement_price 110 * multiplier 1000000000 exceeds
             contracts | 0.015625 | 0         | contracts.csv:2: tick_size 0 must be
-            contracts | ,110,    | ,110.01,  | contracts.csv:2: settlement_price 110.01 is not a multiple
+            contracts | ,120,    | ,120.01,  | contracts.csv:2: upper_limit 120.01 is not a multiple
             contracts | ,110,    | ,121,     | contracts.csv:2: settlement_price 121 must be between
             members   | 4400.00  | 4399.99   | members.csv:2: equity 4399.99 of member 'M' is below
             accounts  | B,M,0    | B,M,-1    | accounts.csv:3: gateway -1 must be
