@@ -44,7 +44,7 @@ public class TrafficArguments {
     @Option(
             names = "--utilization",
             paramLabel = "PERCENT",
-            description = "The market maker's peak use of its equity. Default: 70.")
+            description = "Each market maker's peak use of its equity. Default: 70.")
     @Nullable
     Integer utilizationPercent;
 
@@ -52,14 +52,15 @@ public class TrafficArguments {
             names = "--limit-room",
             paramLabel = "ORDERS",
             description =
-                    "Position limits are twice their peak use plus this many large orders per gateway (default: 16).")
+                    "Makes position limits twice the peak use of an exchange without latency, plus this many of the largest"
+                            + " orders per gateway. By default they have room for three large orders in all.")
     @Nullable
     Integer limitRoomOrders;
 
     @Option(
             names = "--quote-lifetime-ms",
             paramLabel = "N",
-            description = "Mean time until the market maker cancels an order.")
+            description = "Mean time until a market maker cancels an order. Default: 40.")
     @Nullable
     Integer quoteLifetimeMs;
 

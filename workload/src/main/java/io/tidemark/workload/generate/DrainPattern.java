@@ -3,7 +3,7 @@ package io.tidemark.workload.generate;
 import java.util.SplittableRandom;
 
 /**
- * The market maker sends most of its orders through one gateway and keeps switching to another. After each switch it
+ * The largest market maker sends most of its orders through one gateway and keeps switching to another. After each switch it
  * freezes an even slice of its credit (its equity divided by the gateway count) there within about 40 ms.
  */
 final class DrainPattern extends TrafficPattern {
@@ -29,7 +29,10 @@ final class DrainPattern extends TrafficPattern {
     }
 
     @Override
-    int selectMarketMakerGateway(long timeUs, SplittableRandom random) {
+    int selectMarketMakerGateway(long timeUs, int member, SplittableRandom random) {
+        if (member != Population.MARKET_MAKER) {
+            return super.selectMarketMakerGateway(timeUs, member, random);
+        }
         int gatewayCount = options.gatewayCount();
         while (timeUs >= nextSwitchUs && gatewayCount > 1) {
             activeGateway = (activeGateway + random.nextInt(1, gatewayCount)) % gatewayCount;
@@ -39,8 +42,16 @@ final class DrainPattern extends TrafficPattern {
     }
 
     @Override
-    long drawQuoteQuantity(long timeUs, SplittableRandom random) {
-        long quantity = super.drawQuoteQuantity(timeUs, random);
-        return timeUs % switchIntervalUs < DRAIN_TIME_US ? Math.round(quantity * drainQuantityFactor) : quantity;
+    long drawQuoteQuantity(long timeUs, int member, SplittableRandom random) {
+        long quantity = super.drawQuoteQuantity(timeUs, member, random);
+        return member == Population.MARKET_MAKER && timeUs % switchIntervalUs < DRAIN_TIME_US
+                ? Math.round(quantity * drainQuantityFactor)
+                : quantity;
+    }
+
+    /** The utilization is that of an exchange without latency, so late releases come on top of it. */
+    @Override
+    long getFundsReleaseDelayUs() {
+        return 0;
     }
 }

@@ -6,17 +6,13 @@ import io.tidemark.margin.OpeningBooks;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.margin.ReferenceUpdate;
+import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /** Derives the equities and position limits of the population from what its orders used at their peak. */
 final class Funding {
     private static final int LIMIT_HEADROOM_FACTOR = 2;
-    private static final long LIMIT_GRANULARITY = 1_000;
-
-    // In weighted lots.
-    private static final long LARGEST_ORDINARY_ORDER = 200;
-    private static final long LARGEST_QUOTE = 500;
+    private static final int SPARE_LARGE_ORDER_COUNT = 3;
 
     private Funding() {}
 
@@ -30,39 +26,42 @@ final class Funding {
             long equityCents = pattern.chooseEquityCents(member, usage.getPeakFundsCents(member), random);
             builder.setEquity(population.getMember(member).name(), Math.max(equityCents, openingRequirements[member]));
         }
-        String marketMaker = population.getMember(Population.MARKET_MAKER).name();
-        long roomOrders = (long) pattern.options.limitRoomOrders() * pattern.options.gatewayCount();
         for (int product = 0; product < population.getProductCount(); product++) {
-            String name = population.getProduct(product).name();
-            long memberLimit = chooseLimit(
-                    usage,
-                    LimitScope.MEMBER,
-                    IntStream.range(1, population.getMemberCount()),
-                    product,
-                    roomOrders * LARGEST_ORDINARY_ORDER);
-            long groupLimit = chooseLimit(
-                    usage,
-                    LimitScope.GROUP,
-                    IntStream.range(0, population.getGroupCount()),
-                    product,
-                    roomOrders * LARGEST_ORDINARY_ORDER);
-            long marketMakerLimit = chooseLimit(
-                    usage,
-                    LimitScope.MEMBER,
-                    IntStream.of(Population.MARKET_MAKER),
-                    product,
-                    roomOrders * LARGEST_QUOTE);
-            new ReferenceUpdate.SetDefaultLimit(LimitScope.MEMBER, name, memberLimit).applyTo(builder);
-            new ReferenceUpdate.SetDefaultLimit(LimitScope.GROUP, name, groupLimit).applyTo(builder);
-            builder.setLimit(LimitScope.MEMBER, marketMaker, name, marketMakerLimit);
+            for (LimitScope scope : LimitScope.values()) {
+                setLimits(builder, pattern, usage, scope, product);
+            }
         }
         return builder.build();
     }
 
-    private static long chooseLimit(Usage usage, LimitScope scope, IntStream owners, int product, long roomLots) {
-        long peakLots = owners.mapToLong(owner -> usage.getPeakLots(scope, owner, product))
-                .max()
-                .orElse(0);
-        return ((peakLots * LIMIT_HEADROOM_FACTOR + roomLots) / LIMIT_GRANULARITY + 1) * LIMIT_GRANULARITY;
+    /** Gives each market maker, and each other owner that needs more than the default, a limit of its own. */
+    private static void setLimits(
+            ReferenceDataBuilder builder, TrafficPattern pattern, Usage usage, LimitScope scope, int product) {
+        ReferenceData population = pattern.population.getReferenceData();
+        String productName = population.getProduct(product).name();
+        boolean isMemberScope = scope == LimitScope.MEMBER;
+        int marketMakerCount = isMemberScope ? pattern.population.getMarketMakerCount() : 0;
+        long[] limits = new long[isMemberScope ? population.getMemberCount() : population.getGroupCount()];
+        Arrays.setAll(
+                limits,
+                owner -> LIMIT_HEADROOM_FACTOR * usage.getPeakLots(scope, owner, product)
+                        + computeRoomLots(
+                                pattern.options, owner < marketMakerCount ? OrderSizes.QUOTE : OrderSizes.ORDINARY));
+        long defaultLimit = pattern.options.limitRoomOrders().isPresent()
+                ? Arrays.stream(limits, marketMakerCount, limits.length).max().orElse(0)
+                : (SPARE_LARGE_ORDER_COUNT + 1) * OrderSizes.ORDINARY.getLargeWeightedLots();
+        new ReferenceUpdate.SetDefaultLimit(scope, productName, defaultLimit).applyTo(builder);
+        for (int owner = 0; owner < limits.length; owner++) {
+            if (owner < marketMakerCount || limits[owner] > defaultLimit) {
+                String ownerName = isMemberScope ? population.getMember(owner).name() : population.getGroupName(owner);
+                builder.setLimit(scope, ownerName, productName, limits[owner]);
+            }
+        }
+    }
+
+    private static long computeRoomLots(WorkloadOptions options, OrderSizes sizes) {
+        return options.limitRoomOrders().isPresent()
+                ? sizes.getMaxWeightedLots() * options.limitRoomOrders().getAsInt() * options.gatewayCount()
+                : sizes.getLargeWeightedLots() * SPARE_LARGE_ORDER_COUNT;
     }
 }

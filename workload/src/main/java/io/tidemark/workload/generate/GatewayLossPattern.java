@@ -18,14 +18,14 @@ final class GatewayLossPattern extends TrafficPattern {
     int selectAccount(long timeUs, SplittableRandom random) {
         int account = super.selectAccount(timeUs, random);
         return !population.isMarketMakerAccount(account) && random.nextDouble() < FIRST_ACCOUNT_ORDER_SHARE
-                ? population.getFirstAccount(random.nextInt(1, options.memberCount()))
+                ? population.getFirstAccount(random.nextInt(population.getMarketMakerCount(), options.memberCount()))
                 : account;
     }
 
     @Override
     long drawCancelTimeUs(long timeUs, ModelOrder order, SplittableRandom random) {
         int member = population.getReferenceData().getAccountMember(order.account);
-        return member != Population.MARKET_MAKER && order.account == population.getFirstAccount(member)
+        return !population.isMarketMaker(member) && order.account == population.getFirstAccount(member)
                 ? timeUs + random.nextLong(MAX_LIFETIME_US)
                 : super.drawCancelTimeUs(timeUs, order, random);
     }

@@ -25,10 +25,10 @@ final class Market {
     private long nextTransferId;
     private long fillCount;
 
-    Market(Exchange exchange, long firstOrderId) {
+    Market(Exchange exchange, Usage usage, long firstOrderId) {
         referenceData = exchange.referenceData();
         tape = Tape.withNamesOf(referenceData);
-        usage = new Usage(exchange);
+        this.usage = usage;
         unreservedLots = exchange.createPositionStore(account -> true);
         bookSides = new ModelBookSide[2 * referenceData.getContractCount()];
         Arrays.setAll(bookSides, index -> new ModelBookSide(index % 2 == 0));
@@ -67,6 +67,7 @@ final class Market {
     }
 
     void submitOrder(long timeUs, ModelOrder order, Effect effect, TimeInForce timeInForce) {
+        usage.advanceTime(timeUs);
         order.orderId = nextOrderIds[order.account]++;
         order.opening = effect == Effect.OPEN
                 || unreservedLots.getLots(order.account, order.contract, !order.buy) < order.openLots;
@@ -86,8 +87,11 @@ final class Market {
     /** Replaces a resting order, which loses its priority. {@code openLots} excludes the filled lots. */
     void replaceOrder(long timeUs, ModelOrder order, long openLots, long price) {
         tape.addReplace(timeUs, order.account, order.orderId, order.filledLots + openLots, price);
+        usage.advanceTime(timeUs);
         getBookSide(order.contract, order.buy).remove(order);
-        releaseOrder(order);
+        if (!order.opening) {
+            releaseOrder(order);
+        }
         order.openLots = openLots;
         order.price = price;
         enterOrder(order, TimeInForce.DAY);
@@ -96,6 +100,7 @@ final class Market {
     /** Cancels an order even if it has filled in the model, since another order may take that fill in a cluster. */
     void cancelOrder(long timeUs, ModelOrder order) {
         tape.addCancel(timeUs, order.account, order.orderId);
+        usage.advanceTime(timeUs);
         if (order.openLots > 0) {
             getBookSide(order.contract, order.buy).remove(order);
             releaseOrder(order);

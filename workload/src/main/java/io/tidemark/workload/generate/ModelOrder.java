@@ -15,6 +15,9 @@ final class ModelOrder {
 
     long openLots;
     long filledLots;
+
+    // What the order holds in Usage.
+    long frozenLots;
     long lotFreezeCents;
 
     // Where the order rests.

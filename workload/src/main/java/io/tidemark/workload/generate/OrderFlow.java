@@ -23,13 +23,12 @@ final class OrderFlow {
     private static final double REPLACE_SHARE = 0.1;
     private static final double OPEN_EFFECT_SHARE = 0.7;
     private static final int PRICE_LEVEL_COUNT = 8;
-    private static final int MAX_ORDINARY_QUANTITY = 10;
+    private static final int MEAN_REPLACES_PER_QUOTE = 2;
 
     private final TrafficPattern pattern;
     private final Market market;
     private final Timeline timeline;
     private final SplittableRandom random;
-    private final ZipfDistribution ordinaryQuantities = new ZipfDistribution(MAX_ORDINARY_QUANTITY, 1);
 
     /** The carried lots that remain even if every order that may close has filled, whatever the cluster's timing. */
     private final PositionStore closableLots;
@@ -95,21 +94,37 @@ final class OrderFlow {
         boolean marketOrder = random.nextDouble() < MARKET_ORDER_SHARE
                 && market.getBookSide(order.contract, !order.buy).getOrderCount() >= MIN_DEPTH_FOR_MARKET_ORDER;
         order.price = marketOrder ? Tape.MARKET_PRICE : getPrice(order, -PRICE_LEVEL_COUNT);
-        order.openLots = 1L + ordinaryQuantities.drawRank(random);
+        order.openLots = OrderSizes.ORDINARY.drawLots(random);
         market.submitOrder(timeUs, order, drawEffect(order), TimeInForce.IOC);
     }
 
     private void addRestingOrder(long timeUs, ModelOrder order) {
         boolean quote = pattern.population.isMarketMakerAccount(order.account);
         order.price = drawRestingPrice(order);
-        order.openLots = quote ? pattern.drawQuoteQuantity(timeUs, random) : 1L + ordinaryQuantities.drawRank(random);
+        order.openLots = quote
+                ? pattern.drawQuoteQuantity(timeUs, market.getReferenceData().getAccountMember(order.account), random)
+                : OrderSizes.ORDINARY.drawLots(random);
         Effect effect = quote ? Effect.OPEN : drawEffect(order);
         market.submitOrder(timeUs, order, effect, TimeInForce.DAY);
         long cancelTimeUs = pattern.drawCancelTimeUs(timeUs, order, random);
-        if (random.nextDouble() < REPLACE_SHARE) {
+        if (quote) {
+            scheduleRequote(timeUs, cancelTimeUs, order);
+        } else if (random.nextDouble() < REPLACE_SHARE) {
             timeline.schedule((timeUs + cancelTimeUs) / 2, nowUs -> replaceOrder(nowUs, order, effect));
         }
         timeline.schedule(cancelTimeUs, nowUs -> market.cancelOrder(nowUs, order));
+    }
+
+    /** Replaces a quote at random intervals until its cancel. */
+    private void scheduleRequote(long timeUs, long cancelTimeUs, ModelOrder order) {
+        double meanIntervalUs = (double) pattern.options.getQuoteLifetimeUs() / MEAN_REPLACES_PER_QUOTE;
+        long requoteTimeUs = timeUs + 1 + (long) (meanIntervalUs * -StrictMath.log(1 - random.nextDouble()));
+        if (requoteTimeUs < cancelTimeUs) {
+            timeline.schedule(requoteTimeUs, nowUs -> {
+                replaceOrder(nowUs, order, Effect.OPEN);
+                scheduleRequote(nowUs, cancelTimeUs, order);
+            });
+        }
     }
 
     /** Moves the price. Only an order that is certain to be opening changes its quantity too. */

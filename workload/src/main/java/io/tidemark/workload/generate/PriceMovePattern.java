@@ -74,7 +74,7 @@ final class PriceMovePattern extends TrafficPattern {
     }
 
     private boolean isLeveragedMember(int member) {
-        return member != Population.MARKET_MAKER
+        return !population.isMarketMaker(member)
                 && (options.memberCount() - 1 - member) % LEVERAGED_MEMBER_INTERVAL == 0;
     }
 }

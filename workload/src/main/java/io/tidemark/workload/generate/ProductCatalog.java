@@ -19,7 +19,7 @@ final class ProductCatalog {
 
     private static final List<String> CONTRACT_SUFFIXES = List.of("-H", "-MINI", "-M", "-U");
     private static final int MINI_INDEX = 1;
-    private static final int FULL_SIZE_WEIGHT = 10;
+    static final int FULL_SIZE_WEIGHT = 10;
     private static final int DAILY_LIMIT_PERCENT = 10;
     private static final long MIN_MARGIN_CENTS_PER_WEIGHT = 5_000;
 

@@ -37,7 +37,7 @@ public enum Scenario {
                 new TrafficPattern(options, population) {
                     @Override
                     int selectAccount(long timeUs, SplittableRandom random) {
-                        return population.selectMarketMakerAccount(0, random);
+                        return population.selectMarketMakerAccount(Population.MARKET_MAKER, 0, random);
                     }
                 };
             case HOT_CONTRACT ->
@@ -50,11 +50,8 @@ public enum Scenario {
         };
     }
 
-    /**
-     * A long lifetime makes resting quotes most of the market maker's use of credit. The scenarios that concentrate
-     * all quotes in one group or withdraw them together use a short one, which keeps the number of live orders small.
-     */
+    /** A drain needs quotes that outlive it, so that they are most of the market maker's use of credit. */
     Duration getDefaultQuoteLifetime() {
-        return Duration.ofMillis(this == HOT_GATEWAY || this == HOT_CONTRACT || this == PRICE_MOVE ? 200 : 1_000);
+        return Duration.ofMillis(this == MARKET_MAKER_DRAIN ? 1_000 : 40);
     }
 }

@@ -8,7 +8,8 @@ import java.util.SplittableRandom;
 
 /** Ordinary traffic. Every other scenario overrides the aspects in which it differs. */
 class TrafficPattern {
-    static final double MARKET_MAKER_ORDER_SHARE = 0.4;
+    /** For this long a cancelled order still counts toward the peak use, as it does until a cluster confirms the cancel. */
+    static final long RELEASE_DELAY_US = 50_000;
 
     private static final long MEAN_ORDER_LIFETIME_US = 200_000;
 
@@ -36,22 +37,28 @@ class TrafficPattern {
     }
 
     int selectAccount(long timeUs, SplittableRandom random) {
-        return random.nextDouble() < MARKET_MAKER_ORDER_SHARE
-                ? population.selectMarketMakerAccount(selectMarketMakerGateway(timeUs, random), random)
+        int member = population.selectMarketMaker(random);
+        return population.isMarketMaker(member)
+                ? population.selectMarketMakerAccount(member, selectMarketMakerGateway(timeUs, member, random), random)
                 : population.selectOrdinaryAccount(random);
     }
 
-    int selectMarketMakerGateway(long timeUs, SplittableRandom random) {
-        return random.nextInt(options.gatewayCount());
+    int selectMarketMakerGateway(long timeUs, int member, SplittableRandom random) {
+        return population.selectMarketMakerGateway(member, random);
     }
 
     int selectContract(int account, SplittableRandom random) {
         return population.selectContract(account, random);
     }
 
-    /** Returns the quantity of a resting order of the market maker. */
-    long drawQuoteQuantity(long timeUs, SplittableRandom random) {
-        return random.nextInt(10, 51);
+    /** Returns the quantity of a resting order of a market maker. */
+    long drawQuoteQuantity(long timeUs, int member, SplittableRandom random) {
+        return OrderSizes.QUOTE.drawLots(random);
+    }
+
+    /** Returns how long a cancelled order counts toward its member's peak use of funds. */
+    long getFundsReleaseDelayUs() {
+        return RELEASE_DELAY_US;
     }
 
     /** Returns when a resting order is cancelled. An order whose time lies beyond the tape stays on the book. */
@@ -65,7 +72,7 @@ class TrafficPattern {
     /** Returns the opening equity of a member of the population, given the most that it uses during the tape. */
     long chooseEquityCents(int member, long peakUseCents, SplittableRandom random) {
         int utilizationPercent =
-                member == Population.MARKET_MAKER ? options.utilizationPercent() : random.nextInt(30, 61);
+                population.isMarketMaker(member) ? options.utilizationPercent() : random.nextInt(30, 61);
         return MarginMath.multiplyDivide(peakUseCents, 100, utilizationPercent);
     }
 

@@ -7,10 +7,14 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Queue;
 import java.util.stream.IntStream;
 
-/** Follows the funds and the position limits that the orders of a {@link Market} use, and records their peaks. */
+/** Follows the funds and the position limits that the orders of a {@link Market} use, and records their peaks.
+ * A release takes effect after a delay.
+ */
 final class Usage {
     private final ReferenceData referenceData;
     private final PortfolioCalculator calculator;
@@ -27,6 +31,14 @@ final class Usage {
     private final long[] accountRequirements;
     private final long[] accountProfits;
     private final BitSet staleAccounts = new BitSet();
+
+    private final long fundsReleaseDelayUs;
+    private final long lotsReleaseDelayUs;
+    private final Queue<Release> fundsReleases = new ArrayDeque<>();
+    private final Queue<Release> lotsReleases = new ArrayDeque<>();
+    private long nowUs;
+
+    private record Release(long timeUs, ModelOrder order, long amount) {}
 
     /** Weighted lots held or on order, by owner, product and side. */
     private static final class LotCounters {
@@ -45,7 +57,9 @@ final class Usage {
         }
     }
 
-    Usage(Exchange exchange) {
+    Usage(Exchange exchange, long fundsReleaseDelayUs, long lotsReleaseDelayUs) {
+        this.fundsReleaseDelayUs = fundsReleaseDelayUs;
+        this.lotsReleaseDelayUs = lotsReleaseDelayUs;
         referenceData = exchange.referenceData();
         calculator = new PortfolioCalculator(referenceData);
         positions = exchange.createPositionStore(account -> true);
@@ -77,22 +91,35 @@ final class Usage {
         return (scope == LimitScope.MEMBER ? memberLots : groupLots).peaks[owner][product];
     }
 
-    /** Freezes the open lots of an opening order at its current price. */
+    void advanceTime(long timeUs) {
+        nowUs = timeUs;
+        while (!fundsReleases.isEmpty() && fundsReleases.element().timeUs() <= timeUs) {
+            Release release = fundsReleases.remove();
+            addFrozenCents(release.order(), -release.amount());
+        }
+        while (!lotsReleases.isEmpty() && lotsReleases.element().timeUs() <= timeUs) {
+            Release release = lotsReleases.remove();
+            addFrozenLots(release.order(), -release.amount());
+        }
+    }
+
+    /** Freezes the open lots of an opening order at its current price, in place of its earlier freeze. */
     void freezeOrder(ModelOrder order) {
         long freezePrice = referenceData
                 .getContract(order.contract)
                 .selectFreezePrice(order.price, calculator.getMark(order.contract));
-        order.lotFreezeCents = referenceData.computeLotMargin(order.contract, freezePrice);
-        addFrozenLots(order, order.openLots);
+        setFreeze(order, order.openLots, referenceData.computeLotMargin(order.contract, freezePrice));
         recordPeak(referenceData.getAccountMember(order.account));
     }
 
     void releaseOrder(ModelOrder order) {
-        addFrozenLots(order, -order.openLots);
+        setFreeze(order, 0, 0);
     }
 
     void applyFill(ModelOrder order, long lots, long price) {
         if (order.opening) {
+            order.frozenLots -= lots;
+            addFrozenCents(order, -lots * order.lotFreezeCents);
             addFrozenLots(order, -lots);
         }
         addLots(order.account, order.contract, order.isLongSide(), order.opening ? lots : -lots);
@@ -122,8 +149,28 @@ final class Usage {
         IntStream.range(0, peakFundsCents.length).forEach(this::recordPeak);
     }
 
+    private void setFreeze(ModelOrder order, long lots, long lotFreezeCents) {
+        long addedCents = lots * lotFreezeCents - order.frozenLots * order.lotFreezeCents;
+        long addedLots = lots - order.frozenLots;
+        order.frozenLots = lots;
+        order.lotFreezeCents = lotFreezeCents;
+        if (addedCents >= 0) {
+            addFrozenCents(order, addedCents);
+        } else {
+            fundsReleases.add(new Release(nowUs + fundsReleaseDelayUs, order, -addedCents));
+        }
+        if (addedLots >= 0) {
+            addFrozenLots(order, addedLots);
+        } else {
+            lotsReleases.add(new Release(nowUs + lotsReleaseDelayUs, order, -addedLots));
+        }
+    }
+
+    private void addFrozenCents(ModelOrder order, long cents) {
+        committedCents[referenceData.getAccountMember(order.account)] += cents;
+    }
+
     private void addFrozenLots(ModelOrder order, long lots) {
-        committedCents[referenceData.getAccountMember(order.account)] += lots * order.lotFreezeCents;
         addLots(order.account, order.contract, order.buy, lots);
     }
 

@@ -8,11 +8,11 @@ import java.util.SplittableRandom;
 
 /**
  * Generates a workload. The traffic comes first, and equities and limits are then derived from its peaks, which is how
- * the market maker reaches a given share of its credit at any rate and size.
+ * each market maker reaches a given share of its credit at any rate and size.
  */
 public final class WorkloadGenerator {
-    /** An order takes a little over two rows of a tape. */
-    private static final long HEAP_BYTES_PER_ORDER = 80;
+    /** An order takes a little over three rows of a tape. */
+    private static final long HEAP_BYTES_PER_ORDER = 110;
 
     private WorkloadGenerator() {}
 
@@ -26,12 +26,14 @@ public final class WorkloadGenerator {
         pattern.extendReferenceData(builder);
         Exchange unfunded = new Exchange(builder.build(), pattern.createCarriedPositions());
 
-        Market market = new Market(unfunded, options.firstOrderId());
+        long lotsReleaseDelayUs = options.limitRoomOrders().isPresent() ? 0 : TrafficPattern.RELEASE_DELAY_US;
+        Usage usage = new Usage(unfunded, pattern.getFundsReleaseDelayUs(), lotsReleaseDelayUs);
+        Market market = new Market(unfunded, usage, options.firstOrderId());
         Timeline timeline = new Timeline();
         pattern.scheduleScript(timeline, market, random.split());
         new OrderFlow(unfunded, pattern, market, timeline, random.split()).generateOrders();
 
-        ReferenceData funded = Funding.fundPopulation(unfunded, pattern, market.getUsage(), random.split());
+        ReferenceData funded = Funding.fundPopulation(unfunded, pattern, usage, random.split());
         return new Workload(new Exchange(funded, unfunded.positions()), market.getTape());
     }
 

@@ -2,14 +2,16 @@ package io.tidemark.workload.generate;
 
 import io.tidemark.margin.Bounds;
 import java.time.Duration;
+import java.util.OptionalInt;
 
 /**
  * What to generate. Equal options give identical files.
  *
  * @param ordersPerSecond the mean rate of new orders; cancels, replaces and a scenario's scripted rows come on top
- * @param utilizationPercent the market maker's peak use of funds, as a share of its equity
- * @param limitRoomOrders position limits are twice their peak use plus this many of the largest orders per gateway
- * @param quoteLifetime the mean time from one of the market maker's orders to its cancel
+ * @param utilizationPercent each market maker's peak use of funds, as a share of its equity
+ * @param limitRoomOrders if present, position limits are twice the peak use of an exchange without latency, plus this
+ *     many of the largest orders per gateway
+ * @param quoteLifetime the mean time from a market maker's order to its cancel
  * @param firstOrderId the first order id of each account and the first transfer id
  */
 public record WorkloadOptions(
@@ -23,7 +25,7 @@ public record WorkloadOptions(
         int ordersPerSecond,
         Duration duration,
         int utilizationPercent,
-        int limitRoomOrders,
+        OptionalInt limitRoomOrders,
         Duration quoteLifetime,
         long firstOrderId) {
     private static final long MAX_ORDER_COUNT = 500_000_000;
@@ -34,16 +36,13 @@ public record WorkloadOptions(
         Bounds.checkRange("product count", productCount, engineCount, 1_000);
         Bounds.checkRange("member count", memberCount, 2, 10_000);
         Bounds.checkRange(
-                "account count",
-                accountCount,
-                (long) gatewayCount * Population.MARKET_MAKER_ACCOUNTS_PER_GATEWAY + memberCount - 1,
-                5_000_000);
+                "account count", accountCount, Population.computeMinAccountCount(gatewayCount, memberCount), 5_000_000);
         Bounds.checkRange("rate", ordersPerSecond, 1, 50_000_000);
         Bounds.checkRange(
                 "duration in ms", duration.toMillis(), 100, Duration.ofDays(1).toMillis());
         Bounds.checkRange("rate * duration", ordersPerSecond * duration.toMillis() / 1_000, 1, MAX_ORDER_COUNT);
         Bounds.checkRange("utilization", utilizationPercent, 1, 200);
-        Bounds.checkRange("limit room", limitRoomOrders, 0, 1_000_000);
+        Bounds.checkRange("limit room", limitRoomOrders.orElse(0), 0, 1_000_000);
         Bounds.checkRange("quote lifetime in ms", quoteLifetime.toMillis(), 1, 60_000);
         Bounds.checkRange("first order id", firstOrderId, 1, Long.MAX_VALUE / 2);
     }
@@ -77,7 +76,7 @@ public record WorkloadOptions(
         private int ordersPerSecond;
         private Duration duration;
         private int utilizationPercent = 70;
-        private int limitRoomOrders = 16;
+        private OptionalInt limitRoomOrders = OptionalInt.empty();
         private Duration quoteLifetime;
         private long firstOrderId = 1;
 
@@ -134,7 +133,7 @@ public record WorkloadOptions(
         }
 
         public Builder limitRoomOrders(int value) {
-            limitRoomOrders = value;
+            limitRoomOrders = OptionalInt.of(value);
             return this;
         }
 

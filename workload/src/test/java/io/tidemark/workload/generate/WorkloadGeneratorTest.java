@@ -3,6 +3,7 @@ package io.tidemark.workload.generate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.csv.ExchangeReader;
 import io.tidemark.protocol.wire.TimeInForce;
@@ -54,6 +55,46 @@ class WorkloadGeneratorTest {
     }
 
     @Test
+    void marketMakerQuotesFarMoreOnSomeGatewaysAndReplacesItsQuotes() {
+        Workload workload = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY)
+                .gatewayCount(16)
+                .build());
+        Tape tape = workload.tape();
+        long[] orderCounts = new long[16];
+        listMarketMakerOrders(workload)
+                .forEach(row ->
+                        orderCounts[workload.exchange().referenceData().getAccountGateway(tape.getAccount(row))]++);
+        Arrays.sort(orderCounts);
+
+        assertThat(orderCounts[0]).isBetween(1L, orderCounts[15] / 10);
+        assertThat(IntStream.range(0, tape.getRowCount())
+                        .filter(row -> tape.getAction(row) == Action.REPLACE)
+                        .count())
+                .isGreaterThan(listOrders(tape).count() * 9 / 10);
+    }
+
+    @Test
+    void limitRoomChangesOnlyTheLimitsAndTheDefaultHasNoneForEachGateway() {
+        var options = WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY)
+                .gatewayCount(16)
+                .duration(Duration.ofSeconds(1));
+        Workload tight = WorkloadGenerator.generate(options.build());
+        Workload roomy = WorkloadGenerator.generate(options.limitRoomOrders(1).build());
+
+        assertThat(listOrders(roomy.tape()).mapToLong(roomy.tape()::getQuantity).toArray())
+                .isEqualTo(listOrders(tight.tape())
+                        .mapToLong(tight.tape()::getQuantity)
+                        .toArray());
+        assertThat(roomy.exchange().referenceData().getMembers())
+                .isEqualTo(tight.exchange().referenceData().getMembers());
+        long largestQuotes = 16 * OrderSizes.QUOTE.getMaxWeightedLots();
+        assertThat(tight.exchange().referenceData().getPositionLimit(LimitScope.MEMBER, 0, 0))
+                .isLessThan(largestQuotes / 2);
+        assertThat(roomy.exchange().referenceData().getPositionLimit(LimitScope.MEMBER, 0, 0))
+                .isGreaterThan(largestQuotes);
+    }
+
+    @Test
     void drainFreezesAboutAnEvenSliceOnOneGatewayWithinFortyMilliseconds() {
         Workload workload = generate(Scenario.MARKET_MAKER_DRAIN);
         ReferenceData data = workload.exchange().referenceData();
@@ -93,7 +134,7 @@ class WorkloadGeneratorTest {
     void refusesFewerAccountsThanTheMembersAndGatewaysNeed() {
         assertThatThrownBy(
                         WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY).accountCount(5)::build)
-                .hasMessageStartingWith("account count 5 must be between 17");
+                .hasMessageStartingWith("account count 5 must be between 27");
     }
 
     private static Workload generate(Scenario scenario) {
