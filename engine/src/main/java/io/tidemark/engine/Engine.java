@@ -121,6 +121,10 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         return orders.getOrderCount();
     }
 
+    public int getFirstUnfencedEpoch(int gateway) {
+        return firstUnfencedEpoch[gateway];
+    }
+
     public long getNextRequestId(long clientId) {
         return requests.getNextRequestId(clientId);
     }

@@ -15,6 +15,7 @@ import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -58,6 +59,34 @@ final class RandomWorkload {
 
     void enableOperatorCommands() {
         addGenerator(1, () -> new Request.OperatorCommand("change-" + ++lastId, drawCommand()));
+    }
+
+    void enableSettingChanges() {
+        addGenerator(1, this::drawTokenChange);
+        addGenerator(1, this::drawOrderSizeChange);
+    }
+
+    Request.OperatorCommand drawTokenChange() {
+        String member = data.getMember(random.nextInt(data.getMemberCount())).name();
+        String tokenHash = HexFormat.of().toHexDigits(random.nextLong()).repeat(4);
+        return new Request.OperatorCommand("change-" + ++lastId, new Command.SetMemberToken(member, tokenHash));
+    }
+
+    Request.OperatorCommand drawOrderSizeChange() {
+        String product = data.getProduct(random.nextInt(data.getProductCount())).name();
+        return new Request.OperatorCommand(
+                "change-" + ++lastId, new Command.SetMaxOrderQuantity(product, random.nextInt(1, 2 * maxQuantity + 1)));
+    }
+
+    /** Draws an opening order for one lot that does not rest. */
+    Request.NewOrder drawSmallestOrder(int account) {
+        int contract = random.nextInt(data.getContractCount());
+        return new Request.NewOrder(
+                account, ++lastId, contract, Side.BUY, Effect.OPEN, 1, Messages.NO_PRICE, TimeInForce.IOC);
+    }
+
+    Request createSmallestWithdrawal(int member) {
+        return new Request.Transfer(TransferType.WITHDRAW, member, ++lastId, 1);
     }
 
     Call sendRequest() {

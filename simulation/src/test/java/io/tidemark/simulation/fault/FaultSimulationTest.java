@@ -15,11 +15,16 @@ class FaultSimulationTest {
                 .as("replay with ./tidemark simulate --seed N")
                 .isEmpty();
         assertThat(sweep.counts().get("fenced epochs")).isPositive();
+        assertThat(sweep.counts().get("orders that a change in force forbade")).isPositive();
         assertThat(sweep.counts().get("discarded speculations")).isPositive();
         assertThat(sweep.counts().get("log entries committed first by a follower"))
                 .isGreaterThan(sweep.counts().get("log entries") / 10);
         assertThat(sweep.counts())
                 .containsKeys(
+                        "checks of commands during a fault",
+                        "checks of orders during a fault",
+                        "checks of settings during a fault",
+                        "checks of withdrawals during a fault",
                         "filled",
                         "replaced",
                         "withdraw",

@@ -1,0 +1,146 @@
+package io.tidemark.simulation.fault;
+
+import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.simulation.Call;
+import io.tidemark.simulation.CommitListener;
+import io.tidemark.simulation.Request;
+import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.workload.history.HistoryType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+
+/**
+ * Checks that no change is ignored once it is reported as complete. A fenced gateway may accept an order under its old
+ * settings until it learns of the fence, but every engine refuses that order.
+ */
+final class ChangeCheck implements CommitListener {
+
+    private record SettingChange(Call call, Setting setting) {}
+
+    /** An order that was sent after {@code change} had completed, and that violates it. */
+    private record ForbiddenOrder(Call call, Request.NewOrder order, String subject, Call change) {}
+
+    private final SimulatedExchange exchange;
+    private final long[] liveOrderCounts;
+
+    // The latest command by subject. An earlier one may no longer be in force once that is sent.
+    private final Map<String, SettingChange> settingChanges = new LinkedHashMap<>();
+    private final Map<String, Call> restrictions = new LinkedHashMap<>();
+
+    private final List<ForbiddenOrder> forbiddenOrders = new ArrayList<>();
+
+    ChangeCheck(SimulatedExchange exchange) {
+        this.exchange = exchange;
+        liveOrderCounts = new long[exchange.getLayout().gatewayCount()];
+    }
+
+    void onRequest(Call call) {
+        if (call.getRequest() instanceof Request.OperatorCommand request) {
+            onCommand(call, request.command());
+        } else if (call.getRequest() instanceof Request.NewOrder order) {
+            restrictions.forEach((subject, change) -> {
+                if (isComplete(change) && isForbidden(order, getCommand(change))) {
+                    forbiddenOrders.add(new ForbiddenOrder(call, order, subject, change));
+                }
+            });
+        }
+    }
+
+    /** A gateway that gains an order must have every completed setting, or be fenced at every engine. */
+    @Override
+    public void onCommit(int group, DirectBuffer buffer, int offset, int length) {
+        if (exchange.getLayout().getRole(group) != Role.GATEWAY) {
+            return;
+        }
+        long previousCount = liveOrderCounts[group];
+        liveOrderCounts[group] = exchange.getGateway(group).getView().getLiveOrderCount();
+        if (liveOrderCounts[group] <= previousCount || isFencedAtEveryEngine(group)) {
+            return;
+        }
+        for (SettingChange change : settingChanges.values()) {
+            if (isComplete(change.call()) && !change.setting().isAppliedAt(exchange, group)) {
+                throw Invariant.createViolation(
+                        "gateway " + group + " accepts no order without the completed " + getCommand(change.call()));
+            }
+        }
+    }
+
+    /** Checks the client's events of the orders that a completed change forbade, and returns the count of those orders. */
+    int verifyForbiddenOrders() {
+        Map<Long, ForbiddenOrder> ordersById = new HashMap<>();
+        forbiddenOrders.forEach(forbidden -> ordersById.put(forbidden.order().orderId(), forbidden));
+        for (OrderEvent event : exchange.getEvents()) {
+            ForbiddenOrder forbidden = ordersById.get(event.orderId());
+            boolean hasPassed = event.type() == HistoryType.FILLED
+                    || (event.type() == HistoryType.CANCELLED
+                            && event.reason() != Reason.GATEWAY_FENCED
+                            && forbidden != null
+                            && forbidden.call().getReason() == Reason.NONE);
+            if (forbidden != null && hasPassed) {
+                throw Invariant.createViolation(forbidden.order() + " is refused after the completed "
+                        + getCommand(forbidden.change()) + ", but it was " + Codes.getCode(event.type())
+                        + " with reason "
+                        + Codes.getCode(event.reason()));
+            }
+        }
+        return ordersById.size();
+    }
+
+    private void onCommand(Call call, Command command) {
+        Setting setting = Setting.findSetting(command);
+        if (setting != null) {
+            settingChanges.put(setting.name(), new SettingChange(call, setting));
+        }
+        if (command instanceof Command.SetMaxOrderQuantity size) {
+            replaceRestriction("order size of " + size.product(), call);
+        } else if (command instanceof Command.SetKillSwitch killSwitch) {
+            replaceRestriction("kill switch of " + killSwitch.scope() + " " + killSwitch.id(), call);
+        }
+    }
+
+    /** An order that is still undecided may pass under the new command. */
+    private void replaceRestriction(String subject, Call call) {
+        restrictions.put(subject, call);
+        forbiddenOrders.removeIf(forbidden ->
+                forbidden.subject().equals(subject) && !forbidden.call().isAnswered());
+    }
+
+    private boolean isForbidden(Request.NewOrder order, Command command) {
+        ReferenceData data = exchange.getReferenceData();
+        if (command instanceof Command.SetMaxOrderQuantity size) {
+            return data.getContract(order.contract()).product() == data.requireProduct(size.product())
+                    && order.quantity() > size.quantity();
+        }
+        var killSwitch = (Command.SetKillSwitch) command;
+        return killSwitch.engaged()
+                && (killSwitch.scope() == Scope.GROUP
+                        ? data.getAccountGroup(order.account()) == data.requireGroup(killSwitch.id())
+                        : data.getAccountMember(order.account()) == data.requireMember(killSwitch.id()));
+    }
+
+    private boolean isFencedAtEveryEngine(int gateway) {
+        int epoch = exchange.getGateway(gateway).getEpoch();
+        return IntStream.range(0, exchange.getLayout().engineCount())
+                .allMatch(engine -> epoch < exchange.getEngine(engine).getFirstUnfencedEpoch(gateway));
+    }
+
+    private static boolean isComplete(Call change) {
+        return change.isAnswered() && change.getReason() == Reason.NONE;
+    }
+
+    private static Command getCommand(Call change) {
+        return ((Request.OperatorCommand) change.getRequest()).command();
+    }
+}

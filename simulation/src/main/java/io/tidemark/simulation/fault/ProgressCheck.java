@@ -1,0 +1,186 @@
+package io.tidemark.simulation.fault;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.simulation.Call;
+import io.tidemark.simulation.Request;
+import io.tidemark.simulation.SimulatedExchange;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Checks, while faults last, that whatever needs none of the missing groups and links still finishes. */
+final class ProgressCheck {
+
+    /** After a change of the faults: an election, and a fence and a reclaim of each of two successive epochs. */
+    static final Duration CONVERGENCE_TIME = Duration.ofSeconds(25);
+
+    private static final long RESPONSE_TIMEOUT_NS = SECONDS.toNanos(2);
+
+    /** A gateway's earlier silence can still cause its fence for this long after it has ended. */
+    private static final long FENCE_DELAY_NS = SECONDS.toNanos(5);
+
+    /** A shard that cannot rule out a restart of the cluster waits 120 s for a gateway. */
+    private static final long START_TIMEOUT_NS = SECONDS.toNanos(120) + CONVERGENCE_TIME.toNanos();
+
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    private final RandomCluster cluster;
+    private final SimulatedExchange exchange;
+    private final GroupLayout layout;
+    private final int authorityGroup;
+
+    // By group: the latest series of faults that can have changed its leader.
+    private final long[] disruptionStartNs;
+    private final long[] disruptionEndNs;
+
+    // By gateway.
+    private final long[] silenceEndNs;
+    private final int[] firstUnfencedEpochs;
+
+    private Topology topology;
+
+    ProgressCheck(RandomCluster cluster) {
+        this.cluster = cluster;
+        exchange = cluster.exchange;
+        layout = exchange.getLayout();
+        authorityGroup = layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD);
+        topology = new Topology(layout, List.of());
+        disruptionStartNs = createTimes(layout.getGroupCount());
+        disruptionEndNs = createTimes(layout.getGroupCount());
+        silenceEndNs = createTimes(layout.gatewayCount());
+        firstUnfencedEpochs = new int[layout.gatewayCount()];
+        exchange.addCommitListener((group, buffer, offset, length) -> verifyFences(group));
+    }
+
+    void setFaults(List<LongFault> faults) {
+        long nowNs = getNowNs();
+        for (int gateway = 0; gateway < silenceEndNs.length; gateway++) {
+            if (topology.mayBeFenced(gateway)) {
+                silenceEndNs[gateway] = nowNs;
+            }
+        }
+        topology = new Topology(layout, List.copyOf(faults));
+        IntStream.range(0, layout.getGroupCount()).forEach(group -> {
+            if (faults.stream().noneMatch(fault -> fault.isWithinGroup(group))) {
+                disruptionEndNs[group] = Math.min(disruptionEndNs[group], nowNs);
+                return;
+            }
+            if (disruptionEndNs[group] < nowNs - START_TIMEOUT_NS) {
+                disruptionStartNs[group] = nowNs;
+            }
+            disruptionEndNs[group] = Long.MAX_VALUE;
+        });
+    }
+
+    /** The faults must have been the same for {@link #CONVERGENCE_TIME}, and the workload must be idle. */
+    void verifyProgress() {
+        if (topology.isUp(authorityGroup)) {
+            verifySettingIsApplied(cluster.workload.drawTokenChange());
+            verifySettingIsApplied(cluster.workload.drawOrderSizeChange());
+        }
+        if (layout.listGroups(Role.LEDGER)
+                .allMatch(shard -> isConverged(shard) && topology.isConnected(authorityGroup, shard))) {
+            cluster.calls.stream()
+                    .filter(call -> call.getRequest() instanceof Request.OperatorCommand)
+                    .forEach(call -> waitUntil(call.getRequest() + " finishes", call::isAnswered));
+            cluster.addCount("checks of commands during a fault", 1);
+        }
+        ReferenceData data = exchange.getOpeningBooks().referenceData();
+        for (int member = 0; member < data.getMemberCount(); member++) {
+            if (isConverged(getOwnerGroup(member))) {
+                verifyRequestIsDecided(cluster.workload.createSmallestWithdrawal(member), "withdrawals");
+            }
+        }
+        for (int account = 0; account < data.getAccountCount(); account++) {
+            Request.NewOrder order = cluster.workload.drawSmallestOrder(account);
+            if (canDecideOrder(order, data)) {
+                verifyRequestIsDecided(order, "orders");
+            }
+        }
+    }
+
+    private void verifySettingIsApplied(Request.OperatorCommand request) {
+        Setting setting = Objects.requireNonNull(Setting.findSetting(request.command()));
+        cluster.sendRequest(request);
+        IntStream.concat(layout.listGroups(Role.GATEWAY), layout.listGroups(Role.ENGINE))
+                .filter(group -> topology.isConnected(authorityGroup, group))
+                .forEach(group -> waitUntil(
+                        layout.getGroupName(group) + " applies " + request.command(),
+                        () -> setting.isAppliedAt(exchange, group)));
+        cluster.addCount("checks of settings during a fault", 1);
+    }
+
+    private void verifyRequestIsDecided(Request request, String kind) {
+        Call call = cluster.sendRequest(request);
+        waitUntil(request + " gets a response", call::isAnswered);
+        if (call.getReason() == Reason.CREDIT_UNAVAILABLE || call.getReason() == Reason.ENGINE_UNAVAILABLE) {
+            throw Invariant.createViolation("no false reject while the groups that it needs are connected: " + call);
+        }
+        cluster.addCount("checks of " + kind + " during a fault", 1);
+    }
+
+    private void verifyFences(int group) {
+        if (layout.getRole(group) != Role.LEDGER) {
+            return;
+        }
+        for (int gateway = 0; gateway < firstUnfencedEpochs.length; gateway++) {
+            int epoch = exchange.getLedger(layout.getIndexInRole(group)).getFirstUnfencedEpoch(gateway);
+            if (epoch > firstUnfencedEpochs[gateway]) {
+                firstUnfencedEpochs[gateway] = epoch;
+                Invariant.check(
+                        topology.mayBeFenced(gateway) || getNowNs() < silenceEndNs[gateway] + FENCE_DELAY_NS,
+                        layout.getGroupName(group) + " does not fence the healthy " + layout.getGroupName(gateway));
+            }
+        }
+    }
+
+    private boolean canDecideOrder(Request.NewOrder order, ReferenceData data) {
+        int gateway = data.getAccountGateway(order.account());
+        int engineGroup =
+                layout.getEngineGroup(data.getContract(order.contract()).engine());
+        return topology.isConnected(gateway, authorityGroup)
+                && topology.isConnected(gateway, engineGroup)
+                && IntStream.of(data.getAccountMember(order.account()), data.getAccountGroup(order.account()))
+                        .filter(owner -> owner != ReferenceData.NO_GROUP)
+                        .map(this::getOwnerGroup)
+                        .allMatch(shard -> topology.isConnected(gateway, shard) && isConverged(shard));
+    }
+
+    /** Returns whether the shard must by now have reclaimed all credit that it cannot recall. */
+    private boolean isConverged(int shardGroup) {
+        boolean isRestartRuledOut = disruptionEndNs[shardGroup] < getNowNs() - START_TIMEOUT_NS
+                || IntStream.range(0, layout.getGroupCount())
+                        .anyMatch(peer -> topology.isConnected(shardGroup, peer)
+                                && disruptionEndNs[peer] < disruptionStartNs[shardGroup]);
+        return topology.canReclaim(shardGroup) && isRestartRuledOut;
+    }
+
+    private void waitUntil(String description, BooleanSupplier condition) {
+        Invariant.check(
+                cluster.getScheduler().runUntil(condition, RESPONSE_TIMEOUT_NS), "during the faults, " + description);
+    }
+
+    private int getOwnerGroup(int owner) {
+        return layout.getShardGroup(layout.getOwnerShard(owner));
+    }
+
+    private long getNowNs() {
+        return cluster.getScheduler().nanoTime();
+    }
+
+    private static long[] createTimes(int count) {
+        long[] times = new long[count];
+        Arrays.fill(times, NEVER);
+        return times;
+    }
+}

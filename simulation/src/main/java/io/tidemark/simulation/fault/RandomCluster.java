@@ -1,0 +1,144 @@
+package io.tidemark.simulation.fault;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.replication.LogFactory;
+import io.tidemark.replication.channel.ChannelConfig;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.simulated.Scheduler;
+import io.tidemark.simulation.Call;
+import io.tidemark.simulation.PromiseCheck;
+import io.tidemark.simulation.Request;
+import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulationConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A random exchange with random settings, its workload, and the checks that hold under any fault. */
+final class RandomCluster {
+
+    final SimulatedExchange exchange;
+    final RandomWorkload workload;
+    final List<Call> calls = new ArrayList<>();
+
+    private final SplittableRandom random;
+    private final Consumer<String> trace;
+    private final Map<String, Long> counts;
+    private final ChangeCheck changeCheck;
+
+    /** Adds what happens to {@code counts}, by name. */
+    RandomCluster(SplittableRandom random, Consumer<String> trace, Map<String, Long> counts) {
+        this.random = random;
+        this.trace = trace;
+        this.counts = counts;
+        exchange = new SimulatedExchange(RandomExchange.createExchange(random.split()), drawConfig());
+        changeCheck = new ChangeCheck(exchange);
+        workload = new RandomWorkload(random.split(), exchange);
+        exchange.addCommitListener(new PromiseCheck(exchange));
+        exchange.addCommitListener(new DurabilityCheck(exchange.getCluster()));
+        exchange.addCommitListener(changeCheck);
+        exchange.addCommitListener((group, buffer, offset, length) -> countEarlyCommit(group));
+    }
+
+    Scheduler getScheduler() {
+        return exchange.getCluster().getScheduler();
+    }
+
+    Call sendRequest(Request request) {
+        return recordCall(exchange.sendRequest(request));
+    }
+
+    /** Schedules {@code requestCount} requests of the workload at random times within {@code durationNs}. */
+    void scheduleRequests(int requestCount, long durationNs) {
+        for (int index = 0; index < requestCount; index++) {
+            getScheduler().schedule(random.nextLong(durationNs), () -> recordCall(workload.sendRequest()));
+        }
+    }
+
+    /** Runs the final checks. All faults must have ended. */
+    void verifyRecovery() {
+        new RecoveryCheck(exchange, calls).verifyRecovery();
+        addCount("orders that a change in force forbade", changeCheck.verifyForbiddenOrders());
+        countOutcomes();
+    }
+
+    /** Draws log-uniformly, so that every order of magnitude is equally likely. */
+    long drawDurationNs(Duration min, Duration max) {
+        return (long) (min.toNanos() * StrictMath.pow((double) max.toNanos() / min.toNanos(), random.nextDouble()));
+    }
+
+    void addCount(String name, long count) {
+        counts.merge(name, count, Long::sum);
+    }
+
+    void traceEvent(String description) {
+        trace.accept(String.format(Locale.ROOT, "%11.6f s  %s", getScheduler().nanoTime() / 1e9, description));
+    }
+
+    private Call recordCall(Call call) {
+        calls.add(call);
+        changeCheck.onRequest(call);
+        return call;
+    }
+
+    private SimulationConfig drawConfig() {
+        LogConfig logConfig = LogConfig.builder()
+                .setRetentionBytes((long) LogConfig.MIN_RETENTION_BYTES << random.nextInt(5))
+                .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
+                .setPipelineDepth(1 << random.nextInt(4))
+                .setStandbyLazy(random.nextBoolean())
+                .build();
+        ChannelConfig channels = ChannelConfig.DEFAULT
+                .withWindowBytes(1 << random.nextInt(10, 21))
+                .withMinFlushIntervalNs(MILLISECONDS.toNanos(random.nextInt(2)));
+        long entryIntervalNs = MILLISECONDS.toNanos(random.nextInt(2));
+        return SimulationConfig.withSeed(random.nextLong())
+                .withShardCount(random.nextInt(1, 3))
+                .withRoundTripTime(Duration.ofNanos(drawDurationNs(Duration.ofNanos(50_000), Duration.ofMillis(3))))
+                .withLogFactory(LogFactory.fromConfig(logConfig))
+                .withReplicaTuning(config -> config.withChannels(channels).withMinEntryIntervalNs(entryIntervalNs));
+    }
+
+    private void countEarlyCommit(int group) {
+        exchange.getCluster()
+                .findLeader(group)
+                .filter(leader -> leader.getReplica().getCounters().commitIndex() < exchange.getAppliedIndex(group))
+                .ifPresent(leader -> addCount("log entries committed first by a follower", 1));
+    }
+
+    private void countOutcomes() {
+        addCount("requests", calls.size());
+        addCount("discarded speculations", exchange.getDiscardedSpeculationCount());
+        addCount(
+                "simulated seconds",
+                TimeUnit.NANOSECONDS.toSeconds(
+                        exchange.getCluster().getScheduler().nanoTime()));
+        for (OrderEvent event : exchange.getEvents()) {
+            addCount(describeOutcome(event.type(), event.reason()), 1);
+        }
+        for (Call call : calls) {
+            if (call.getRequest() instanceof Request.Transfer transfer) {
+                addCount(describeOutcome(transfer.type(), call.getReason()), 1);
+            }
+        }
+        for (int gateway = 0; gateway < exchange.getLayout().gatewayCount(); gateway++) {
+            addCount("fenced epochs", exchange.getGateway(gateway).getEpoch());
+        }
+        for (int group = 0; group < exchange.getLayout().getGroupCount(); group++) {
+            addCount("log entries", exchange.getAppliedIndex(group));
+        }
+    }
+
+    private static String describeOutcome(Enum<?> type, Reason reason) {
+        return Codes.getCode(type) + (reason == Reason.NONE ? "" : ": " + Codes.getCode(reason));
+    }
+}
