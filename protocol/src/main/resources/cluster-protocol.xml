@@ -283,6 +283,12 @@
     <data name="content" id="4" type="Bytes" description="Empty if the sender has no such file"/>
   </sbe:message>
 
+  <!-- Shard 0 to every gateway, as an operator's change: whether the member's closes pass without funds. -->
+  <sbe:message name="CloseExemption" id="165">
+    <field name="member" id="1" type="int32"/>
+    <field name="exempt" id="2" type="Flag"/>
+  </sbe:message>
+
   <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
   <sbe:message name="PeerHello" id="200">
     <field name="protocolVersion" id="1" type="int32"/>

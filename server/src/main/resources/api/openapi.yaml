@@ -176,6 +176,21 @@ paths:
           content:
             application/json: { schema: { $ref: '#/components/schemas/Transfer' } }
         default: { $ref: '#/components/responses/Error' }
+  /members/{member}/close-exemption:
+    put:
+      operationId: setCloseExemption
+      summary: Let a member's closes pass without funds until the next settlement, or end that
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/CloseExemption' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /members/{member}/token:
     put:
       operationId: setMemberToken
@@ -764,6 +779,12 @@ components:
       properties:
         rows: { type: array, items: { $ref: '#/components/schemas/KillSwitch' } }
         next_cursor: { type: [string, 'null'] }
+    CloseExemption:
+      type: object
+      additionalProperties: false
+      required: [exempt]
+      properties:
+        exempt: { type: boolean }
     KillSwitchState:
       type: object
       additionalProperties: false

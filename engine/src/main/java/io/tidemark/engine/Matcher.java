@@ -16,6 +16,9 @@ import java.util.List;
  * Matches orders in price-time priority. An opening order trades only once its freeze, plus a top-up from the engine's
  * slice, covers the margin at the trade price. While it waits for the top-up it is off the book, and only the later
  * orders of its account wait with it. The id of its claim is the account.
+ *
+ * <p>A resting order trades at its own price, so it is short only after a rise of the margin rate. It then stays on the book,
+ * and the incoming order waits for that top-up as it would for its own.
  */
 final class Matcher {
     /** The outcome of an order that waits for a top-up. */
@@ -34,6 +37,10 @@ final class Matcher {
 
     /** The granted top-up that the order being matched has not spent yet. It is 0 between calls. */
     private long pinnedCredit;
+
+    // The same for the resting orders of one member.
+    private long pinnedMakerCredit;
+    private int pinnedMakerMember;
 
     Matcher(
             int engine,
@@ -115,7 +122,7 @@ final class Matcher {
         }
     }
 
-    /** Asks the ledger for what the live orders lack at the current margin rates, since a resting order cannot wait. */
+    /** Asks the ledger for what the live orders lack at the current margin rates, so that few fills wait for it. */
     void anticipateTopUps() {
         for (Order order : orders.selectOrders(candidate -> computeRestingTopUp(candidate) > 0)) {
             holder.addExpectedDemand(getFundsSlice(order), computeRestingTopUp(order));
@@ -124,7 +131,11 @@ final class Matcher {
 
     void onClaimResolved(int account, ClaimResult result) {
         Order order = waitingOrders.getFirstOrder(account);
-        if (result == ClaimResult.GRANTED) {
+        int makerMember = waitingOrders.removeMakerMember(account);
+        if (makerMember != WaitingOrders.NO_MEMBER) {
+            onMakerClaimResolved(order, makerMember, result);
+            resumeQueue(account);
+        } else if (result == ClaimResult.GRANTED) {
             pinnedCredit = order.getClaimedTopUp();
             resumeQueue(account);
         } else {
@@ -144,9 +155,30 @@ final class Matcher {
         waitingOrders.readSnapshot(input, orders);
     }
 
+    /** The book may have changed during the wait, so a failure counts only against a maker that needs as much. */
+    private void onMakerClaimResolved(Order taker, int makerMember, ClaimResult result) {
+        if (result != ClaimResult.UNAVAILABLE) {
+            // A sweep of many short orders may need a round trip for each, but waits for a silent ledger only once.
+            taker.setDeadlineNs(holder.getParkDeadlineNs());
+        }
+        if (result == ClaimResult.GRANTED) {
+            pinnedMakerCredit = taker.getClaimedTopUp();
+            pinnedMakerMember = makerMember;
+            return;
+        }
+        Order maker = books.findMaker(taker);
+        if (maker != null
+                && getMember(maker) == makerMember
+                && computeRestingTopUp(maker, Math.min(taker.getOpenQuantity(), maker.getOpenQuantity()))
+                        >= taker.getClaimedTopUp()) {
+            cancelOrder(maker, getReason(result));
+        }
+    }
+
     /** Trades, then rests or ends the order. Returns false if it must wait for a top-up instead. */
     private boolean tryCompleteOrder(Order taker) {
         Reason outcome = matchOrder(taker);
+        releasePinnedMakerCredit();
         if (outcome == WAITING) {
             return false;
         }
@@ -186,15 +218,17 @@ final class Matcher {
                     return result == ClaimResult.PENDING ? WAITING : getReason(result);
                 }
             }
-            // A resting order trades at its own price, so it is short only after a rise of the margin rate. It cannot
-            // wait, because that would hold up the book.
+
             long makerTopUp = computeTopUp(maker, quantity, lotMargin);
-            if (makerTopUp > 0 && !holder.tryTake(getFundsSlice(maker), makerTopUp)) {
-                holder.addExpectedDemand(getFundsSlice(maker), makerTopUp);
-                cancelOrder(maker, Reason.CREDIT_UNAVAILABLE);
-            } else {
+            ClaimResult makerResult = makerTopUp == 0 ? ClaimResult.GRANTED : takeMakerTopUp(taker, maker, makerTopUp);
+            if (makerResult == ClaimResult.GRANTED) {
                 pinnedCredit -= takerTopUp;
                 executeTrade(taker, maker, quantity, lotMargin);
+            } else if (makerResult == ClaimResult.PENDING) {
+                releasePinnedCredit(taker);
+                return WAITING;
+            } else {
+                cancelOrder(maker, getReason(makerResult));
             }
         }
         return Reason.NONE;
@@ -210,6 +244,33 @@ final class Matcher {
         releasePinnedCredit(order);
         order.setClaimedTopUp(amount);
         return holder.claimCredit(slice, amount, order.getAccount(), order.getDeadlineNs());
+    }
+
+    private ClaimResult takeMakerTopUp(Order taker, Order maker, long amount) {
+        if (pinnedMakerMember != getMember(maker)) {
+            releasePinnedMakerCredit();
+        }
+        long pinnedPart = Math.min(amount, pinnedMakerCredit);
+        Slice slice = getFundsSlice(maker);
+        if (holder.tryTake(slice, amount - pinnedPart)) {
+            pinnedMakerCredit -= pinnedPart;
+            return ClaimResult.GRANTED;
+        }
+        releasePinnedMakerCredit();
+        taker.setClaimedTopUp(amount);
+        ClaimResult result = holder.claimCredit(slice, amount, taker.getAccount(), taker.getDeadlineNs());
+        if (result == ClaimResult.PENDING) {
+            waitingOrders.setMakerMember(taker.getAccount(), getMember(maker));
+        }
+        return result;
+    }
+
+    private void releasePinnedMakerCredit() {
+        if (pinnedMakerCredit > 0) {
+            holder.releaseCredit(
+                    holder.getSlice(ResourceIds.getFunds(pinnedMakerMember)), pinnedMakerCredit, holder.getEpoch());
+            pinnedMakerCredit = 0;
+        }
     }
 
     private void releasePinnedCredit(Order order) {
@@ -244,6 +305,7 @@ final class Matcher {
 
     private void restartQueue(int account) {
         holder.abandonClaim(account);
+        waitingOrders.removeMakerMember(account);
         resumeQueue(account);
     }
 
@@ -268,12 +330,19 @@ final class Matcher {
     }
 
     private Slice getFundsSlice(Order order) {
-        return holder.getSlice(ResourceIds.getFunds(referenceData.getAccountMember(order.getAccount())));
+        return holder.getSlice(ResourceIds.getFunds(getMember(order)));
+    }
+
+    private int getMember(Order order) {
+        return referenceData.getAccountMember(order.getAccount());
     }
 
     private long computeRestingTopUp(Order order) {
-        return computeTopUp(
-                order, order.getOpenQuantity(), referenceData.computeLotMargin(order.getContract(), order.getPrice()));
+        return computeRestingTopUp(order, order.getOpenQuantity());
+    }
+
+    private long computeRestingTopUp(Order order, int quantity) {
+        return computeTopUp(order, quantity, referenceData.computeLotMargin(order.getContract(), order.getPrice()));
     }
 
     private static long computeTopUp(Order order, int quantity, long lotMargin) {

@@ -7,16 +7,23 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Orders that are off the book, by account: the first waits for a top-up, and the others wait behind it. */
 final class WaitingOrders {
+    static final int NO_MEMBER = -1;
+
     private final OrderPool pool;
 
     /** Each queue holds slots. Every new order looks its account up, which must not allocate. */
     private final Int2ObjectHashMap<Set<Integer>> queuesByAccount = new Int2ObjectHashMap<>();
+
+    /** By account, the member of the resting order whose top-up the first order waits for, if not for its own. */
+    private final Map<Integer, Integer> makerMembersByAccount = new TreeMap<>();
 
     WaitingOrders(OrderPool pool) {
         this.pool = pool;
@@ -41,6 +48,15 @@ final class WaitingOrders {
                         .next());
     }
 
+    void setMakerMember(int account, int member) {
+        makerMembersByAccount.put(account, member);
+    }
+
+    /** Ends the account's wait for a resting order, and returns that order's member or {@link #NO_MEMBER}. */
+    int removeMakerMember(int account) {
+        return Objects.requireNonNullElse(makerMembersByAccount.remove(account), NO_MEMBER);
+    }
+
     void removeOrder(Order order) {
         Set<Integer> queue = queuesByAccount.get(order.getAccount());
         if (queue != null && queue.remove(order.getSlot()) && queue.isEmpty()) {
@@ -53,9 +69,16 @@ final class WaitingOrders {
                 .values().stream().flatMap(Collection::stream).toList();
         Order order = new Order(pool);
         Snapshots.writeEach(output, slots, slot -> order.moveTo(slot).writeSnapshot(output));
+        Snapshots.writeEach(output, makerMembersByAccount.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeInt(entry.getValue());
+        });
     }
 
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
         Snapshots.readEach(input, () -> appendOrder(Order.readSnapshot(input, orders)));
+        if (Snapshots.getVersion(input) >= 2) {
+            Snapshots.readEach(input, () -> setMakerMember(input.readInt(), input.readInt()));
+        }
     }
 }

@@ -181,6 +181,16 @@ public final class Holder {
         slice.denialThreshold = SaturatingMath.add(slice.denialThreshold, amount);
     }
 
+    /** Like {@link #releaseCredit}, for credit that the ledger is about to collect: it goes back instead of becoming idle. */
+    public void returnCredit(Slice slice, long amount, int creditEpoch) {
+        Invariant.check(amount >= 0, "a return is not negative", amount);
+        if (creditEpoch == epoch && amount > 0) {
+            slice.returning += amount;
+            slice.denialThreshold = SaturatingMath.add(slice.denialThreshold, amount);
+            markDirty(slice);
+        }
+    }
+
     /** Makes the next miss ask the ledger, for a caller who knows that credit was freed there, as by a closing fill. */
     public void expireDenial(Slice slice) {
         slice.denialThreshold = Slice.NO_DENIAL;
@@ -225,6 +235,11 @@ public final class Holder {
 
     public long getParkTimeoutNs() {
         return refillTime.extendTimeoutNs(policy.parkTimeoutNs());
+    }
+
+    /** Returns the deadline of a claim that starts to wait now. */
+    public long getParkDeadlineNs() {
+        return nowNs + getParkTimeoutNs();
     }
 
     public long getNextDeadlineNs() {

@@ -22,6 +22,7 @@ final class AccountPrefetcher {
     private final int[] limitIndexes = new int[2 * WINDOW_LENGTH];
 
     private final long[] positionKeys = new long[WINDOW_LENGTH];
+    private final int[] positionAccounts = new int[WINDOW_LENGTH];
     private int positionCount;
 
     AccountPrefetcher(AccountTable accounts, Contracts contracts, Positions positions) {
@@ -47,6 +48,7 @@ final class AccountPrefetcher {
     }
 
     void addPosition(int account, int contract, boolean isLong) {
+        positionAccounts[positionCount] = account;
         positionKeys[positionCount++] = PositionTable.toKey(account, contract, isLong);
     }
 
@@ -55,6 +57,7 @@ final class AccountPrefetcher {
         long sum = accounts.loadAccounts(accountIndexes, accountCount)
                 + contracts.loadContracts(orderContracts, orderCount)
                 + positions.loadLots(positionKeys, positionCount)
+                + positions.loadPortfolios(positionAccounts, positionCount)
                 + loadSlices();
         accountCount = 0;
         orderCount = 0;

@@ -23,6 +23,17 @@ final class AccountState {
     /** Owned by {@link PositionTable}. */
     int firstPositionRow = PositionTable.NO_ROW;
 
+    /** The open lots of the live closes. Owned by {@link Positions}. */
+    long closingLots;
+
+    // Owned by CloseReserves: the frozen cents, the epoch that lent them, and the amount of the pending claim or 0.
+    long closeReserve;
+    int closeReserveEpoch;
+    long claimedCloseReserve;
+
+    /** Owned by {@link SpreadExits}. */
+    boolean isExitingSpread;
+
     /** Whether a kill switch of the account, its member or its group is engaged. */
     boolean isBlocked;
 
@@ -44,6 +55,6 @@ final class AccountState {
 
     /** For {@link Prefetcher}: reads the start and the end of the object, and returns a meaningless sum. */
     int loadFields() {
-        return index + (queue == null ? 0 : 1);
+        return index + (int) closeReserve + (queue == null ? 0 : 1);
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
@@ -18,6 +19,7 @@ final class Admission {
     private final OrderTable orders;
     private final PendingRequests pendingRequests;
     private final CreditCheck credit;
+    private final CloseReserves reserves;
     private final EngineChannels engines;
     private final OrderLifecycle lifecycle;
     private final EventWriter events;
@@ -29,6 +31,7 @@ final class Admission {
             OrderTable orders,
             PendingRequests pendingRequests,
             CreditCheck credit,
+            CloseReserves reserves,
             EngineChannels engines,
             OrderLifecycle lifecycle,
             EventWriter events) {
@@ -37,6 +40,7 @@ final class Admission {
         this.orders = orders;
         this.pendingRequests = pendingRequests;
         this.credit = credit;
+        this.reserves = reserves;
         this.engines = engines;
         this.lifecycle = lifecycle;
         this.events = events;
@@ -44,7 +48,7 @@ final class Admission {
 
     /** Passes or rejects the request. Returns false if it has to wait for credit or a lease instead. */
     boolean tryDecide(Request request, AccountState account) {
-        Reason outcome = request.isReplace ? evaluateReplace(request, account) : evaluateNewOrder(request, account);
+        Reason outcome = evaluateRequest(request, account, /* denial= */ Reason.NONE);
         if (outcome == Request.PARKED) {
             return false;
         }
@@ -55,6 +59,15 @@ final class Admission {
             credit.abandonClaim(request.pins, account);
         }
         return true;
+    }
+
+    /** Decides a request whose claim has failed with {@code denial}. Only a close can still pass. */
+    void decideWithoutCredit(Request request, AccountState account, Reason denial) {
+        credit.abandonClaim(request.pins, account);
+        Reason outcome = isClose(request, account) ? evaluateRequest(request, account, denial) : denial;
+        if (outcome != Reason.NONE) {
+            rejectRequest(request, account, outcome == Request.PARKED ? denial : outcome);
+        }
     }
 
     /** Prepares the credit for a request that is queued behind another one. It decides nothing. */
@@ -84,7 +97,24 @@ final class Admission {
         }
     }
 
-    private Reason evaluateNewOrder(Request request, AccountState account) {
+    private boolean isClose(Request request, AccountState account) {
+        if (!request.isReplace) {
+            return request.isAutomaticEffect ? isCoveredByPosition(request, account) : !request.isOpening;
+        }
+        Order order = orders.findOrder(account.index, request.orderId);
+        return order != null && !order.isOpening;
+    }
+
+    /** {@code denial} is {@code NONE} unless the request is a close whose claim has already failed. */
+    private Reason evaluateRequest(Request request, AccountState account, Reason denial) {
+        request.lotLoss = 0;
+        request.addedReserve = 0;
+        return request.isReplace
+                ? evaluateReplace(request, account, denial)
+                : evaluateNewOrder(request, account, denial);
+    }
+
+    private Reason evaluateNewOrder(Request request, AccountState account, Reason denial) {
         Reason violation = validateNewOrder(request, account);
         if (violation != Reason.NONE) {
             return violation;
@@ -104,12 +134,72 @@ final class Admission {
         if (epochOutcome != Reason.NONE) {
             return epochOutcome;
         }
-        if (request.isOpening) {
-            return evaluateOpeningOrder(request, account);
-        }
+        return request.isOpening
+                ? evaluateOpeningOrder(request, account)
+                : evaluateClosingOrder(request, account, denial);
+    }
+
+    private Reason evaluateClosingOrder(Request request, AccountState account, Reason denial) {
+        int lots = (int) request.quantity;
         request.freezePrice = Messages.NO_PRICE;
-        lifecycle.acceptOrder(request, account, 0);
-        return Reason.NONE;
+        request.lotLoss =
+                computeClosingLoss(account, request.contract, request.isBuy, lots, /* ownLots= */ 0, request.price);
+        long lossCents = MarginMath.multiplySaturated(lots, request.lotLoss);
+        Reason outcome = fundClose(request, account, request.contract, request.isBuy, lots, lossCents, denial);
+        if (outcome == Reason.NONE) {
+            lifecycle.acceptOrder(request, account, request.lotLoss);
+        }
+        return outcome;
+    }
+
+    private long computeClosingLoss(
+            AccountState account, int contract, boolean isBuy, int lots, int ownLots, long price) {
+        return reserves.getExits().isExempt(account.member)
+                ? 0
+                : reserves.computeSecuredLoss(account, contract, /* isLong= */ !isBuy, lots, ownLots, price);
+    }
+
+    /** Takes {@code lossCents}, and what {@code extraLots} more closing lots can add to the account's requirement. */
+    private Reason fundClose(
+            Request request,
+            AccountState account,
+            int contract,
+            boolean isBuy,
+            int extraLots,
+            long lossCents,
+            Reason denial) {
+        boolean isLong = !isBuy;
+        long increase = extraLots == 0 || reserves.getExits().isExempt(account.member)
+                ? 0
+                : reserves.computeAddedIncrease(account, contract, isLong, extraLots);
+        if (increase == 0 && lossCents == 0) {
+            return Reason.NONE;
+        }
+        long cents = CloseReserves.capCents(lossCents) + increase;
+        if (cents > Money.MAX_CENTS) {
+            return Reason.INVALID_QUANTITY;
+        }
+        Reason outcome = denial != Reason.NONE
+                ? denial
+                : credit.acquireCredit(request, account, contracts.getContract(contract), isBuy, /* lots= */ 0, cents);
+        if (outcome == Reason.NONE) {
+            request.addedReserve = increase;
+        } else if (outcome != Request.PARKED
+                && lossCents == 0
+                && reserves.tryAddStep(account, contract, isLong, extraLots, increase)) {
+            credit.abandonClaim(request.pins, account);
+            return Reason.NONE;
+        }
+        return outcome;
+    }
+
+    /** Sets the request's freeze price and secured loss, and returns the cents that each lot freezes. */
+    private long computeOpeningFreeze(Request request, int contract, boolean isBuy) {
+        request.freezePrice = contracts.selectFreezePrice(contract, request.price);
+        long lotMargin = contracts.computeLotMargin(contract, request.freezePrice);
+        request.lotLoss =
+                OffMarketLoss.computeOpeningExcess(contracts.computeLoss(contract, isBuy, request.price), lotMargin);
+        return lotMargin + request.lotLoss;
     }
 
     private Reason validateNewOrder(Request request, AccountState account) {
@@ -134,8 +224,7 @@ final class Admission {
     }
 
     private Reason evaluateOpeningOrder(Request request, AccountState account) {
-        request.freezePrice = contracts.selectFreezePrice(request.contract, request.price);
-        long lotMargin = contracts.computeLotMargin(request.contract, request.freezePrice);
+        long lotMargin = computeOpeningFreeze(request, request.contract, request.isBuy);
         long cents = MarginMath.multiplySaturated(request.quantity, lotMargin);
         if (cents > Money.MAX_CENTS) {
             return Reason.INVALID_QUANTITY;
@@ -148,7 +237,7 @@ final class Admission {
         return outcome;
     }
 
-    private Reason evaluateReplace(Request request, AccountState account) {
+    private Reason evaluateReplace(Request request, AccountState account, Reason denial) {
         Order order = orders.findOrder(account.index, request.orderId);
         if (order == null) {
             return Reason.UNKNOWN_ORDER;
@@ -165,7 +254,7 @@ final class Admission {
         int extraLots = exposure.computeFigures(order).computeLotsWith((int) request.quantity) - order.heldLots;
         return order.isOpening
                 ? evaluateOpeningReplace(request, account, order, extraLots)
-                : evaluateClosingReplace(request, account, order, extraLots);
+                : evaluateClosingReplace(request, account, order, extraLots, denial);
     }
 
     private Reason validateReplace(Request request, AccountState account, Order order) {
@@ -191,22 +280,37 @@ final class Admission {
         return pendingRequests.hasCapacity(order) ? Reason.NONE : Reason.OVERLOADED;
     }
 
-    private Reason evaluateClosingReplace(Request request, AccountState account, Order order, int extraLots) {
+    private Reason evaluateClosingReplace(
+            Request request, AccountState account, Order order, int extraLots, Reason denial) {
         if (extraLots > 0
                 && extraLots > positions.getUnreservedLots(order.account, order.contract, order.isLongSide())) {
             return Reason.INSUFFICIENT_POSITION;
         }
-        lifecycle.amendOrder(request, account, order, 0, extraLots, 0);
-        return Reason.NONE;
+        int openLots = (int) request.quantity - order.filledQuantity;
+        request.lotLoss =
+                computeClosingLoss(account, order.contract, order.isBuy, openLots, order.heldLots, request.price);
+        long extraCents = exposure.computeCentsWith((int) request.quantity, request.lotLoss) - order.frozen;
+        if (extraLots == 0
+                && !exposure.isMoreAggressive(order.isBuy, request.price)
+                && exposure.computeCentsWith((int) request.quantity, exposure.getLatestLotMargin()) == order.frozen) {
+            passReducingReplace(request, account, order, request.lotLoss, extraCents);
+            return Reason.NONE;
+        }
+        Reason outcome = fundClose(request, account, order.contract, order.isBuy, extraLots, extraCents, denial);
+        if (outcome == Reason.NONE) {
+            lifecycle.amendOrder(request, account, order, request.lotLoss, extraLots, extraCents);
+        }
+        return outcome;
     }
 
     private Reason evaluateOpeningReplace(Request request, AccountState account, Order order, int extraLots) {
-        request.freezePrice = contracts.selectFreezePrice(order.contract, request.price);
-        long lotMargin = contracts.computeLotMargin(order.contract, request.freezePrice);
+        long lotMargin = computeOpeningFreeze(request, order.contract, order.isBuy);
         long cents = exposure.computeCentsWith((int) request.quantity, lotMargin);
         long extraCents = cents - order.frozen;
+        boolean addsLoss = request.lotLoss > 0 && exposure.isMoreAggressive(order.isBuy, request.price);
         if (extraLots == 0
-                && (extraCents == 0 || exposure.isCoveredAtLatestFreeze((int) request.quantity, request.price))) {
+                && (extraCents == 0
+                        || (!addsLoss && exposure.isCoveredAtLatestFreeze((int) request.quantity, request.price)))) {
             passReducingReplace(request, account, order, lotMargin, extraCents);
             return Reason.NONE;
         }

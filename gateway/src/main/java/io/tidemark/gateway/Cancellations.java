@@ -6,6 +6,8 @@ import io.tidemark.protocol.wire.Reason;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Selects the orders to cancel. A cancel needs neither credit nor a lease, and never waits in a queue. */
@@ -81,22 +83,40 @@ final class Cancellations {
     }
 
     /**
-     * Cancels the member's opening orders, newest first, until the others freeze at most {@code maxFrozen}. An order
-     * that is being cancelled, by the gateway or by the fence of an epoch before {@code epoch}, does not count.
+     * Cancels the member's opening orders, newest first, until the others freeze at most {@code maxFrozen}, and then the
+     * closes that freeze funds. An order that is being cancelled, by the gateway or by the fence of an epoch before {@code epoch}, does not count.
      */
     void reduceFrozen(int memberIndex, long maxFrozen, int epoch) {
         MemberState member = accounts.findMember(memberIndex);
         if (member == null || member.frozen <= maxFrozen) {
             return;
         }
-        List<Order> candidates = orders.listOrders(member).stream()
-                .filter(order -> order.frozen > 0 && !order.isBeingCancelled() && order.epoch == epoch)
-                .sorted(Comparator.<Order>comparingLong(order -> order.key).reversed())
+        List<Order> liveOrders = orders.listOrders(member).stream()
+                .filter(order -> !order.isBeingCancelled() && order.epoch == epoch)
                 .toList();
-        long frozen = candidates.stream().mapToLong(order -> order.frozen).sum();
+        Map<Integer, List<Order>> closesByAccount = liveOrders.stream()
+                .filter(order -> !order.isOpening && accounts.getAccount(order.account).closeReserve > 0)
+                .collect(Collectors.groupingBy(order -> order.account, TreeMap::new, Collectors.toList()));
+        List<Order> candidates = liveOrders.stream()
+                .filter(order -> order.frozen > 0)
+                .sorted(Comparator.<Order, Boolean>comparing(order -> order.isOpening)
+                        .thenComparingLong(order -> order.key)
+                        .reversed())
+                .toList();
+        long frozen = candidates.stream().mapToLong(order -> order.frozen).sum()
+                + closesByAccount.keySet().stream()
+                        .mapToLong(account -> accounts.getAccount(account).closeReserve)
+                        .sum();
         for (int index = 0; index < candidates.size() && frozen > maxFrozen; index++) {
             lifecycle.requestRemoval(candidates.get(index), Reason.SHORTFALL);
             frozen -= candidates.get(index).frozen;
+        }
+        for (Map.Entry<Integer, List<Order>> closes : closesByAccount.entrySet()) {
+            if (frozen > maxFrozen) {
+                AccountState account = accounts.getAccount(closes.getKey());
+                frozen -= account.closeReserve;
+                lifecycle.cancelHedgeCloses(account, closes.getValue(), Reason.SHORTFALL);
+            }
         }
     }
 

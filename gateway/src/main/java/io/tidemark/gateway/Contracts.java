@@ -1,9 +1,12 @@
 package io.tidemark.gateway;
 
 import io.tidemark.margin.Bounds;
+import io.tidemark.margin.CloseCalculator;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.MarginTerms;
+import io.tidemark.margin.OffMarketLoss;
+import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -39,16 +42,20 @@ final class Contracts {
     private final ExchangeSettings settings;
     private final GroupLayout layout;
     private final Row[] rows;
+    private PortfolioCalculator portfolio;
+    private CloseCalculator closeCalculator;
 
     Contracts(ExchangeSettings settings, GroupLayout layout) {
         this.settings = settings;
         this.layout = layout;
         rows = new Row[settings.getReferenceData().getContractCount()];
         Arrays.setAll(rows, contract -> new Row(settings.getReferenceData(), layout, contract));
+        createCalculators();
     }
 
     /** Copies the terms from the settings, and keeps the marks. */
     void applySettings() {
+        createCalculators();
         for (int contract = 0; contract < rows.length; contract++) {
             long mark = getMark(contract);
             rows[contract] = new Row(settings.getReferenceData(), layout, contract);
@@ -82,6 +89,21 @@ final class Contracts {
 
     void setMark(int contract, long price) {
         rows[contract].mark = price;
+        portfolio.setMark(contract, price);
+    }
+
+    /** Returns the calculator at the current terms and marks, for reads. */
+    PortfolioCalculator getPortfolio() {
+        return portfolio;
+    }
+
+    CloseCalculator getCloseCalculator() {
+        return closeCalculator;
+    }
+
+    /** Returns the cents that a lot traded at {@code price} loses against the mark. */
+    long computeLoss(int contract, boolean isBuy, long price) {
+        return OffMarketLoss.computeLoss(rows[contract].marginTerms, isBuy, price, rows[contract].mark);
     }
 
     /** Checks the price, which is {@link Messages#NO_PRICE} for a market order, and the range of the quantity. */
@@ -129,8 +151,13 @@ final class Contracts {
     /** The settings must be restored first. */
     void readSnapshot(DataInput input) throws IOException {
         applySettings();
-        for (Row row : rows) {
-            row.mark = input.readLong();
+        for (int contract = 0; contract < rows.length; contract++) {
+            setMark(contract, input.readLong());
         }
+    }
+
+    private void createCalculators() {
+        portfolio = new PortfolioCalculator(settings.getReferenceData());
+        closeCalculator = new CloseCalculator(settings.getReferenceData(), portfolio);
     }
 }

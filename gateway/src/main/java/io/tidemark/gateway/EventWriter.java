@@ -31,13 +31,14 @@ final class EventWriter {
         this.fixAcceptor = fixAcceptor;
     }
 
-    void emitAccepted(AccountState account, Order order, long requestId) {
+    /** {@code addedReserve} is what a close has added to the reserve of its account. */
+    void emitAccepted(AccountState account, Order order, long requestId, long addedReserve) {
         counters.acceptedCount++;
-        emitVersion(account, order, EventType.ACCEPTED, requestId);
+        emitVersion(account, order, EventType.ACCEPTED, requestId, order.frozen + addedReserve);
     }
 
     void emitReplaced(AccountState account, Order order, long requestId) {
-        emitVersion(account, order, EventType.REPLACED, requestId);
+        emitVersion(account, order, EventType.REPLACED, requestId, order.frozen);
     }
 
     void emitFilled(AccountState account, Order order, OrderFilledDecoder fill) {
@@ -52,9 +53,9 @@ final class EventWriter {
         emitEvent(account, EventType.FILLED, 0, Reason.NONE);
     }
 
-    void emitCancelled(AccountState account, Order order, long requestId, Reason reason) {
+    void emitCancelled(AccountState account, Order order, long requestId, Reason reason, long releasedCents) {
         putOrder(order.orderId, order);
-        putValues(order.getOpenQuantity(), order.getLimitPrice(), order.frozen, Messages.NO_PRICE);
+        putValues(order.getOpenQuantity(), order.getLimitPrice(), releasedCents, Messages.NO_PRICE);
         emitEvent(account, EventType.CANCELLED, requestId, reason);
     }
 
@@ -89,9 +90,9 @@ final class EventWriter {
                 account, isCancel ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED, pending.requestId, reason);
     }
 
-    private void emitVersion(AccountState account, Order order, EventType type, long requestId) {
+    private void emitVersion(AccountState account, Order order, EventType type, long requestId, long frozenCents) {
         putOrder(order.orderId, order);
-        putValues(order.quantity, order.getLimitPrice(), order.frozen, order.freezePrice);
+        putValues(order.quantity, order.getLimitPrice(), frozenCents, order.freezePrice);
         emitEvent(account, type, requestId, Reason.NONE);
     }
 

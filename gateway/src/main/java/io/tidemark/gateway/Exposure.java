@@ -18,6 +18,7 @@ final class Exposure {
     private long maxLotMargin;
     private long latestLotMargin;
     private long latestFreezePrice;
+    private long latestPrice;
     private long cents;
     private int lots;
 
@@ -27,10 +28,10 @@ final class Exposure {
         maxLotMargin = 0;
         cents = 0;
         lots = 0;
-        addVersion(order.quantity, order.lotMargin, order.freezePrice);
+        addVersion(order.quantity, order.price, order.lotMargin, order.freezePrice);
         for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
             if (pending.kind == PendingRequest.Kind.AMENDMENT) {
-                addVersion(pending.quantity, pending.lotMargin, pending.freezePrice);
+                addVersion(pending.quantity, pending.price, pending.lotMargin, pending.freezePrice);
             }
         }
         return this;
@@ -68,7 +69,13 @@ final class Exposure {
         return Math.abs(price) <= Math.abs(latestFreezePrice) && computeCentsWith(quantity, latestLotMargin) == cents;
     }
 
-    private void addVersion(int quantity, long lotMargin, long freezePrice) {
+    /** Returns whether {@code price} is worse for the order's owner than that of the latest version. */
+    boolean isMoreAggressive(boolean isBuy, long price) {
+        return isBuy ? price > latestPrice : price < latestPrice;
+    }
+
+    private void addVersion(int quantity, long price, long lotMargin, long freezePrice) {
+        latestPrice = price;
         cents = computeCentsWith(quantity, lotMargin);
         lots = computeLotsWith(quantity);
         maxLotMargin = Math.max(maxLotMargin, lotMargin);

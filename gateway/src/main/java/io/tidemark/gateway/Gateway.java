@@ -22,6 +22,7 @@ import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.ClientConnectedDecoder;
 import io.tidemark.protocol.wire.ClientDisconnectedDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
+import io.tidemark.protocol.wire.CloseExemptionDecoder;
 import io.tidemark.protocol.wire.CorrectionNoticeDecoder;
 import io.tidemark.protocol.wire.DayClosedEncoder;
 import io.tidemark.protocol.wire.DenialDecoder;
@@ -74,6 +75,7 @@ public final class Gateway implements StateMachine {
     private final Positions positions;
     private final OrderTable orders;
     private final CreditCheck credit;
+    private final CloseReserves reserves;
     private final OrderLifecycle lifecycle;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
@@ -116,13 +118,14 @@ public final class Gateway implements StateMachine {
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
         credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, counters);
+        reserves = new CloseReserves(accounts, contracts, positions, holder);
         var engines = new EngineChannels(contracts, outbox);
         fixAcceptor = new FixAcceptor(index, new FixOrderEntry(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
-        lifecycle =
-                new OrderLifecycle(accounts, contracts, positions, orders, pendingRequests, holder, engines, events);
-        var admission =
-                new Admission(contracts, positions, orders, pendingRequests, credit, engines, lifecycle, events);
+        lifecycle = new OrderLifecycle(
+                accounts, contracts, positions, orders, pendingRequests, holder, reserves, engines, events);
+        var admission = new Admission(
+                contracts, positions, orders, pendingRequests, credit, reserves, engines, lifecycle, events);
         parkedRequests = new ParkedRequests(admission, credit);
         cancellations = new Cancellations(accounts, orders, pendingRequests, parkedRequests, lifecycle, events);
         massCancels = new MassCancels(accounts, contracts, orders, cancellations);
@@ -145,6 +148,11 @@ public final class Gateway implements StateMachine {
 
     public ReferenceData getReferenceData() {
         return settings.getReferenceData();
+    }
+
+    /** Returns the frozen cents of the current epoch that the member's accounts hold for their closes, and no single order does. */
+    public long getCloseReserves(int member) {
+        return reserves.sumReserves(member);
     }
 
     public int getEpoch() {
@@ -261,6 +269,7 @@ public final class Gateway implements StateMachine {
         positions.writeSnapshot(output);
         pendingRequests.writeSnapshot(output, orders);
         parkedRequests.writeSnapshot(output);
+        reserves.writeSnapshot(output);
         cancelOnDisconnect.writeSnapshot(output);
         fixAcceptor.writeSnapshot(output);
     }
@@ -280,6 +289,7 @@ public final class Gateway implements StateMachine {
         positions.readSnapshot(input, orders);
         pendingRequests.readSnapshot(input, orders);
         parkedRequests.readSnapshot(input, accounts);
+        reserves.readSnapshot(input);
         cancelOnDisconnect.readSnapshot(input);
         fixAcceptor.readSnapshot(input);
     }
@@ -296,8 +306,13 @@ public final class Gateway implements StateMachine {
         }
     }
 
-    private void onClaimResolved(long account, ClaimResult result) {
-        parkedRequests.onClaimResolved(accounts.getAccount(Math.toIntExact(account)), result);
+    private void onClaimResolved(long claimId, ClaimResult result) {
+        if (claimId < CloseReserves.FIRST_CLAIM_ID) {
+            parkedRequests.onClaimResolved(accounts.getAccount(Math.toIntExact(claimId)), result);
+        } else {
+            lifecycle.onReserveClaimResolved(
+                    accounts.getAccount(Math.toIntExact(claimId - CloseReserves.FIRST_CLAIM_ID)), result);
+        }
     }
 
     private void onControlMessage(int sourceGroup, DirectBuffer buffer, int offset) {
@@ -348,6 +363,10 @@ public final class Gateway implements StateMachine {
                 cancellations.cancelBlockedAccounts();
             }
             case MemberTokenDecoder.TEMPLATE_ID -> onTokenReplaced(settings.applyMemberToken(buffer, offset));
+            case CloseExemptionDecoder.TEMPLATE_ID -> {
+                CloseExemptionDecoder exemption = wrapDecoder(new CloseExemptionDecoder(), buffer, offset);
+                reserves.getExits().setExempt(exemption.member(), exemption.exempt() == Flag.TRUE);
+            }
             case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
             case ChangeEndDecoder.TEMPLATE_ID ->
                 ExchangeSettings.acknowledgeChange(sourceGroup, buffer, offset, writer);
@@ -366,6 +385,7 @@ public final class Gateway implements StateMachine {
     private void closeDay(CloseDayDecoder message) {
         parkedRequests.rejectMatchingRequests((account, request) -> true, Reason.EXPIRED);
         fixAcceptor.onDayClosed();
+        reserves.getExits().onDayClosed(accounts, credit::isInMarginCall);
         DayClosedEncoder dayClosed = writer.begin(new DayClosedEncoder()).tradingDay(message.tradingDay());
         for (int engine = 0; engine < layout.engineCount(); engine++) {
             writer.send(layout.getEngineGroup(engine), dayClosed);

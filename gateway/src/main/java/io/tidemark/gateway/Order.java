@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import io.tidemark.gateway.fix.OrderEntry;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -25,7 +26,10 @@ final class Order implements OrderEntry.OrderState {
     // The version that the engine has confirmed. The price of a market order is the daily limit.
     long price;
     long freezePrice;
+
+    /** The cents frozen for each open lot: the margin if the order opens, plus the loss that it secures. */
     long lotMargin;
+
     int quantity;
 
     int filledQuantity;
@@ -43,6 +47,9 @@ final class Order implements OrderEntry.OrderState {
     boolean isOpening;
     boolean isMarket;
     boolean isImmediateOrCancel;
+
+    /** Whether any version has frozen a loss against the mark. */
+    boolean securesLoss;
 
     /** The client's cancel that the {@code cancelled} event will answer, or 0. */
     long cancelRequestId;
@@ -153,6 +160,7 @@ final class Order implements OrderEntry.OrderState {
         output.writeBoolean(isImmediateOrCancel);
         output.writeLong(cancelRequestId);
         output.writeShort(cancelReason);
+        output.writeBoolean(securesLoss);
         if (filledQuantity > 0) {
             output.writeLong(averagePriceFloor);
             output.writeInt(averagePriceRemainder);
@@ -178,6 +186,7 @@ final class Order implements OrderEntry.OrderState {
         isImmediateOrCancel = input.readBoolean();
         cancelRequestId = input.readLong();
         cancelReason = input.readShort();
+        securesLoss = Snapshots.getVersion(input) >= 2 && input.readBoolean();
         if (filledQuantity > 0) {
             averagePriceFloor = input.readLong();
             averagePriceRemainder = input.readInt();

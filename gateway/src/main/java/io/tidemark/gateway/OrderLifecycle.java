@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.margin.Contract;
 import io.tidemark.protocol.Messages;
@@ -8,6 +9,8 @@ import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.Reason;
+import java.util.Comparator;
+import java.util.List;
 
 /** Every change to a live order, from its acceptance to its end, with the credit and the lots that move with it. */
 final class OrderLifecycle {
@@ -18,6 +21,7 @@ final class OrderLifecycle {
     private final PendingRequests pendingRequests;
     private final Holder holder;
     private final LimitSlices limits;
+    private final CloseReserves reserves;
     private final EngineChannels engines;
     private final EventWriter events;
     private final Exposure exposure = new Exposure();
@@ -29,6 +33,7 @@ final class OrderLifecycle {
             OrderTable orders,
             PendingRequests pendingRequests,
             Holder holder,
+            CloseReserves reserves,
             EngineChannels engines,
             EventWriter events) {
         this.accounts = accounts;
@@ -38,11 +43,12 @@ final class OrderLifecycle {
         this.pendingRequests = pendingRequests;
         this.holder = holder;
         limits = accounts.getLimitSlices();
+        this.reserves = reserves;
         this.engines = engines;
         this.events = events;
     }
 
-    /** Starts an order. For an opening order the caller has taken the credit. */
+    /** Starts an order. The caller has taken the credit. */
     void acceptOrder(Request request, AccountState account, long lotMargin) {
         Order order = orders.addOrder(account, request.orderId);
         order.clientId = request.clientId;
@@ -55,24 +61,28 @@ final class OrderLifecycle {
         order.price = order.isMarket ? getDailyLimit(order) : request.price;
         order.freezePrice = request.freezePrice;
         order.lotMargin = lotMargin;
+        order.securesLoss = request.lotLoss > 0;
         order.quantity = (int) request.quantity;
         order.clearFills();
         order.cancelRequestId = 0;
         order.setCancelReason(Reason.NONE);
         holdExposure(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
+        reserves.addReserve(account, request.addedReserve);
         account.lastOrderId = Math.max(account.lastOrderId, request.orderId);
         engines.sendPlace(order);
-        events.emitAccepted(account, order, request.requestId);
+        events.emitAccepted(account, order, request.requestId, request.addedReserve);
     }
 
-    /** Adds an unconfirmed version. For an opening order the caller has taken the extra credit. */
+    /** Adds an unconfirmed version. The caller has taken the extra credit. */
     void amendOrder(
             Request request, AccountState account, Order order, long lotMargin, int extraLots, long extraCents) {
         PendingRequest version = pendingRequests.appendRequest(
                 order, PendingRequest.Kind.AMENDMENT, request.requestId, (int) request.quantity, request.price);
         version.freezePrice = request.freezePrice;
         version.lotMargin = lotMargin;
+        order.securesLoss |= request.lotLoss > 0;
         holdExposure(order, account, extraLots, extraCents);
+        reserves.addReserve(account, request.addedReserve);
         engines.sendAmend(order, version);
     }
 
@@ -82,6 +92,30 @@ final class OrderLifecycle {
             order.setCancelReason(reason);
             engines.sendRemove(order);
         }
+    }
+
+    /** Cancels those of {@code candidates} that are closes of {@code account} in a hedge whose requirement can rise. */
+    void cancelHedgeCloses(AccountState account, List<Order> candidates, Reason reason) {
+        int reviewedContract = -1;
+        boolean canRaiseRequirement = false;
+        for (Order order : candidates.stream()
+                .filter(order -> order.account == account.index && !order.isOpening && order.epoch == holder.getEpoch())
+                .sorted(Comparator.comparingInt(order -> order.contract))
+                .toList()) {
+            if (order.contract != reviewedContract) {
+                reviewedContract = order.contract;
+                canRaiseRequirement = reserves.canRaiseRequirement(account, order.contract);
+            }
+            if (canRaiseRequirement) {
+                requestRemoval(order, reason);
+            }
+        }
+        // The marks may have moved so that no close needs the reserve any more.
+        reserves.releaseExcess(account);
+    }
+
+    void onReserveClaimResolved(AccountState account, ClaimResult result) {
+        cancelUnfundedCloses(account, reserves.onClaimResolved(account, result));
     }
 
     void onAmended(OrderAmendedDecoder report) {
@@ -111,6 +145,9 @@ final class OrderLifecycle {
         order.heldLots -= lots;
         addFrozen(order, account, -fill.frozenAmount());
         positions.applyFill(order, lots);
+        if (order.securesLoss) {
+            returnSecuredLoss(order, account);
+        }
         if (order.isOpening) {
             releaseExcess(order, account);
         } else {
@@ -118,26 +155,47 @@ final class OrderLifecycle {
             holder.expireDenial(account.member.getFundsSlice());
         }
         events.emitFilled(account, order, fill);
+        Reason cancelReason = reserves.onFilled(account, order, lots, fill.price());
         if (order.getOpenQuantity() == 0) {
+            releaseAll(order, account);
             endOrder(order, account);
         }
+        cancelUnfundedCloses(account, cancelReason);
     }
 
     void onRemoved(OrderRemovedDecoder report) {
         Order order = orders.getByKey(report.orderKey());
         AccountState account = accounts.getAccount(order.account);
+        long releasedCents = releaseAll(order, account);
         if (report.reason() == Reason.NONE) {
-            events.emitCancelled(account, order, order.cancelRequestId, order.getCancelReason());
+            events.emitCancelled(account, order, order.cancelRequestId, order.getCancelReason(), releasedCents);
             order.cancelRequestId = 0;
         } else {
-            events.emitCancelled(account, order, 0, report.reason());
+            events.emitCancelled(account, order, 0, report.reason(), releasedCents);
         }
         endOrder(order, account);
     }
 
-    /** Releases all that the order holds, and answers the requests that the engine will ignore. */
+    private void cancelUnfundedCloses(AccountState account, Reason reason) {
+        if (reason != Reason.NONE) {
+            cancelHedgeCloses(account, orders.listOrders(account.member), reason);
+        }
+    }
+
+    /** The ledger records the loss of a fill out of its pool, so no order may reuse what the filled lots had frozen. */
+    private void returnSecuredLoss(Order order, AccountState account) {
+        long cents = order.frozen - exposure.computeFigures(order).getCents();
+        addFrozen(order, account, -cents);
+        holder.returnCredit(account.member.getFundsSlice(), cents, order.epoch);
+    }
+
+    /** Returns the released cents, with those of the account's close reserve. */
+    private long releaseAll(Order order, AccountState account) {
+        return releaseExposure(order, account, order.heldLots, order.frozen);
+    }
+
+    /** Removes an order that holds nothing, and responds to the requests that the engine will ignore. */
     private void endOrder(Order order, AccountState account) {
-        releaseExposure(order, account, order.heldLots, order.frozen);
         // In order of arrival: the amendments precede the first cancel, and the late requests follow it.
         while (order.firstPending != null && order.firstPending.kind == PendingRequest.Kind.AMENDMENT) {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
@@ -153,9 +211,8 @@ final class OrderLifecycle {
 
     private void holdExposure(Order order, AccountState account, int lots, long cents) {
         order.heldLots += lots;
-        if (order.isOpening) {
-            addFrozen(order, account, cents);
-        } else {
+        addFrozen(order, account, cents);
+        if (!order.isOpening) {
             positions.reserveLots(order, lots);
         }
     }
@@ -165,16 +222,19 @@ final class OrderLifecycle {
         releaseExposure(order, account, order.heldLots - exposure.getLots(), order.frozen - exposure.getCents());
     }
 
-    private void releaseExposure(Order order, AccountState account, int lots, long cents) {
+    private long releaseExposure(Order order, AccountState account, int lots, long cents) {
         Invariant.check(lots >= 0 && cents >= 0, "an order holds at least its exposure", lots, cents);
         order.heldLots -= lots;
-        if (order.isOpening) {
+        if (cents > 0) {
             addFrozen(order, account, -cents);
             holder.releaseCredit(account.member.getFundsSlice(), cents, order.epoch);
-            releaseLimits(order, account, lots);
-        } else {
-            positions.releaseLots(order, lots);
         }
+        if (order.isOpening) {
+            releaseLimits(order, account, lots);
+            return cents;
+        }
+        positions.releaseLots(order, lots);
+        return lots == 0 ? cents : cents + reserves.releaseExcess(account);
     }
 
     private void releaseLimits(Order order, AccountState account, int lots) {

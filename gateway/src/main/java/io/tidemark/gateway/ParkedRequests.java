@@ -79,7 +79,9 @@ final class ParkedRequests {
         }
         Reason outcome = credit.completeClaim(queue.getFirst().pins, result);
         if (outcome != Reason.NONE) {
-            rejectRequest(queue.getFirst(), account, outcome);
+            Request request = queue.getFirst();
+            dequeueRequest(request, account);
+            admission.decideWithoutCredit(request, account, outcome);
         }
         resumeQueue(account);
     }

@@ -8,12 +8,21 @@ import java.io.IOException;
 
 /** The lots that this gateway's accounts hold, and the part of them that no closing order has reserved. */
 final class Positions {
+    /** An account allocates only when it holds or closes this many more contracts than ever before. */
+    private static final int SPARE_ENTRY_COUNT = 4;
+
     private final AccountTable accounts;
+    private final PositionStore closingLots = new PositionStore();
     private PositionTable table;
+
+    /** The held lots again, with each account's in one array: {@link CloseReserves} reads all of them for a close. */
+    private PositionStore heldLots;
 
     Positions(Exchange exchange, AccountTable accounts) {
         this.accounts = accounts;
-        table = createTable(accounts, exchange.createPositionStore(account -> accounts.findAccount(account) != null));
+        heldLots = exchange.createPositionStore(account -> accounts.findAccount(account) != null);
+        table = createTable(accounts, heldLots);
+        reserveEntries();
     }
 
     PositionStore copyHeldLots() {
@@ -26,6 +35,15 @@ final class Positions {
         table.copyHeldLots(account, target);
     }
 
+    PositionStore getHeldLots() {
+        return heldLots;
+    }
+
+    /** Returns the lots that live closes have reserved. */
+    PositionStore getClosingLots() {
+        return closingLots;
+    }
+
     long getUnreservedLots(int account, int contract, boolean isLong) {
         return table.getUnreservedLots(PositionTable.toKey(account, contract, isLong));
     }
@@ -35,12 +53,19 @@ final class Positions {
         return table.loadRows(keys, count);
     }
 
+    /** For {@link Prefetcher}: reads the held and the closing lots of the accounts, and returns a meaningless sum. */
+    long loadPortfolios(int[] accountIndexes, int count) {
+        return heldLots.loadRows(accountIndexes, count) + closingLots.loadRows(accountIndexes, count);
+    }
+
     void reserveLots(Order closingOrder, int lots) {
         table.addLots(toKey(closingOrder), 0, -lots);
+        addClosingLots(closingOrder, lots);
     }
 
     void releaseLots(Order closingOrder, int lots) {
         table.addLots(toKey(closingOrder), 0, lots);
+        addClosingLots(closingOrder, -lots);
     }
 
     void applyFill(Order order, int lots) {
@@ -48,7 +73,9 @@ final class Positions {
             table.addPosition(toKey(order), lots);
         } else {
             table.addLots(toKey(order), -lots, 0);
+            addClosingLots(order, -lots);
         }
+        heldLots.addLots(order.account, order.contract, order.isLongSide(), order.isOpening ? lots : -lots);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -58,10 +85,24 @@ final class Positions {
     /** The accounts and the orders must be restored first, because the reservations follow from them. */
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
         table = PositionTable.readSnapshot(input, accounts);
+        heldLots = copyHeldLots();
+        reserveEntries();
         for (Order order : orders.listOrders()) {
             if (!order.isOpening) {
                 reserveLots(order, order.heldLots);
             }
+        }
+    }
+
+    private void addClosingLots(Order closingOrder, int lots) {
+        closingLots.addLots(closingOrder.account, closingOrder.contract, closingOrder.isLongSide(), lots);
+        accounts.getAccount(closingOrder.account).closingLots += lots;
+    }
+
+    private void reserveEntries() {
+        for (AccountState account : accounts.getAccounts()) {
+            heldLots.reserveCapacity(account.index, heldLots.getEntryCount(account.index) + SPARE_ENTRY_COUNT);
+            closingLots.reserveCapacity(account.index, SPARE_ENTRY_COUNT);
         }
     }
 

@@ -38,6 +38,11 @@ final class Request {
     /** The freeze price of the latest evaluation, or {@link Messages#NO_PRICE}. */
     long freezePrice;
 
+    /** Of the latest evaluation: the loss that each lot secures, and what a close adds to its account's reserve. */
+    long lotLoss;
+
+    long addedReserve;
+
     /** The log time until which the current evaluation may wait for credit. */
     long creditDeadlineNs;
 

@@ -68,7 +68,7 @@ abstract class GatewayFixture {
 
     static final int ACCOUNT = 0;
 
-    /** Of {@code MEMBER}, with 10 long and 10 short lots of {@code MINI}, which need no margin. */
+    /** Of {@code MEMBER}, with 10 long lots of {@code MINI}. */
     static final int HOLDING_ACCOUNT = 1;
 
     static final int GROUP_ACCOUNT = 2;
@@ -118,7 +118,7 @@ abstract class GatewayFixture {
                 .addProduct("METAL", "0.01", "0", 300, 200)
                 .addContract("MINI", "INDEX", 0, "1", "1", "100", "-150", "200", "0", 1)
                 .addContract("LIMITED", "METAL", 0, "1", "1", "100", "50", "100", "1", 10)
-                .addMember("MEMBER", "1000")
+                .addMember("MEMBER", "1100")
                 .addMember("OTHER_MEMBER", "1000")
                 .addAccount("ACCOUNT", "MEMBER", 0, "")
                 .addAccount("HOLDING_ACCOUNT", "MEMBER", 0, "")
@@ -129,7 +129,7 @@ abstract class GatewayFixture {
         return new Exchange(
                 referenceData,
                 CarriedPositions.builder(referenceData)
-                        .add(HOLDING_ACCOUNT, MINI, 10, 10)
+                        .add(HOLDING_ACCOUNT, MINI, 10, 0)
                         .build());
     }
 
@@ -199,7 +199,11 @@ abstract class GatewayFixture {
 
     /** Sends an order and checks that it is accepted, with the ledger's help if necessary. */
     void placeOrder(int account, long orderId, long quantity, long price) {
-        sendOrder(account, orderId, quantity, price);
+        placeOrder(account, orderId, Side.BUY, quantity, price);
+    }
+
+    void placeOrder(int account, long orderId, Side side, long quantity, long price) {
+        sendOrder(account, orderId, quantity, price, order -> order.side(side));
         runLedger();
         assertThat(getLastEvent().toSummary()).startsWith("accepted " + orderId);
         skipEvents();

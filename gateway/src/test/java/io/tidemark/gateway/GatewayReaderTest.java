@@ -65,7 +65,7 @@ class GatewayReaderTest extends GatewayFixture {
                         .rows())
                 .containsExactly(
                         new GatewayQuery.AccountPosition("ACCOUNT", "MINI", 2, 0),
-                        new GatewayQuery.AccountPosition("HOLDING_ACCOUNT", "MINI", 10, 10));
+                        new GatewayQuery.AccountPosition("HOLDING_ACCOUNT", "MINI", 10, 0));
     }
 
     @Test

@@ -105,7 +105,9 @@ class LeaseTest extends GatewayFixture {
 
     @Test
     void fencedGatewayDeliversWhatItMissedAndStartsWithoutCredit() {
+        setMark(110);
         placeOrder(ACCOUNT, 1, 5, 110);
+        setMark(100);
         sendSell(2, 10, Effect.CLOSE);
         skipEvents();
         executeFill(getEngineOrder(1), 2, 100 * Prices.ONE);

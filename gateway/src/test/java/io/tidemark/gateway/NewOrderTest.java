@@ -26,7 +26,7 @@ class NewOrderTest extends GatewayFixture {
     @Test
     void freezePriceIsTheLargerInAbsoluteValueOfLimitPriceAndMark() {
         sendOrder(ACCOUNT, 1, 1, 90);
-        sendOrder(ACCOUNT, 2, 1, 110);
+        sendOrder(ACCOUNT, 2, 1, 110, order -> order.side(Side.SELL));
         sendOrder(ACCOUNT, 3, 1, -120);
         setMark(130);
         sendOrder(ACCOUNT, 4, 1, 0);

@@ -29,6 +29,7 @@ class OrderEndTest extends GatewayFixture {
 
     @Test
     void fillBelowTheFreezePriceReleasesTheDifference() {
+        setMark(110);
         placeOrder(ACCOUNT, 1, 5, 110);
         long idle = view.getIdleFunds(MEMBER);
 
@@ -160,6 +161,6 @@ class OrderEndTest extends GatewayFixture {
 
         expectEvents("filled 1 x3 30.00", "filled 2 x3 30.00");
         assertThat(view.copyPositions().getLots(HOLDING_ACCOUNT, MINI, true)).isEqualTo(13);
-        assertThat(view.copyPositions().getLots(HOLDING_ACCOUNT, MINI, false)).isEqualTo(13);
+        assertThat(view.copyPositions().getLots(HOLDING_ACCOUNT, MINI, false)).isEqualTo(3);
     }
 }

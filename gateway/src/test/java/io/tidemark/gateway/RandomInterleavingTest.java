@@ -108,7 +108,8 @@ class RandomInterleavingTest extends GatewayFixture {
     /** Whatever is in flight, the gateway holds at least what the engine's current versions can still spend. */
     private void verifyCoverage(int member) {
         List<LiveOrder> orders = view.listLiveOrders(member);
-        assertThat(orders.stream().mapToLong(LiveOrder::frozen).sum()).isEqualTo(view.getFrozenFunds(member));
+        assertThat(orders.stream().mapToLong(LiveOrder::frozen).sum() + gateway.getCloseReserves(member))
+                .isEqualTo(view.getFrozenFunds(member));
         for (LiveOrder order : orders) {
             ScriptedEngine.EngineOrder engineOrder = getEngineOrder(order.orderId());
             int openQuantity = engineOrder.quantity - engineOrder.filledQuantity;

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
+import io.tidemark.protocol.wire.Side;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,7 @@ class ReplaceTest extends GatewayFixture {
 
     @Test
     void fillThatCrossesAHigherQuantityAtALowerPriceStaysCovered() {
-        placeOrder(ACCOUNT, 1, 10, 200);
+        placeOrder(ACCOUNT, 1, Side.SELL, 10, 200);
 
         sendReplace(ACCOUNT, 1, 20, 100);
         runLedger();
@@ -40,7 +41,7 @@ class ReplaceTest extends GatewayFixture {
 
     @Test
     void severalReplacesInFlightHoldTheWorstCaseAndAreConfirmedInOrder() {
-        placeOrder(ACCOUNT, 1, 2, 100);
+        placeOrder(ACCOUNT, 1, Side.SELL, 2, 100);
 
         sendReplace(ACCOUNT, 1, 1, 150);
         sendReplace(ACCOUNT, 1, 4, 100);
@@ -104,7 +105,7 @@ class ReplaceTest extends GatewayFixture {
 
     @Test
     void lowerQuantityAtAHigherPricePassesWithNoFreeFundsIfItFreezesLess() {
-        placeOrder(ACCOUNT, 1, 100, 100);
+        placeOrder(ACCOUNT, 1, Side.SELL, 100, 100);
 
         sendReplace(ACCOUNT, 1, 50, 110);
         sendReplace(ACCOUNT, 1, 100, 105);

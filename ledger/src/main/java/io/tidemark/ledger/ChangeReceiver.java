@@ -8,6 +8,7 @@ import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckEncoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
+import io.tidemark.protocol.wire.CloseExemptionDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
@@ -52,6 +53,9 @@ final class ChangeReceiver {
             }
             case MemberTokenDecoder.TEMPLATE_ID -> shard.settings.applyMemberToken(buffer, offset);
             case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
+            case CloseExemptionDecoder.TEMPLATE_ID -> {
+                // Only gateways keep the exemptions.
+            }
             case CloseDayDecoder.TEMPLATE_ID -> settlement.onCloseDay();
             case ChangeEndDecoder.TEMPLATE_ID ->
                 onChangeEnd(Messages.wrapDecoder(new ChangeEndDecoder(), buffer, offset)

@@ -34,6 +34,9 @@ final class CommandDescriptions {
             return "Replace the token of member " + formatName(token.member());
         } else if (command instanceof Command.AddAccounts addition) {
             return describeAccounts(addition.accounts());
+        } else if (command instanceof Command.SetCloseExemption exemption) {
+            return (exemption.exempt() ? "Allow" : "Stop") + " the unfunded closes of member "
+                    + formatName(exemption.member());
         } else if (command instanceof Command.SetKillSwitch killSwitch) {
             return (killSwitch.engaged() ? "Engage" : "Release") + " the kill switch of "
                     + Codes.getCode(killSwitch.scope()) + " " + formatName(killSwitch.id());

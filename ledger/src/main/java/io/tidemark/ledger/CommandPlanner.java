@@ -12,6 +12,7 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.CloseDayEncoder;
+import io.tidemark.protocol.wire.CloseExemptionEncoder;
 import io.tidemark.protocol.wire.KillSwitchEncoder;
 import io.tidemark.protocol.wire.MemberTokenEncoder;
 import io.tidemark.protocol.wire.PartyType;
@@ -62,6 +63,8 @@ final class CommandPlanner {
             return planAccounts(addition.accounts());
         } else if (command instanceof Command.SetKillSwitch killSwitch) {
             return planKillSwitch(killSwitch);
+        } else if (command instanceof Command.SetCloseExemption exemption) {
+            return planCloseExemption(exemption);
         }
         return planSettlement((Command.Settle) command);
     }
@@ -96,6 +99,14 @@ final class CommandPlanner {
                         account.gateway(),
                         Objects.requireNonNullElse(account.group(), "")))
                 .toList());
+    }
+
+    private ChangePlan planCloseExemption(Command.SetCloseExemption command) {
+        int member = shard.getReferenceData().requireMember(command.member());
+        byte[] message = Messages.encode(
+                new CloseExemptionEncoder(),
+                exemption -> exemption.member(member).exempt(Messages.toFlag(command.exempt())));
+        return new ChangePlan(ChangePlan.Kind.SETTING, List.of(message), List.of(selectGroups(Role.GATEWAY)));
     }
 
     private ChangePlan planKillSwitch(Command.SetKillSwitch command) {

@@ -100,6 +100,32 @@ public final class PositionStore {
         return rows[account][toOffset(entry) + SHORT_LOTS];
     }
 
+    /** Removes all lots of the account, and keeps its cost and its capacity. */
+    void clearLots(int account) {
+        if (getEntryCount(account) > 0) {
+            rows[account][ENTRY_COUNT] = 0;
+        }
+    }
+
+    /** Makes room for {@code entryCount} contracts, so that the account allocates nothing until it has more. */
+    public void reserveCapacity(int account, int entryCount) {
+        reserveEntries(account, entryCount);
+    }
+
+    /** For prefetching: reads the start, the middle and the end of each account's row, and returns a meaningless sum. */
+    public long loadRows(int[] accounts, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += accounts[index] < 0 ? 0 : getRow(accounts[index]).length;
+        }
+        for (int index = 0; index < count; index++) {
+            long[] row = accounts[index] < 0 ? EMPTY_ROW : getRow(accounts[index]);
+            int last = toOffset((int) row[ENTRY_COUNT]) - 1;
+            sum += row[last / 3] + row[last - last / 3] + row[last];
+        }
+        return sum;
+    }
+
     /** Writes the versioned binary form. Equal contents give equal bytes, whatever their history. */
     public void writeTo(DataOutput output) throws IOException {
         output.writeByte(VERSION);

@@ -89,9 +89,10 @@ final class DepositCheck {
     private void addRejection(MemberState member, CsvRow event, long sentUs) {
         Optional<BigDecimal> freezePrice = event.findDecimal("freeze_price");
         if (FUNDS_REASONS.contains(event.getText("reason")) && freezePrice.isPresent()) {
-            long lotMargin = event.resolveName("contract", exchange.contracts).computeLotMargin(freezePrice.get());
+            long lotFreeze = OpeningFreeze.fromEvent(event, event.resolveName("contract", exchange.contracts))
+                    .minCents();
             member.minAvailable.addUse(
-                    sentUs, event.getLong("time_us"), Math.multiplyExact(event.getLong("quantity"), lotMargin));
+                    sentUs, event.getLong("time_us"), Math.multiplyExact(event.getLong("quantity"), lotFreeze));
             member.decisions.add(new Decision(sentUs, event));
         }
     }

@@ -15,7 +15,11 @@ final class LiveOrder {
     Optional<BigDecimal> limitPrice = Optional.empty();
     long openLots;
     long filledLots;
+
+    /** The least and the most that each open lot can have frozen, given the order's events. */
     long lotFreeze;
+
+    long maxLotFreeze;
 
     /** When the request for the current quantity and price was sent, and when its confirmation arrived. */
     long versionSentUs;

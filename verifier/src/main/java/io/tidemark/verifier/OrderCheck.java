@@ -1,15 +1,21 @@
 package io.tidemark.verifier;
 
+import io.tidemark.verifier.ExchangeFiles.Account;
 import io.tidemark.verifier.ExchangeFiles.Contract;
 import io.tidemark.verifier.ExchangeFiles.Position;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Follows the orders and positions of each account in the order of its events, and checks each event against them. */
 final class OrderCheck {
+    private static final BigDecimal MAX_MARK_FACTOR = BigDecimal.valueOf(4);
+
     private static final class AccountState {
         final Map<Long, LiveOrder> liveOrders = new HashMap<>();
         long lastSequence;
@@ -23,6 +29,8 @@ final class OrderCheck {
     private final Map<String, AccountState> accounts = new HashMap<>();
     private final Map<Position, Long> heldLots;
     private final Map<Position, Long> closingLots = new HashMap<>();
+    private final Set<Account> longAccounts = new HashSet<>();
+    private final Set<Account> shortAccounts = new HashSet<>();
 
     OrderCheck(ExchangeFiles exchange, Trades trades, CreditCheck credit, Findings findings) {
         this.exchange = exchange;
@@ -30,6 +38,7 @@ final class OrderCheck {
         this.credit = credit;
         this.findings = findings;
         heldLots = new HashMap<>(exchange.carriedLots);
+        heldLots.keySet().forEach(this::recordSide);
     }
 
     Map<Position, Long> getHeldLots() {
@@ -38,6 +47,34 @@ final class OrderCheck {
 
     Stream<LiveOrder> streamLiveOrders() {
         return accounts.values().stream().flatMap(account -> account.liveOrders.values().stream());
+    }
+
+    /** Returns by member the most that can be frozen beyond {@link LiveOrder#getFrozenCents}, since events show no marks. */
+    Map<String, Long> computeUncertainFreezes() {
+        Map<String, Long> centsByMember = new HashMap<>();
+        streamLiveOrders()
+                .forEach(order -> centsByMember.merge(
+                        order.position.account().member(),
+                        order.openLots * Math.max(0, order.maxLotFreeze - order.lotFreeze),
+                        Long::sum));
+        Set<Account> closingAccounts = streamLiveOrders()
+                .filter(order -> !order.isOpening)
+                .map(order -> order.position.account())
+                .filter(this::hasHeldBothSides)
+                .collect(Collectors.toSet());
+        // No requirement exceeds the gross margin.
+        heldLots.forEach((position, lots) -> {
+            if (closingAccounts.contains(position.account())) {
+                Contract contract = position.contract();
+                centsByMember.merge(
+                        position.account().member(),
+                        lots
+                                * contract.computeLotMargin(
+                                        contract.marketOrderPrice().multiply(MAX_MARK_FACTOR)),
+                        Long::sum);
+            }
+        });
+        return centsByMember;
     }
 
     /** {@code request} is what {@code event} answers, or the event itself if it is unsolicited. */
@@ -93,6 +130,15 @@ final class OrderCheck {
         });
     }
 
+    /** Returns whether the account has ever held both long and short lots. */
+    private boolean hasHeldBothSides(Account account) {
+        return longAccounts.contains(account) && shortAccounts.contains(account);
+    }
+
+    private void recordSide(Position position) {
+        (position.isLong() ? longAccounts : shortAccounts).add(position.account());
+    }
+
     private AccountState getAccount(CsvRow event) {
         return accounts.computeIfAbsent(event.getText("account"), name -> new AccountState());
     }
@@ -110,13 +156,23 @@ final class OrderCheck {
         var order = new LiveOrder(event, exchange);
         account.liveOrders.put(orderId, order);
         confirmVersion(order, event, request);
-        findings.checkRule(
-                Promise.MARGIN_FORMULA,
-                event.getCents("amount") == order.getFrozenCents(),
-                "an opening order freezes quantity * lot_margin, and a closing order nothing",
-                event);
         if (order.isOpening) {
+            findings.checkRule(
+                    Promise.MARGIN_FORMULA,
+                    OpeningFreeze.fromEvent(event, order.position.contract())
+                            .allowsAmount(event.getCents("amount"), Math.max(1, order.openLots)),
+                    "an opening order freezes quantity * (lot_margin + the secured loss)",
+                    event);
+            order.lotFreeze = order.maxLotFreeze;
             credit.startReservations(order);
+        } else {
+            findings.checkRule(
+                    Promise.MARGIN_FORMULA,
+                    event.getCents("amount") == 0
+                            || (event.getCents("amount") > 0
+                                    && (order.limitPrice.isPresent() || hasHeldBothSides(order.position.account()))),
+                    "a close freezes only a loss at its limit price, or the increase that a hedge allows",
+                    event);
         }
     }
 
@@ -156,9 +212,10 @@ final class OrderCheck {
                             >= 0,
                     "freeze_price is at least the limit price, or the daily limit for a market order",
                     event);
-            order.lotFreeze = contract.computeLotMargin(freezePrice);
+            order.lotFreeze = OpeningFreeze.fromEvent(event, contract).minCents();
         }
         setOpenLots(order, Math.max(0, quantity - order.filledLots), event);
+        order.maxLotFreeze = event.getCents("amount") / Math.max(1, order.openLots);
     }
 
     private void fillOrder(LiveOrder order, CsvRow event) {
@@ -182,6 +239,7 @@ final class OrderCheck {
                 event);
 
         heldLots.merge(order.position, order.isOpening ? lots : -lots, Long::sum);
+        recordSide(order.position);
         order.filledLots += lots;
         setOpenLots(order, Math.max(0, order.openLots - lots), event);
         trades.addFill(new Fill(

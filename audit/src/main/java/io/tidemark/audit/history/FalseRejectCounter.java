@@ -74,15 +74,15 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         /** The step of an ioc order's request, which waits until it is known how many lots were cancelled. */
         final @Nullable Step iocStep;
 
-        final long lotMarginCents;
+        final HistoryRow acceptance;
         long quantity;
         long filledLots;
 
-        ReceivedOrder(Order order, @Nullable Step iocStep, long quantity, long lotMarginCents) {
+        ReceivedOrder(Order order, @Nullable Step iocStep, HistoryRow acceptance) {
             this.order = order;
             this.iocStep = iocStep;
-            this.quantity = quantity;
-            this.lotMarginCents = lotMarginCents;
+            this.acceptance = acceptance;
+            quantity = acceptance.quantity();
         }
     }
 
@@ -263,12 +263,11 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         if (answer.type() == HistoryType.REJECTED) {
             return answer.orderId() > orders.lastOrderId ? reviewRejection(order, request, answer) : NO_EFFECT;
         }
-        long lotMarginCents = closing ? 0 : answer.amount() / answer.quantity();
+
         boolean isIoc = request.row.timeInForce() == TimeInForce.IOC || request.row.price() == HistoryRow.ABSENT;
         orders.lastOrderId = answer.orderId();
-        orders.liveOrders.put(
-                answer.orderId(), new ReceivedOrder(order, isIoc ? request : null, answer.quantity(), lotMarginCents));
-        request.effect = isIoc ? null : () -> ideal.updateOrder(order, answer.quantity(), 0, lotMarginCents);
+        orders.liveOrders.put(answer.orderId(), new ReceivedOrder(order, isIoc ? request : null, answer));
+        request.effect = isIoc ? null : () -> applyVersion(order, answer);
         return NO_EFFECT;
     }
 
@@ -277,10 +276,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         switch (row.type()) {
             case REPLACED -> {
                 received.quantity = row.quantity();
-                long lotMarginCents =
-                        order.opening ? referenceData.computeLotMargin(order.contract, row.freezePrice()) : 0;
-                return backdateEffect(
-                        request, () -> ideal.updateOrder(order, row.quantity(), order.removedLots, lotMarginCents));
+                return backdateEffect(request, () -> applyVersion(order, row));
             }
             case REPLACE_REJECTED -> {
                 return request != null && request.row.quantity() > received.filledLots
@@ -307,12 +303,26 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         }
     }
 
+    /**
+     * Applies an {@code accepted} or a {@code replaced} row. Its amount is exactly the freeze of a new opening order. Otherwise it
+     * may also cover a close reserve or replaces in flight.
+     */
+    private void applyVersion(Order order, HistoryRow version) {
+        long openLots = Math.max(1, version.quantity() - order.removedLots);
+        long lotFreezeCents = Math.max(0, version.amount()) / openLots;
+        if (lotFreezeCents > 0 && !(order.opening && version.type() == HistoryType.ACCEPTED)) {
+            lotFreezeCents = Math.min(
+                    lotFreezeCents, ideal.computeLotFreeze(order, openLots, version.price(), version.freezePrice()));
+        }
+        ideal.updateOrder(order, version.quantity(), order.removedLots, lotFreezeCents);
+    }
+
     /** On the ideal exchange an ioc order holds, beyond the instant of its arrival, only the lots that fill. */
     private void endOrder(ReceivedOrder received, long orderId) {
         accounts[received.order.account].liveOrders.remove(orderId);
         if (received.iocStep != null) {
             received.iocStep.effect = () -> {
-                ideal.updateOrder(received.order, received.quantity, 0, received.lotMarginCents);
+                applyVersion(received.order, received.acceptance);
                 ideal.removeLots(received.order, received.quantity - received.filledLots);
             };
         }

@@ -3,9 +3,12 @@ package io.tidemark.audit.history;
 import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Messages;
+import io.tidemark.workload.history.HistoryRow;
 import java.util.Arrays;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -17,6 +20,7 @@ final class IdealExchange {
     private final ReferenceData referenceData;
     private final PortfolioCalculator calculator;
     private final PositionStore positions;
+    private final IdealCloses closes;
     private final IdealFunds[] funds;
     private final Long2ObjectHashMap<Headroom> limits = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Headroom> closableLots = new Long2ObjectHashMap<>();
@@ -59,6 +63,7 @@ final class IdealExchange {
         referenceData = exchange.referenceData();
         calculator = new PortfolioCalculator(referenceData);
         positions = exchange.createPositionStore(account -> true);
+        closes = new IdealCloses(referenceData, calculator, positions);
         funds = referenceData.getMembers().stream()
                 .map(member -> new IdealFunds(member.equityCents()))
                 .toArray(IdealFunds[]::new);
@@ -93,7 +98,7 @@ final class IdealExchange {
 
     /** Makes the available funds of the account's member current. */
     void refreshFunds(int account) {
-        getFunds(account).refreshAvailable(calculator, positions, markVersion, nowUs);
+        getFunds(account).refreshAvailable(calculator, positions, closes, markVersion, nowUs);
     }
 
     /**
@@ -105,6 +110,24 @@ final class IdealExchange {
         return cents > memberFunds.available.get() - memberFunds.lastDepositCents
                 && sentUs >= memberFunds.lastChangeUs + DEPOSIT_DEADLINE_US
                 && sentUs >= lastMarkChangeUs + CORRECTION_CYCLE_US;
+    }
+
+    /** Returns the cents that each of {@code openLots} freezes. {@code freezePrice} matters only if the order opens. */
+    long computeLotFreeze(Order order, long openLots, long rowPrice, long freezePrice) {
+        long price = rowPrice == HistoryRow.ABSENT ? Messages.NO_PRICE : rowPrice;
+        if (!order.opening) {
+            return closes.computeSecuredLoss(order, openLots, price);
+        }
+        // A freeze price other than the order's own is the gateway's mark.
+        long mark = freezePrice == price ? getMark(order.contract) : freezePrice;
+        long loss = OffMarketLoss.computeLoss(referenceData.getMarginTerms(order.contract), order.buy, price, mark);
+        long lotMargin = referenceData.computeLotMargin(order.contract, freezePrice);
+        return lotMargin + OffMarketLoss.computeOpeningExcess(loss, lotMargin);
+    }
+
+    /** Returns what {@code extraLots} more lots of the order add to the close reserve of its account. */
+    long computeAddedReserve(Order order, long extraLots) {
+        return order.opening ? 0 : closes.computeAddedReserve(order, extraLots);
     }
 
     /** Gives an order new terms, and takes or releases the difference. */
@@ -120,6 +143,11 @@ final class IdealExchange {
                 previousLots - order.getOpenLots(),
                 previousCents - order.getOpenLots() * lotMarginCents,
                 Headroom::add);
+        if (!order.opening) {
+            closes.addLots(order.account, order.contract, !order.buy, order.getOpenLots() - previousLots);
+            getFunds(order.account).invalidateAccount(order.account);
+            refreshIfWatched(getFunds(order.account));
+        }
     }
 
     void removeLots(Order order, long lots) {
@@ -139,6 +167,7 @@ final class IdealExchange {
                 order.opening,
                 lots,
                 referenceData.computeLotValue(order.contract, price));
+        closes.addLots(order.account, order.contract, longSide, 0);
         setMark(order.contract, price);
         getFunds(order.account).invalidateAccount(order.account);
         refreshIfWatched(getFunds(order.account));
@@ -146,8 +175,8 @@ final class IdealExchange {
 
     /** Passes each resource that {@code order} uses to {@code visitor}, with its share of {@code lots} or {@code cents}. */
     void visitResources(Order order, long lots, long cents, ResourceVisitor visitor) {
+        visitor.visit(getFunds(order.account).available, cents);
         if (order.opening) {
-            visitor.visit(getFunds(order.account).available, cents);
             visitLimits(order.account, order.contract, order.buy, lots, visitor);
         } else {
             visitor.visit(getClosableLots(order.account, order.contract, !order.buy), lots);
@@ -180,7 +209,7 @@ final class IdealExchange {
 
     private void refreshIfWatched(IdealFunds memberFunds) {
         if (memberFunds.available.isWatched()) {
-            memberFunds.refreshAvailable(calculator, positions, markVersion, nowUs);
+            memberFunds.refreshAvailable(calculator, positions, closes, markVersion, nowUs);
         }
     }
 

@@ -31,6 +31,7 @@ final class IdealFunds {
     /** The amount of that change if it was a deposit, and otherwise 0. */
     long lastDepositCents;
 
+    /** {@code requirementCents} includes the close reserve. */
     private record AccountFigures(long requirementCents, long profit) {}
 
     IdealFunds(long cashCents) {
@@ -56,14 +57,15 @@ final class IdealFunds {
     }
 
     /** Brings {@link #available} up to date with the cash, the positions and the marks. */
-    void refreshAvailable(PortfolioCalculator calculator, PositionStore positions, long markVersion, long nowUs) {
+    void refreshAvailable(
+            PortfolioCalculator calculator, PositionStore positions, IdealCloses closes, long markVersion, long nowUs) {
         if (markVersion != valuationMarkVersion && nowUs >= valuationTimeUs + MAX_VALUATION_AGE_US) {
             staleAccounts.addAll(figuresByAccount.keySet());
             valuationMarkVersion = markVersion;
             valuationTimeUs = nowUs;
         }
         if (!staleAccounts.isEmpty()) {
-            staleAccounts.forEach(account -> revalueAccount(calculator, positions, account));
+            staleAccounts.forEach(account -> revalueAccount(calculator, positions, closes, account));
             staleAccounts.clear();
         }
         long recordedEquity = Math.max(0, cashCents + Math.min(0, MarginMath.roundDownToCents(profit)));
@@ -72,9 +74,11 @@ final class IdealFunds {
         unfrozenCents = updatedCents;
     }
 
-    private void revalueAccount(PortfolioCalculator calculator, PositionStore positions, int account) {
+    private void revalueAccount(
+            PortfolioCalculator calculator, PositionStore positions, IdealCloses closes, int account) {
         var figures = new AccountFigures(
-                calculator.computeRequirement(positions, account), calculator.computeProfit(positions, account));
+                calculator.computeRequirement(positions, account) + closes.computeReserve(account),
+                calculator.computeProfit(positions, account));
         AccountFigures previous =
                 Objects.requireNonNullElse(figuresByAccount.put(account, figures), new AccountFigures(0, 0));
         requirementCents += figures.requirementCents() - previous.requirementCents();

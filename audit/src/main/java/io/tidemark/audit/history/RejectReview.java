@@ -3,6 +3,7 @@ package io.tidemark.audit.history;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
@@ -62,8 +63,13 @@ final class RejectReview {
     void start(ReferenceData referenceData) {
         long openLots = Math.max(0, request.quantity() - order.removedLots);
         long cents = MarginMath.multiplySaturated(
-                openLots, referenceData.computeLotMargin(order.contract, selectFreezePrice(referenceData)));
+                openLots,
+                exchange.computeLotFreeze(order, openLots, request.price(), selectFreezePrice(referenceData)));
         addedCents = cents - order.getOpenLots() * order.lotMarginCents;
+        if (!order.opening) {
+            addedCents = Math.min(Math.max(0, addedCents), Money.MAX_CENTS)
+                    + Math.min(exchange.computeAddedReserve(order, openLots - order.getOpenLots()), Money.MAX_CENTS);
+        }
         exchange.refreshFunds(order.account);
         exchange.visitResources(order, openLots - order.getOpenLots(), addedCents, this::addNeed);
     }

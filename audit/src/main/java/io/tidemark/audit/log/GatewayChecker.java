@@ -8,6 +8,7 @@ import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
 import io.tidemark.gateway.LiveOrder;
 import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
@@ -194,8 +195,14 @@ final class GatewayChecker extends GroupChecker {
         long freezePrice = referenceData
                 .getContract(event.contract())
                 .selectFreezePrice(event.price(), gateway.getView().getMark(event.contract()));
+        long lotMargin = referenceData.computeLotMargin(event.contract(), freezePrice);
+        long lotLoss = OffMarketLoss.computeLoss(
+                referenceData.getMarginTerms(event.contract()),
+                event.side() == Side.BUY,
+                event.price(),
+                gateway.getView().getMark(event.contract()));
         long requiredCents = MarginMath.multiplySaturated(
-                event.quantity(), referenceData.computeLotMargin(event.contract(), freezePrice));
+                event.quantity(), lotMargin + OffMarketLoss.computeOpeningExcess(lotLoss, lotMargin));
         if (event.amount() != requiredCents) {
             throw getEventStream(event.account())
                     .createViolation(
@@ -210,6 +217,7 @@ final class GatewayChecker extends GroupChecker {
             GatewayCredit restored = new GatewayCredit(cluster, group, gateway);
             restored.balances.restoreFrom(gateway.getHolder());
             restored.observeMarginRates();
+            restored.restoreCloseReserves();
             listLiveOrders()
                     .forEach(live ->
                             restored.restoreOrder(getEventStream(live.account()).getOrder(live.orderId()), live));

@@ -43,7 +43,12 @@ final class GatewayCredit {
         Arrays.fill(lowestRateVersions, cluster.exchange().referenceData());
     }
 
-    /** Adds an opening order that was live in the snapshot. */
+    /** Adds the close reserves that the snapshot had. */
+    void restoreCloseReserves() {
+        visitCloseReserves((resource, amount) -> balances.addAmounts(resource, balances.getEpoch(), amount, 0));
+    }
+
+    /** Adds an order that was live in the snapshot. */
     void restoreOrder(TrackedOrder order, LiveOrder live) {
         Commitment commitment = new Commitment();
         commitment.epoch = live.epoch();
@@ -116,6 +121,7 @@ final class GatewayCredit {
                 visitHoldings(live, frozenByResource::getAndAdd);
             }
         }
+        visitCloseReserves(frozenByResource::getAndAdd);
         balances.checkConservation(gateway.getHolder(), frozenByResource);
         if (liveOrders.size() != commitments.size()) {
             throw new Violation(
@@ -124,10 +130,19 @@ final class GatewayCredit {
         }
     }
 
+    private void visitCloseReserves(LongLongConsumer visitor) {
+        for (int member = 0; member < gateway.getReferenceData().getMemberCount(); member++) {
+            long cents = gateway.getCloseReserves(member);
+            if (cents > 0) {
+                visitor.accept(ResourceIds.getFunds(member), cents);
+            }
+        }
+    }
+
     private void visitHoldings(LiveOrder live, LongLongConsumer visitor) {
+        ReferenceData referenceData = gateway.getReferenceData();
+        visitor.accept(ResourceIds.getFunds(referenceData.getAccountMember(live.account())), live.frozen());
         if (live.effect() == Effect.OPEN) {
-            ReferenceData referenceData = gateway.getReferenceData();
-            visitor.accept(ResourceIds.getFunds(referenceData.getAccountMember(live.account())), live.frozen());
             PositionResources.visitLimits(
                     referenceData,
                     live.account(),

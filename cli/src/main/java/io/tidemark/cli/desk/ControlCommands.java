@@ -93,6 +93,26 @@ final class ControlCommands {
         }
     }
 
+    @Command(
+            name = "exempt-closes",
+            description = "Let a member close positions without funds until the next settlement.")
+    static final class SetCloseExemption extends ChangeCommand {
+        @Parameters(index = "0", paramLabel = "MEMBER", description = "The member.")
+        String member;
+
+        @Option(names = "--revoke", description = "End the exemption now.")
+        boolean revokes;
+
+        @Override
+        void runCommand(ApiClient client) throws IOException {
+            sendChange(
+                    client,
+                    "PUT",
+                    formatPath("members", member, "close-exemption"),
+                    new ChangeRoutes.CloseExemptionBody(!revokes));
+        }
+    }
+
     @Command(name = "kill-switch", description = "Block a member, a group or an account, and cancel its orders.")
     static final class SetKillSwitch extends ChangeCommand {
         @Parameters(index = "0", paramLabel = "SCOPE", description = "member, group or account.")

@@ -35,6 +35,9 @@ public sealed interface Command {
     /** While engaged, the party's new orders and replaces are rejected, and its live orders are cancelled. */
     record SetKillSwitch(Scope scope, String id, boolean engaged) implements Command {}
 
+    /** While exempt, and until the next settlement at most, the member's closes need no funds. */
+    record SetCloseExemption(String member, boolean exempt) implements Command {}
+
     /**
      * Ends the trading day and starts the next. A contract that {@code prices} omits settles at its mark, and its daily
      * limits move by as much as its settlement price.

@@ -49,6 +49,8 @@ public final class ChangeRoutes {
 
     public record KillSwitchBody(boolean engaged) {}
 
+    public record CloseExemptionBody(boolean exempt) {}
+
     public record SettlementBody(int tradingDay, @Nullable List<Command.ContractPrices> prices) {}
 
     private ChangeRoutes() {}
@@ -63,6 +65,7 @@ public final class ChangeRoutes {
         api.addChange("PUT", "/products/{product}/max-order-quantity", ChangeRoutes::setMaxOrderQuantity);
         api.addChange("POST", "/members", ChangeRoutes::addMember);
         api.addChange("PUT", "/members/{member}/token", ChangeRoutes::setMemberToken);
+        api.addChange("PUT", "/members/{member}/close-exemption", ChangeRoutes::setCloseExemption);
         api.addChange("POST", "/accounts", ChangeRoutes::addAccounts);
         api.addChange("POST", "/settlements", ChangeRoutes::settleDay);
     }
@@ -102,6 +105,11 @@ public final class ChangeRoutes {
     private static Response setMemberToken(ApiCall call) throws IOException {
         TokenBody body = call.readBody(TokenBody.class);
         return executeCommand(call, new Command.SetMemberToken(call.getMember(), body.tokenHash()));
+    }
+
+    private static Response setCloseExemption(ApiCall call) throws IOException {
+        CloseExemptionBody body = call.readBody(CloseExemptionBody.class);
+        return executeCommand(call, new Command.SetCloseExemption(call.getMember(), body.exempt()));
     }
 
     private static Response addAccounts(ApiCall call) throws IOException {

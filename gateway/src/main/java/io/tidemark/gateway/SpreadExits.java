@@ -1,0 +1,211 @@
+package io.tidemark.gateway;
+
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.OffMarketLoss;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/**
+ * Decides which closes may raise the requirement without funds: a small step out of a spread, and any close of a member that
+ * the risk desk has exempted. Only a close that found no funds starts an exit, so this class may allocate.
+ */
+final class SpreadExits {
+    /** A step is a tenth of a leg, and at least one lot. */
+    private static final int STEPS_PER_LEG = 10;
+
+    /** Opposite lots need no margin, so a leg's size says nothing about its owner's funds. */
+    private static final int MAX_STEP_LOTS = 10;
+
+    private static final int BASELINE_ACCOUNT = 0;
+
+    private final Contracts contracts;
+    private final Positions positions;
+    private final Map<Integer, Exit> exitsByAccount = new TreeMap<>();
+    private final BitSet exemptMembers = new BitSet();
+
+    /** An account whose closes need more than they have frozen. */
+    private static final class Exit {
+        /** The positions before the first step, and those opened since. Both are valued at the current marks. */
+        PositionStore baseline = new PositionStore();
+
+        /** What the fills of the exit have lost far from the mark. */
+        long lossCents;
+
+        /** What the first step needed if it was one lot, which may break a spread of many lots. */
+        long singleLotCents;
+
+        boolean isLastStepLong;
+    }
+
+    SpreadExits(Contracts contracts, Positions positions) {
+        this.contracts = contracts;
+        this.positions = positions;
+    }
+
+    boolean isExempt(MemberState member) {
+        return exemptMembers.get(member.index);
+    }
+
+    void setExempt(int member, boolean isExempt) {
+        exemptMembers.set(member, isExempt);
+    }
+
+    /**
+     * Records a further close as a step if it is one.
+     *
+     * @param deficit what the live closes of the account need beyond its reserve
+     * @param increase what the further close adds to that
+     */
+    boolean tryAddStep(AccountState account, int contract, boolean isLong, long lots, long deficit, long increase) {
+        Exit exit = getOrCreateExit(account);
+        boolean awaitsOtherLeg = account.isExitingSpread && computeUnfundedIncrease(account, exit, deficit) > 0;
+        if (awaitsOtherLeg && exit.isLastStepLong == isLong) {
+            return false;
+        }
+        if (!account.isExitingSpread && lots == 1 && deficit == 0) {
+            exit.singleLotCents = increase;
+        }
+        long stepCents = Math.max(computeStepCents(account, contract, isLong), computeLiveStepCents(account));
+        if (!tryContinueExit(account, exit, deficit + increase, stepCents)) {
+            return false;
+        }
+        exit.isLastStepLong = isLong;
+        return true;
+    }
+
+    /** Returns whether the live closes may stay although they need {@code deficit} beyond the account's reserve. */
+    boolean tryKeepCloses(AccountState account, long deficit) {
+        return isExempt(account.member)
+                || tryContinueExit(account, getOrCreateExit(account), deficit, computeLiveStepCents(account));
+    }
+
+    /** Must be called for each fill of an account that is exiting a spread. */
+    void onFilled(AccountState account, Order order, int lots, long price) {
+        Exit exit = getOrCreateExit(account);
+        if (order.isOpening) {
+            exit.baseline.addLots(BASELINE_ACCOUNT, order.contract, order.isBuy, lots);
+        } else {
+            long lotLoss = OffMarketLoss.computeClosingExcess(
+                    contracts.computeLoss(order.contract, order.isBuy, price),
+                    contracts.getPortfolio().getLotMargin(order.contract));
+            exit.lossCents = CloseReserves.capCents(
+                    exit.lossCents + CloseReserves.capCents(MarginMath.multiplySaturated(lots, lotLoss)));
+        }
+    }
+
+    /** Ends the account's exit if the other leg has followed, or the step was cancelled. */
+    void reviewExit(AccountState account, long deficit) {
+        Exit exit = getOrCreateExit(account);
+        if (computeUnfundedIncrease(account, exit, deficit) + exit.lossCents <= 0) {
+            exitsByAccount.remove(account.index);
+            account.isExitingSpread = false;
+        }
+    }
+
+    /** Ends the exemptions, and the exits of the members whose equity covers their requirement again. */
+    void onDayClosed(AccountTable accounts, IntPredicate isInMarginCall) {
+        exemptMembers.clear();
+        exitsByAccount.keySet().removeIf(index -> {
+            AccountState account = accounts.getAccount(index);
+            account.isExitingSpread = isInMarginCall.test(account.member.index);
+            return !account.isExitingSpread;
+        });
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeBits(output, exemptMembers);
+        Snapshots.writeEach(output, exitsByAccount.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            entry.getValue().baseline.writeTo(output);
+            output.writeLong(entry.getValue().lossCents);
+            output.writeLong(entry.getValue().singleLotCents);
+            output.writeBoolean(entry.getValue().isLastStepLong);
+        });
+    }
+
+    void readSnapshot(DataInput input, AccountTable accounts) throws IOException {
+        Snapshots.readBits(input, exemptMembers);
+        Snapshots.readEach(input, () -> {
+            Exit exit = new Exit();
+            addExit(accounts.getAccount(input.readInt()), exit);
+            exit.baseline = PositionStore.readFrom(input);
+            exit.lossCents = input.readLong();
+            exit.singleLotCents = input.readLong();
+            exit.isLastStepLong = input.readBoolean();
+        });
+    }
+
+    private boolean tryContinueExit(AccountState account, Exit exit, long deficit, long stepCents) {
+        long unfundedCents = computeUnfundedIncrease(account, exit, deficit) + exit.lossCents;
+        if (unfundedCents > Math.max(stepCents, exit.singleLotCents)) {
+            return false;
+        }
+        addExit(account, exit);
+        return true;
+    }
+
+    private void addExit(AccountState account, Exit exit) {
+        exitsByAccount.put(account.index, exit);
+        account.isExitingSpread = true;
+    }
+
+    /** A new exit counts only from {@link #addExit} on. */
+    private Exit getOrCreateExit(AccountState account) {
+        Exit exit = exitsByAccount.get(account.index);
+        if (exit == null) {
+            exit = new Exit();
+            PositionStore held = positions.getHeldLots();
+            for (int entry = 0; entry < held.getEntryCount(account.index); entry++) {
+                int contract = held.getEntryContract(account.index, entry);
+                exit.baseline.addLots(
+                        BASELINE_ACCOUNT, contract, /* longSide= */ true, held.getEntryLongLots(account.index, entry));
+                exit.baseline.addLots(
+                        BASELINE_ACCOUNT,
+                        contract,
+                        /* longSide= */ false,
+                        held.getEntryShortLots(account.index, entry));
+            }
+        }
+        return exit;
+    }
+
+    /** Returns how far the requirement has risen since the baseline, plus what the live closes can add unfunded. */
+    private long computeUnfundedIncrease(AccountState account, Exit exit, long deficit) {
+        return computeRequirement(positions.getHeldLots(), account.index)
+                - computeRequirement(exit.baseline, BASELINE_ACCOUNT)
+                + deficit;
+    }
+
+    private long computeRequirement(PositionStore store, int account) {
+        return CloseReserves.capCents(contracts.getPortfolio().computeRequirement(store, account));
+    }
+
+    /** Returns the margin of the largest step among the legs that have a live close. */
+    private long computeLiveStepCents(AccountState account) {
+        PositionStore closing = positions.getClosingLots();
+        long stepCents = 0;
+        for (int entry = 0; entry < closing.getEntryCount(account.index); entry++) {
+            int contract = closing.getEntryContract(account.index, entry);
+            if (closing.getEntryLongLots(account.index, entry) > 0) {
+                stepCents = Math.max(stepCents, computeStepCents(account, contract, /* isLong= */ true));
+            }
+            if (closing.getEntryShortLots(account.index, entry) > 0) {
+                stepCents = Math.max(stepCents, computeStepCents(account, contract, /* isLong= */ false));
+            }
+        }
+        return stepCents;
+    }
+
+    private long computeStepCents(AccountState account, int contract, boolean isLong) {
+        long legLots = positions.getHeldLots().getLots(account.index, contract, isLong);
+        long stepLots = Math.min((legLots + STEPS_PER_LEG - 1) / STEPS_PER_LEG, MAX_STEP_LOTS);
+        return stepLots * contracts.getPortfolio().getLotMargin(contract);
+    }
+}

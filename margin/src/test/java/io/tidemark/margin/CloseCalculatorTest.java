@@ -1,0 +1,152 @@
+package io.tidemark.margin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Prices;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Every lot margin is 100.00. Each product has two contracts, and a spread of 70% with the next product. */
+class CloseCalculatorTest {
+    private static final int PRODUCT_COUNT = CloseCalculator.MAX_SEARCHED_PRODUCT_COUNT + 2;
+    private static final boolean LONG = true;
+    private static final boolean SHORT = false;
+
+    private final ReferenceData referenceData = createReferenceData();
+    private final PortfolioCalculator portfolio = new PortfolioCalculator(referenceData);
+    private final CloseCalculator calculator = new CloseCalculator(referenceData, portfolio);
+    private final PositionStore held = new PositionStore();
+    private final PositionStore closing = new PositionStore();
+
+    private record Close(int contract, boolean isLong, long lots) {}
+
+    @Test
+    void closeWithoutAHedgeAddsNothing() {
+        held.addLots(0, 0, LONG, 50);
+        held.addLots(0, 4, SHORT, 50);
+
+        assertThat(addClose(0, LONG, 50)).isZero();
+        assertThat(addClose(4, SHORT, 50)).isZero();
+    }
+
+    @Test
+    void closesOfOppositeLegsShareOneIncrease() {
+        held.addLots(0, 0, LONG, 50);
+        held.addLots(0, 0, SHORT, 50);
+
+        assertThat(addClose(0, SHORT, 30)).isEqualTo(3000_00);
+        assertThat(addClose(0, LONG, 50)).isEqualTo(2000_00);
+        assertThat(addClose(0, SHORT, 20)).isZero();
+    }
+
+    @Test
+    void closesThatEachLowerTheRequirementCanRaiseItTogether() {
+        held.addLots(0, 0, LONG, 60);
+        held.addLots(0, 0, SHORT, 50);
+
+        assertThat(addClose(0, LONG, 15)).isZero();
+        assertThat(addClose(0, LONG, 15)).isEqualTo(1000_00);
+    }
+
+    @Test
+    void closeThatLowersTheRequirementDoesNotPayForOneThatRaisesIt() {
+        held.addLots(0, 0, LONG, 10);
+        held.addLots(0, 1, SHORT, 10);
+        held.addLots(0, 2, LONG, 100);
+
+        assertThat(addClose(2, LONG, 100)).isZero();
+        assertThat(addClose(1, SHORT, 10)).isEqualTo(900_00);
+    }
+
+    @Test
+    void closeSecuresItsLossBeyondTheReleasedMargin() {
+        held.addLots(0, 0, LONG, 60);
+        held.addLots(0, 0, SHORT, 50);
+
+        assertThat(computeSecuredLoss(10, "90")).isZero();
+        assertThat(computeSecuredLoss(10, "85")).isEqualTo(50_00);
+        addClose(0, LONG, 10);
+        assertThat(computeSecuredLoss(10, "99")).isZero();
+        assertThat(computeSecuredLoss(10, "90")).isEqualTo(90_00);
+    }
+
+    @Test
+    void hedgeOfVeryManyProductsIsBoundedWithoutItsCredits() {
+        for (int product = 0; product < PRODUCT_COUNT; product++) {
+            held.addLots(0, 2 * product, product % 2 == 0, 1);
+            closing.addLots(0, 2 * product, product % 2 == 0, 1);
+        }
+
+        assertThat(calculator.computeIncrease(held, closing, 0)).isEqualTo(PRODUCT_COUNT * 70_00);
+    }
+
+    /** The search is a heuristic across products, so this also limits how often and how far it may fall short. */
+    @Test
+    void increaseMatchesTheWorstSubsetOfCloses() {
+        var random = new SplittableRandom(1);
+        int caseCount = 5_000;
+        int inexactCount = 0;
+        for (int account = 0; account < caseCount; account++) {
+            int productCount = random.nextInt(1, 5);
+            List<Close> closes = new ArrayList<>();
+            for (int leg = 0; leg < 4 * productCount; leg++) {
+                long lots = random.nextBoolean() ? random.nextInt(1, 30) : 0;
+                held.addLots(account, leg / 2, leg % 2 == 0, lots);
+                if (lots > 0 && random.nextBoolean()) {
+                    var close = new Close(leg / 2, leg % 2 == 0, random.nextLong(1, lots + 1));
+                    closes.add(close);
+                    closing.addLots(account, close.contract(), close.isLong(), close.lots());
+                }
+            }
+            long expected = computeWorstRequirement(account, closes) - portfolio.computeRequirement(held, account);
+            long actual = calculator.computeIncrease(held, closing, account);
+
+            if (productCount == 1 || closes.size() == 1) {
+                assertThat(actual).as("account %d", account).isEqualTo(expected);
+            }
+            assertThat(actual).as("account %d", account).isBetween(0L, expected);
+            inexactCount += actual == expected ? 0 : 1;
+        }
+
+        assertThat(inexactCount).isLessThan(caseCount / 100);
+    }
+
+    private long computeWorstRequirement(int account, List<Close> closes) {
+        if (closes.isEmpty()) {
+            return portfolio.computeRequirement(held, account);
+        }
+        Close close = closes.get(0);
+        List<Close> others = closes.subList(1, closes.size());
+        long withoutFill = computeWorstRequirement(account, others);
+        held.addLots(account, close.contract(), close.isLong(), -close.lots());
+        long withFill = computeWorstRequirement(account, others);
+        held.addLots(account, close.contract(), close.isLong(), close.lots());
+        return Math.max(withoutFill, withFill);
+    }
+
+    private long addClose(int contract, boolean isLong, long lots) {
+        long increase = calculator.computeAddedIncrease(held, closing, 0, contract, isLong, lots);
+        closing.addLots(0, contract, isLong, lots);
+        return increase;
+    }
+
+    private long computeSecuredLoss(long lots, String price) {
+        return calculator.computeSecuredLoss(held, closing, 0, 0, LONG, lots, Prices.parse(price));
+    }
+
+    private static ReferenceData createReferenceData() {
+        ReferenceDataBuilder builder = ReferenceData.builder();
+        for (int product = 0; product < PRODUCT_COUNT; product++) {
+            String name = "P" + product;
+            builder.addProduct(name, "0.1", "10", 1_000_000, 1_000_000)
+                    .addContract(name + "-H", name, 0, "10", "1", "100", "80", "120", "0", 1)
+                    .addContract(name + "-M", name, 0, "10", "1", "100", "80", "120", "0", 1);
+            if (product > 0) {
+                builder.addSpread("P" + (product - 1), 1, name, 1, "0.7");
+            }
+        }
+        return builder.addMember("M", "0").addAccount("A", "M", 0, "").build();
+    }
+}
