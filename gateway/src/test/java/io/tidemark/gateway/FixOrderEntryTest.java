@@ -68,7 +68,13 @@ class FixOrderEntryTest extends GatewayFixture {
         "40=3|38=1|99=100, 371=40|373=5",
         "40=1|38=1|44=100, 371=44|373=5",
         "40=2|38=1|44=100|59=1, 371=59|373=5",
+        "40=2|38=+1|44=100, 371=38|373=6",
+        "40=2|38=1|44=100|126=20270101, 371=126|373=6",
         "40=2|38=9|44=100|111=1, 371=111|373=5",
+        "40=2|38=9|44=100|210=1, 371=210|373=5",
+        "40=2|38=9|44=100|1138=1, 371=1138|373=5",
+        "40=2|38=9|44=100|7928=1, 371=7928|373=5",
+        "40=2|38=9|44=100|8000=1, 371=8000|373=5",
     })
     void malformedOrderIsRejectedByTagAndChangesNothing(String fields, String expectedFields) {
         trader.sendMessage("D", "11=a|1=ACCOUNT|55=MINI|54=1|" + fields + "|");
@@ -219,10 +225,57 @@ class FixOrderEntryTest extends GatewayFixture {
 
         // These take the instances that the eviction has released.
         trader.sendOrder("b", 2, "100");
-        trader.sendOrder("0", 3, "100");
+        trader.sendOrder("c", 3, "100");
         trader.sendMessage("H", "11=a|55=MINI|54=1|");
 
-        trader.expectMessages("150=0|11=b|38=2", "150=0|11=0|38=3", "150=I|11=a|37=ACCOUNT:-2|39=0");
+        trader.expectMessages("150=0|11=b|38=2", "150=0|11=c|38=3", "150=I|11=a|37=ACCOUNT:-2|39=0");
+    }
+
+    @Test
+    void evictedClOrdIdIsNotExecutedAgainUntilTheNextDay() {
+        String terms = "|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|";
+        trader.sendOrder("a", 1, "100");
+        fillOrder(-1, 1, 100);
+        trader.sendMessages(33_000, "D", index -> "11=" + index + "|1=ACCOUNT|55=MINI|54=1|40=1|38=0|");
+        trader.skipMessages();
+
+        trader.sendMessage("D", "97=Y|11=a" + terms);
+        trader.sendMessage("D", "11=a" + terms);
+        trader.sendMessage("D", "97=Y|11=new" + terms);
+        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+        trader.sendMessage("D", "11=a" + terms);
+
+        trader.expectMessages("35=j|379=a|380=0", "150=8|103=6", "150=0|11=new", "150=0|11=a");
+    }
+
+    @Test
+    void repeatedMassCancelSparesNewerOrders() {
+        trader.sendMessage("q", "11=all|530=7|");
+        trader.sendOrder("a", 1, "100");
+
+        trader.sendMessage("q", "97=Y|11=all|530=7|");
+        trader.sendMessage("q", "11=all|530=7|");
+        runEngine();
+
+        trader.expectMessages("35=r|531=7", "150=0", "531=0|58=duplicate_order_id", "531=0|58=duplicate_order_id");
+    }
+
+    @Test
+    void sessionThatWasForgottenCannotResendARequest() {
+        trader.sendOrder("a", 1, "100");
+        fillOrder(-1, 1, 100);
+        trader.disconnect();
+        for (int index = 0; index < 16; index++) {
+            new FixTestConnection(this, MEMBER, "S" + index).logOn("").disconnect();
+        }
+
+        FixTestConnection returned = new FixTestConnection(this, MEMBER, "TRADER").logOn("");
+        returned.sendMessage("D", "97=Y|11=a|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|");
+
+        returned.expectMessages("35=j|379=a|380=0");
+        FixTestConnection newcomer = new FixTestConnection(this, MEMBER, "NEW").logOn("");
+        newcomer.sendMessage("D", "97=Y|11=a|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|");
+        newcomer.expectMessages("150=0");
     }
 
     @Test

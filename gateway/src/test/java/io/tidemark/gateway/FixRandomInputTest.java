@@ -2,7 +2,6 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.gateway.fix.FixLimits;
 import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
@@ -33,7 +32,7 @@ class FixRandomInputTest extends GatewayFixture {
             "\u00ff\0",
             "9223372036854775807",
             "-9223372036.854775807",
-            "9".repeat(FixLimits.MAX_VALUE_LENGTH));
+            "9".repeat(256));
 
     private final FixTestConnection dropCopy = new FixTestConnection(this, MEMBER, "COPY").logOn("9406=Y|");
     private FixTestConnection trader = new FixTestConnection(this, MEMBER, "TRADER").logOn("");
@@ -78,13 +77,17 @@ class FixRandomInputTest extends GatewayFixture {
                 "49=TRADER",
                 "56=TIDEMARK",
                 "34=" + seqNum,
+                "52=" + trader.formatTime(0),
                 "11=" + random.nextInt(8),
                 "41=" + random.nextInt(8),
                 "38=" + random.nextInt(1, 40),
                 "44=" + random.nextInt(90, 110),
                 "36=" + (seqNum + 1)));
         fields.addAll(List.of("1=ACCOUNT", "55=MINI", "54=1", "40=2", "530=7", "112=id", "7=1", "16=0", "123=Y"));
-        while (random.nextInt(4) == 0) {
+        if (fields.get(0).equals("35=1")) {
+            fields.removeIf(field -> !field.matches("(35|49|56|34|52|112)=.*"));
+        }
+        while (random.nextInt(4) == 0 && !fields.isEmpty()) {
             String removedField = fields.remove(random.nextInt(fields.size()));
             if (random.nextInt(4) > 0) {
                 fields.add(removedField.substring(0, removedField.indexOf('=') + 1) + drawElement(UNUSUAL_VALUES));

@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class FixSessionTest extends GatewayFixture {
     private final FixTestConnection trader = new FixTestConnection(this, MEMBER, "TRADER");
@@ -36,7 +35,7 @@ class FixSessionTest extends GatewayFixture {
         trader.sendMessage("D", "43=Y|11=first|1=ACCOUNT|55=MINI|54=1|40=1|38=1|");
         trader.sendMessage("4", "43=Y|123=Y|36=4|");
         trader.nextSeqNum = 4;
-        trader.sendMessage("D", "43=Y|11=second|1=ACCOUNT|55=MINI|54=1|40=1|38=1|");
+        trader.sendMessage("D", "43=Y|122=" + trader.formatTime(0) + "|11=second|1=ACCOUNT|55=MINI|54=1|40=1|38=1|");
 
         trader.expectMessages("150=0|11=first", "150=0|11=second");
     }
@@ -77,18 +76,57 @@ class FixSessionTest extends GatewayFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "35=0|49=OTHER|56=TIDEMARK|34=2|",
-                "35=0|49=TRADER|56=TIDEMARK|",
-                "35=A|49=TRADER|56=TIDEMARK|34=2|"
-            })
-    void invalidHeaderEndsTheSessionAndLaterInputIsIgnored(String fields) {
-        trader.logOn("").sendFields(fields);
+    @CsvSource({
+        "35=0|49=OTHER|56=TIDEMARK|34=2|52=%s|, 35=3|373=9;35=5",
+        "35=0|49=TRADER|56=TIDEMARK|52=%s|, 35=5",
+        "8=FIX.4.2|35=0|49=TRADER|56=TIDEMARK|34=2|52=%s|, 35=5",
+        "35=0|49=TRADER|56=TIDEMARK|34=2|52=20010101-00:00:00|, 35=3|373=10;35=5",
+        "35=0|49=TRADER|56=TIDEMARK|34=1|52=%s|43=Y|122=20010101-00:00:00|, 35=3|373=10;35=5",
+        "35=A|49=TRADER|56=TIDEMARK|34=2|52=%s|, 35=5"
+    })
+    void invalidHeaderEndsTheSessionAndLaterInputIsIgnored(String fields, String expectedMessages) {
+        trader.logOn("").sendFields(fields.formatted(trader.formatTime(0)));
         trader.sendOrder("a", 1, "100");
 
-        trader.expectMessages("35=5");
+        trader.expectMessages(expectedMessages.split(";"));
         assertThat(trader.isDetached).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 999=x|, 371=999|373=0",
+        "D, -1=x|, 371=-1|373=0",
+        "0, 55=MINI|, 371=55|373=2",
+        "D, 115=|, 371=115|373=4",
+        "D, 11=a|43=N|, 371=43|373=14",
+        "D, 386=2|336=DAY|, 371=386|373=16",
+        "*, '', 372=*|373=11",
+        "D, 115=BROKER|116=DESK|, 128=BROKER|129=DESK|371=11|372=D|373=1",
+    })
+    void invalidMessageIsRejectedAndConsumesItsNumber(String type, String body, String expectedFields) {
+        trader.logOn("").sendMessage(type, body);
+        trader.sendOrder("a", 1, "100");
+
+        trader.expectMessages("35=3|45=2|" + expectedFields, "150=0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 373=1", "52=19700101|, 373=6", "52=19701301-00:00:00|, 373=6"})
+    void messageWithoutAValidSendingTimeIsRejected(String field, String expectedFields) {
+        trader.logOn("").sendFields("35=0|49=TRADER|56=TIDEMARK|34=" + trader.nextSeqNum++ + "|" + field);
+        trader.sendOrder("a", 1, "100");
+
+        trader.expectMessages("35=3|371=52|" + expectedFields, "150=0");
+    }
+
+    @Test
+    void duplicateNeedsItsOrigSendingTime() {
+        trader.logOn("").nextSeqNum = 1;
+
+        trader.sendMessage("0", "43=Y|");
+        trader.sendOrder("a", 1, "100");
+
+        trader.expectMessages("35=3|45=1|371=122|373=1", "150=0");
     }
 
     @Test
@@ -126,7 +164,7 @@ class FixSessionTest extends GatewayFixture {
         advanceTime(Duration.ofSeconds(90));
         runEngine();
 
-        trader.expectMessages("150=0", "35=0", "35=1", "35=0", "35=5", "150=4|58=disconnected");
+        trader.expectMessages("150=0", "35=1", "35=1", "35=0", "35=5", "150=4|58=disconnected");
     }
 
     @ParameterizedTest

@@ -10,8 +10,12 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.FixDisconnectEncoder;
 import io.tidemark.protocol.wire.FixInputEncoder;
 import io.tidemark.protocol.wire.Flag;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -77,6 +81,19 @@ final class FixTestConnection implements ConnectionListener {
         sendMessage("D", "11=%s|1=ACCOUNT|55=MINI|54=1|40=2|38=%d|44=%s|".formatted(clOrdId, quantity, price));
     }
 
+    /** Returns the gateway's clock plus {@code offsetSeconds}. */
+    String formatTime(long offsetSeconds) {
+        return DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS", Locale.ROOT)
+                .withZone(ZoneOffset.UTC)
+                .format(Instant.ofEpochSecond(offsetSeconds, fixture.nowNs));
+    }
+
+    /** Logs out, reads the response and closes. */
+    void completeLogout() {
+        sendMessage("5", "");
+        sendFields("");
+    }
+
     void disconnect() {
         fixture.applyCommand(Messages.encode(new FixDisconnectEncoder(), command -> command.connectionId(id)));
     }
@@ -127,7 +144,8 @@ final class FixTestConnection implements ConnectionListener {
     }
 
     private String formatMessage(String type, String body) {
-        return "35=" + type + "|49=" + senderCompId + "|56=TIDEMARK|34=" + nextSeqNum++ + "|" + body;
+        return "35=" + type + "|49=" + senderCompId + "|56=TIDEMARK|34=" + nextSeqNum++ + "|52=" + formatTime(0) + "|"
+                + body;
     }
 
     private byte[] encodeInput(String fields, Flag isLogon) {

@@ -6,9 +6,11 @@ import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.server.config.ClusterFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -19,6 +21,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import quickfix.ApplicationAdapter;
 import quickfix.CompositeLogFactory;
 import quickfix.DefaultMessageFactory;
@@ -60,13 +63,17 @@ public final class FixClient implements AutoCloseable {
     public static FixClient logOn(
             TestCluster cluster, int gateway, String member, String senderCompId, String... logonFields)
             throws Exception {
+        return logOn(cluster, listAddresses(cluster, gateway), member, senderCompId, logonFields);
+    }
+
+    static FixClient logOn(
+            TestCluster cluster, List<Endpoint> addresses, String member, String senderCompId, String... logonFields)
+            throws Exception {
         var sessionId = new SessionID("FIX.4.4", senderCompId, "TIDEMARK");
-        var settings = new SessionSettings();
-        settings.setString(sessionId, "ConnectionType", "initiator");
+        String defaults = "[DEFAULT]\n" + formatConnectionSettings(addresses);
+        var settings = new SessionSettings(new ByteArrayInputStream(defaults.getBytes(StandardCharsets.US_ASCII)));
         settings.setString(sessionId, "NonStopSession", "Y");
         settings.setString(sessionId, "DataDictionary", "FIX44.xml");
-        settings.setLong(sessionId, "HeartBtInt", 10);
-        settings.setLong(sessionId, "ReconnectInterval", 1);
         settings.setString(
                 sessionId,
                 "LogonTag",
@@ -78,20 +85,37 @@ public final class FixClient implements AutoCloseable {
         for (int index = 0; index < logonFields.length; index++) {
             settings.setString(sessionId, "LogonTag" + (index + 1), logonFields[index]);
         }
-        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
-            Endpoint address = cluster.getDirectory()
-                    .topology()
-                    .nodes()
-                    .get(NodeIds.getNode(gateway, replica))
-                    .fixAddress();
-            String suffix = replica == 0 ? "" : Integer.toString(replica);
-            settings.setString(sessionId, "SocketConnectHost" + suffix, address.host());
-            settings.setLong(sessionId, "SocketConnectPort" + suffix, address.port());
-        }
         configureTls(cluster, settings, sessionId);
         var client = new FixClient(settings, sessionId);
         client.reconnect();
         return client;
+    }
+
+    static List<Endpoint> listAddresses(TestCluster cluster, int gateway) {
+        return IntStream.range(0, NodeIds.REPLICA_COUNT)
+                .mapToObj(replica -> cluster.getDirectory()
+                        .topology()
+                        .nodes()
+                        .get(NodeIds.getNode(gateway, replica))
+                        .fixAddress())
+                .toList();
+    }
+
+    /** Returns the settings that QuickFIX/J and QuickFIX C++ share. */
+    static String formatConnectionSettings(List<Endpoint> addresses) {
+        var settings = new StringBuilder("""
+                ConnectionType=initiator
+                HeartBtInt=1
+                ReconnectInterval=1
+                LogonTimeout=1
+                """);
+        for (int index = 0; index < addresses.size(); index++) {
+            Endpoint address = addresses.get(index);
+            String suffix = index == 0 ? "" : Integer.toString(index);
+            settings.append("SocketConnectHost%s=%s\nSocketConnectPort%s=%d\n"
+                    .formatted(suffix, address.host(), suffix, address.port()));
+        }
+        return settings.toString();
     }
 
     /** Adds {@code TransactTime}. While the client is disconnected, the message waits for the next resend. */

@@ -2,12 +2,12 @@ package io.tidemark.cli.fix;
 
 import static java.util.Objects.requireNonNull;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.gateway.fix.FieldWriter;
 import io.tidemark.gateway.fix.FixLimits;
+import io.tidemark.gateway.fix.MessageFields;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.Reason;
@@ -182,10 +182,8 @@ final class FixDriver implements ReplayTarget.Driver {
                 throw new IOException("a gateway has closed " + session.channel);
             }
             session.input.flip();
-            for (FIXMessage message = parser.parseMessage(session.input);
-                    message != null;
-                    message = parser.parseMessage(session.input)) {
-                onMessage(message);
+            while (parser.parseMessage(session.input) == MessageParser.Result.MESSAGE) {
+                onMessage(parser.getFields());
             }
             session.input.compact();
         } catch (IOException error) {
@@ -193,27 +191,34 @@ final class FixDriver implements ReplayTarget.Driver {
         }
     }
 
-    private void onMessage(FIXMessage message) throws IOException {
-        switch (message.getMsgType().asChar()) {
+    private void onMessage(MessageFields message) throws IOException {
+        char type = getValue(message, FIX44Tags.MsgType).charAt(0);
+        switch (type) {
             case FIX44MsgTypes.Logon -> logonCount++;
-            case FIX44MsgTypes.Heartbeat -> {}
-            case FIX44MsgTypes.OrderCancelReject -> reportAnswer(message, /* isReject= */ true);
+            case FIX44MsgTypes.Heartbeat, FIX44MsgTypes.TestRequest -> {}
+            case FIX44MsgTypes.OrderCancelReject -> reportResult(message, /* isReject= */ true);
             case FIX44MsgTypes.ExecutionReport -> {
-                char execType = message.valueOf(FIX44Tags.ExecType).asChar();
+                char execType = getValue(message, FIX44Tags.ExecType).charAt(0);
                 if (execType == ExecTypeValues.New
                         || execType == ExecTypeValues.Rejected
-                        || message.indexOf(FIX44Tags.OrigClOrdID) >= 0) {
-                    reportAnswer(message, execType == ExecTypeValues.Rejected);
+                        || message.findValue(FIX44Tags.OrigClOrdID) != null) {
+                    reportResult(message, execType == ExecTypeValues.Rejected);
                 }
             }
-            default -> throw new IOException("unexpected FIX message " + message);
+            default ->
+                throw new IOException(
+                        "unexpected FIX message of type " + type + ": " + message.findValue(FIX44Tags.Text));
         }
     }
 
-    private void reportAnswer(FIXMessage message, boolean isReject) {
+    private void reportResult(MessageFields message, boolean isReject) {
         Reason reason = isReject
-                ? Reason.valueOf(message.valueOf(FIX44Tags.Text).toString().toUpperCase(Locale.ROOT))
+                ? Reason.valueOf(getValue(message, FIX44Tags.Text).toString().toUpperCase(Locale.ROOT))
                 : Reason.NONE;
-        listener.onResult((int) message.valueOf(FIX44Tags.ClOrdID).asInt(), reason);
+        listener.onResult(message.parseNumber(message.findIndex(FIX44Tags.ClOrdID, 0)), reason);
+    }
+
+    private static CharSequence getValue(MessageFields message, int tag) {
+        return requireNonNull(message.findValue(tag));
     }
 }

@@ -4,15 +4,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
-import java.util.SplittableRandom;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable {@code ClOrdID}, with the request that introduced it. Two are equal if their texts are. */
 final class ClOrdId implements CharSequence {
-    /** Keeps a client from choosing ids that collide. No output and no snapshot depends on it. */
-    private static final long HASH_MULTIPLIER = new SplittableRandom().nextLong() | 1;
-
     private static final int CAPACITY_ALIGNMENT = 16;
     private static final byte[] NO_CHARACTERS = {};
 
@@ -34,7 +30,7 @@ final class ClOrdId implements CharSequence {
         long mixed = 0;
         for (int index = 0; index < length; index++) {
             characters[index] = (byte) text.charAt(index);
-            mixed = Long.rotateLeft((mixed + characters[index]) * HASH_MULTIPLIER, Integer.SIZE);
+            mixed = KeyScrambler.scrambleKey(mixed + characters[index]);
         }
         hash = (int) mixed;
         return this;

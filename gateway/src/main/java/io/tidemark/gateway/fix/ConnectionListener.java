@@ -14,8 +14,8 @@ public interface ConnectionListener {
     /** One {@code FixInput} of the connection is being applied. */
     default void onInputApplied() {}
 
-    /** The logon is refused and has changed no session. The connection sends {@code text} and closes. */
-    default void onRefused(String text) {}
+    /** The logon is refused and has changed no session. The connection closes without a message. */
+    default void onRefused(String cause) {}
 
     /** The session has ended. The connection takes the rest of the store during the call, and closes. */
     default void onDetached() {}

@@ -8,8 +8,9 @@ import java.nio.ByteBuffer;
 /** Encodes the fields of one message at a time, in the order in which they are added. */
 public final class FieldWriter {
     private static final int MAX_FIELD_COUNT = 32;
+    private static final int MAX_VALUE_LENGTH = 256;
 
-    private final FIXMessage message = new FIXMessage(MAX_FIELD_COUNT, FixLimits.MAX_VALUE_LENGTH + 1);
+    private final FIXMessage message = new FIXMessage(MAX_FIELD_COUNT, MAX_VALUE_LENGTH + 1);
     private final ByteBuffer buffer = ByteBuffer.allocate(MessageStore.MAX_BODY_LENGTH);
     private final StringBuilder priceText = new StringBuilder();
     private final FIXTimestamp timestamp = new FIXTimestamp();

@@ -38,10 +38,11 @@ public final class FixAcceptor {
         this.connections = connections;
         reports = new Reports(gateway, sender);
         var accountNames = new AccountNames(orderEntry);
-        orderRequests = new OrderRequests(gateway, orderEntry, accountNames, reports);
+        var rejects = new Rejects(sender);
+        orderRequests = new OrderRequests(gateway, orderEntry, accountNames, reports, rejects, sessions.archive);
         eventRouter = new EventRouter(orderEntry, accountNames, reports);
         lifecycle = new SessionLifecycle(sessions, sender, orderEntry, connections);
-        protocol = new SessionProtocol(lifecycle, sender, orderRequests, connections);
+        protocol = new SessionProtocol(sessions, lifecycle, sender, rejects, orderRequests, connections);
     }
 
     public void beginEntry(long logTimeNs, long wallTimeUs) {
@@ -52,23 +53,33 @@ public final class FixAcceptor {
         lifecycle.onLeaderChange();
     }
 
-    /** Applies a {@code FixInput}. What a connection sent after its logout or its refused logon is ignored. */
+    /** Applies a {@code FixInput}. One without fields is the orderly end of the stream after a Logout. Otherwise, what a connection sent after its logout or its refused logon is ignored. */
     public void onInput(DirectBuffer buffer, int offset) {
         long connectionId = Messages.wrapDecoder(input, buffer, offset).connectionId();
+        if (input.fieldsLength() == 0) {
+            onLogoutCompleted(connectionId);
+            return;
+        }
         connections.apply(connectionId).onInputApplied();
         input.wrapFields(inputFields);
         message.parse(inputFields);
-        boolean isLogon = input.isLogon() == Flag.TRUE;
-        FixSession session = isLogon
-                ? lifecycle.logOn(connectionId, input.member(), message)
-                : sessions.findByConnection(connectionId);
-        if (session == null) {
-            return;
+        FixSession session = sessions.findByConnection(connectionId);
+        if (input.isLogon() == Flag.TRUE) {
+            session = lifecycle.logOn(connectionId, input.member(), message);
+        } else if (session != null && message.getType() == FIX44MsgTypes.Logon) {
+            lifecycle.onRepeatedLogon(session, message);
         }
-        if (!isLogon && message.getType() == FIX44MsgTypes.Logon) {
-            lifecycle.logOut(session, "a Logon must be the first message of its connection");
-        } else {
+        if (session != null && session.connectionId == connectionId) {
             protocol.onMessage(session, message);
+        }
+    }
+
+    /** The client has read the response to its Logout, and with that every earlier message. */
+    private void onLogoutCompleted(long connectionId) {
+        for (FixSession session : sessions.getSessions()) {
+            if (session.delivery.logoutConnectionId == connectionId) {
+                session.delivery.confirmMessages(session.delivery.lastSentSeqNum);
+            }
         }
     }
 
@@ -91,7 +102,7 @@ public final class FixAcceptor {
     }
 
     public void onDayClosed() {
-        orderRequests.startNextDay();
+        sessions.archive.startNextDay(sessions.getSessions());
     }
 
     public void endEntry() {
@@ -109,6 +120,7 @@ public final class FixAcceptor {
         sessions.writeSnapshot(output);
         lifecycle.writeSnapshot(output);
         orderRequests.writeSnapshot(output);
+        sessions.archive.writeSnapshot(output);
         reports.writeSnapshot(output);
     }
 
@@ -116,6 +128,7 @@ public final class FixAcceptor {
         sessions.readSnapshot(snapshot);
         lifecycle.readSnapshot(snapshot);
         orderRequests.readSnapshot(snapshot);
+        sessions.archive.readSnapshot(snapshot);
         reports.readSnapshot(snapshot);
     }
 }

@@ -2,27 +2,34 @@ package io.tidemark.gateway.fix;
 
 /** The bounds of FIX messages and tables. {@code docs/fix.md} lists them. */
 public final class FixLimits {
+    public static final String BEGIN_STRING = "FIX.4.4";
+
+    /** Of the body. */
     public static final int MAX_MESSAGE_LENGTH = 4_096;
-    public static final int MAX_FIELD_COUNT = 128;
-    public static final int MAX_VALUE_LENGTH = 256;
+
+    /** Of {@code BeginString} and {@code BodyLength} together. */
+    public static final int MAX_PREFIX_LENGTH = 32;
 
     /** The sessions that a member gets even when the gateway has {@link #MAX_SESSION_COUNT}: order entry and drop copy. */
     public static final int GUARANTEED_SESSIONS_PER_MEMBER = 2;
 
     static final int MAX_ID_LENGTH = 64;
     static final int MAX_HEARTBEAT_INTERVAL_SECONDS = 300;
+    static final int MAX_CLOCK_SKEW_SECONDS = 120;
     static final long MAX_SEQ_NUM = Long.MAX_VALUE / 2;
     static final int MAX_SESSIONS_PER_MEMBER = 16;
 
-    /** Of one session: the messages that wait behind a gap in its sequence numbers. */
-    static final int MAX_OUT_OF_ORDER_BYTES = 1 << 20;
-
     static final int MAX_LIVE_ORDERS_PER_SESSION = 1 << 16;
+    static final int MAX_UNANSWERED_REQUESTS_PER_SESSION = 1 << 17;
 
     // Of all sessions of a gateway together.
     static final int MAX_SESSION_COUNT = 1 << 10;
     static final int MAX_STORED_BYTES = 16 << 20;
     static final int MAX_RETIRED_ID_COUNT = 1 << 15;
+    static final int MAX_ARCHIVED_ID_COUNT = 1 << 19;
+
+    /** The messages that wait behind a gap in their session's sequence numbers. */
+    static final int MAX_OUT_OF_ORDER_BYTES = 4 << 20;
 
     private FixLimits() {}
 }

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.fix;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -16,6 +17,7 @@ final class FixSession {
     final String targetCompId;
 
     final InboundSequence inbound = new InboundSequence();
+    final Delivery delivery = new Delivery();
     final MessageStore store;
     final SessionOrders orders;
 
@@ -25,6 +27,14 @@ final class FixSession {
     long lastReceiveTimeNs;
     long lastSendTimeNs;
     boolean hasSentTestRequest;
+
+    // When the sequence numbers last started at 1, and when they may again.
+    int sequenceTradingDay = -1;
+    long sequenceEpochDay;
+    long nextResetTimeNs;
+
+    /** Owned by {@link ClOrdIdArchive}. */
+    long firstArchiveIndex = ClOrdIdArchive.NO_ENTRY;
 
     FixSession(long clientId, int member, String senderCompId, String targetCompId, SessionPools pools) {
         this.clientId = clientId;
@@ -53,6 +63,11 @@ final class FixSession {
         output.writeLong(lastReceiveTimeNs);
         output.writeLong(lastSendTimeNs);
         output.writeBoolean(hasSentTestRequest);
+        delivery.writeSnapshot(output);
+        output.writeInt(sequenceTradingDay);
+        output.writeLong(sequenceEpochDay);
+        output.writeLong(nextResetTimeNs);
+        output.writeLong(firstArchiveIndex);
     }
 
     static FixSession readSnapshot(DataInput input, SessionPools pools) throws IOException {
@@ -66,6 +81,16 @@ final class FixSession {
         session.lastReceiveTimeNs = input.readLong();
         session.lastSendTimeNs = input.readLong();
         session.hasSentTestRequest = input.readBoolean();
+        if (Snapshots.getVersion(input) >= 2) {
+            session.delivery.readSnapshot(input);
+            session.sequenceTradingDay = input.readInt();
+            session.sequenceEpochDay = input.readLong();
+            session.nextResetTimeNs = input.readLong();
+            session.firstArchiveIndex = input.readLong();
+        } else {
+            session.delivery.deriveFromStore(session.store);
+            session.firstArchiveIndex = ClOrdIdArchive.UNKNOWN_HISTORY;
+        }
         return session;
     }
 }

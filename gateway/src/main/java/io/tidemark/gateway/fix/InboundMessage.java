@@ -1,15 +1,17 @@
 package io.tidemark.gateway.fix;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.protocol.base.Invariant;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.agrona.AsciiSequenceView;
 import org.agrona.DirectBuffer;
 
 /** Validating access to the fields of one received message at a time. */
@@ -17,49 +19,58 @@ final class InboundMessage {
     /** The result of {@link #getType} for a type of several characters. None of those is supported. */
     static final char OTHER_TYPE = '?';
 
-    private final FIXMessage message = new FIXMessage(FixLimits.MAX_FIELD_COUNT, FixLimits.MAX_VALUE_LENGTH + 1);
-    private final byte[] bytes = new byte[FixLimits.MAX_MESSAGE_LENGTH];
-    private final ByteBuffer view = ByteBuffer.wrap(bytes);
-    private int length;
+    private static final Pattern TIMESTAMP = Pattern.compile("\\d{8}-\\d\\d:\\d\\d:([0-5]\\d|60)(\\.\\d{1,12})?");
 
-    /** The leader has parsed the same fields before it logged them. */
-    void parse(DirectBuffer fields) {
-        length = fields.capacity();
-        fields.getBytes(0, bytes, 0, length);
-        try {
-            boolean isParsed = message.get(view.clear().limit(length));
-            Invariant.check(isParsed, "a logged FIX message is well-formed");
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
+    final MessageFields fields = new MessageFields();
+    private final Matcher timestampMatcher = TIMESTAMP.matcher("");
+
+    void parse(DirectBuffer encodedFields) {
+        fields.parse(encodedFields, 0, encodedFields.capacity());
     }
 
     byte[] copyFields() {
-        return Arrays.copyOf(bytes, length);
+        byte[] copy = new byte[fields.getLength()];
+        fields.getBuffer().getBytes(0, copy);
+        return copy;
+    }
+
+    /** Returns whether the leader has logged only the start of the body, because the rest is too long or malformed. */
+    boolean isTruncated() {
+        int index = fields.findIndex(FIX44Tags.BodyLength, 0);
+        if (index < 0) {
+            return false;
+        }
+        AsciiSequenceView bodyLength = fields.getValue(index);
+        int bodyStart = bodyLength.offset() + bodyLength.length() + 1;
+        return fields.parseNumber(index) > fields.getLength() - bodyStart;
     }
 
     char getType() {
-        FIXValue type = message.getMsgType();
+        CharSequence type = fields.findValue(FIX44Tags.MsgType);
         return type != null && type.length() == 1 ? type.charAt(0) : OTHER_TYPE;
     }
 
     boolean hasField(int tag) {
-        return message.indexOf(tag) >= 0;
+        return fields.findIndex(tag, 0) >= 0;
     }
 
     boolean hasValue(int tag, String expected) {
-        FIXValue value = message.valueOf(tag);
-        return value != null && value.contentEquals(expected);
+        return fields.hasValue(tag, expected);
     }
 
-    /** Returns printable ASCII that is short enough to be stored and sent back. It is valid until the next message. */
-    CharSequence getId(int tag) throws InvalidFieldException {
-        FIXValue value = getValue(tag);
-        boolean isValid = value.length() <= FixLimits.MAX_ID_LENGTH;
-        for (int index = 0; index < value.length(); index++) {
-            isValid &= value.byteAt(index) >= ' ' && value.byteAt(index) <= '~';
+    /** Returns whether {@code value} is printable ASCII that is short enough to be stored and sent back. */
+    static boolean isId(CharSequence value) {
+        boolean isValid = !value.isEmpty() && value.length() <= FixLimits.MAX_ID_LENGTH;
+        for (int index = 0; index < value.length() && isValid; index++) {
+            isValid = value.charAt(index) >= ' ' && value.charAt(index) <= '~';
         }
-        if (!isValid) {
+        return isValid;
+    }
+
+    /** The result is valid until the next message. */
+    CharSequence getId(int tag) throws InvalidFieldException {
+        CharSequence value = getValue(tag);
+        if (!isId(value)) {
             throw createValueError(tag, "must have at most " + FixLimits.MAX_ID_LENGTH + " printable ASCII characters");
         }
         return value;
@@ -67,7 +78,7 @@ final class InboundMessage {
 
     /** Returns a value that is one of the characters of {@code choices}. */
     char getChoice(int tag, String choices) throws InvalidFieldException {
-        FIXValue value = getValue(tag);
+        CharSequence value = getValue(tag);
         if (value.length() != 1 || choices.indexOf(value.charAt(0)) < 0) {
             throw createValueError(tag, "must be one of " + Arrays.toString(choices.toCharArray()));
         }
@@ -81,11 +92,14 @@ final class InboundMessage {
 
     /** Returns the exact value in units of 10<sup>-scale</sup>. */
     long getDecimal(int tag, int scale) throws InvalidFieldException {
+        CharSequence value = getValue(tag);
+        if (value.charAt(0) == '+') {
+            throw createFormatError(tag, "must have no plus sign");
+        }
         try {
-            return Decimals.parse(getValue(tag), scale);
+            return Decimals.parse(value, scale);
         } catch (InvalidInputException error) {
-            throw new InvalidFieldException(
-                    tag, SessionRejectReasonValues.IncorrectDataFormatForValue, "value " + error.getMessage());
+            throw createFormatError(tag, "value " + error.getMessage());
         }
     }
 
@@ -97,21 +111,44 @@ final class InboundMessage {
         return value;
     }
 
+    /** Returns a UTC timestamp as Unix time, without its fraction of a second. */
+    long getEpochSecond(int tag) throws InvalidFieldException {
+        CharSequence value = getValue(tag);
+        if (!timestampMatcher.reset(value).matches()) {
+            throw createFormatError(tag, "must have the form YYYYMMDD-HH:MM:SS[.sss]");
+        }
+        try {
+            LocalDate date = LocalDate.of(parseInt(value, 0, 4), parseInt(value, 4, 6), parseInt(value, 6, 8));
+            LocalTime minute = LocalTime.of(parseInt(value, 9, 11), parseInt(value, 12, 14));
+            return date.toEpochSecond(minute, ZoneOffset.UTC) + parseInt(value, 15, 17);
+        } catch (DateTimeException error) {
+            throw createFormatError(tag, "must be a valid date and time");
+        }
+    }
+
     static InvalidFieldException createValueError(int tag, String problem) {
         return new InvalidFieldException(tag, SessionRejectReasonValues.ValueIsIncorrect, problem);
     }
 
-    private FIXValue getValue(int tag) throws InvalidFieldException {
-        int index = message.indexOf(tag);
+    private static InvalidFieldException createFormatError(int tag, String problem) {
+        return new InvalidFieldException(tag, SessionRejectReasonValues.IncorrectDataFormatForValue, problem);
+    }
+
+    private static int parseInt(CharSequence digits, int start, int end) {
+        return Integer.parseInt(digits, start, end, 10);
+    }
+
+    private CharSequence getValue(int tag) throws InvalidFieldException {
+        int index = fields.findIndex(tag, 0);
         if (index < 0) {
             throw new InvalidFieldException(tag, SessionRejectReasonValues.RequiredTagMissing, "is missing");
         }
-        if (message.indexOf(tag, index + 1) >= 0) {
+        if (fields.findIndex(tag, index + 1) >= 0) {
             throw new InvalidFieldException(tag, SessionRejectReasonValues.TagAppearsMoreThanOnce, "is repeated");
         }
-        if (message.valueAt(index).isEmpty()) {
+        if (fields.getValue(index).isEmpty()) {
             throw new InvalidFieldException(tag, SessionRejectReasonValues.TagSpecifiedWithoutAValue, "is empty");
         }
-        return message.valueAt(index);
+        return fields.getValue(index);
     }
 }

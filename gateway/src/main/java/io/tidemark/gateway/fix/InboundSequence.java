@@ -26,11 +26,20 @@ final class InboundSequence {
         expectedSeqNum = seqNum;
     }
 
-    /** Keeps a message that arrived early. If there is no room it is dropped, and a later resend request covers it. */
+    int getWaitingByteCount() {
+        return waitingByteCount;
+    }
+
     void addWaitingMessage(long seqNum, byte[] fields) {
-        if (waitingByteCount < FixLimits.MAX_OUT_OF_ORDER_BYTES
-                && waitingMessages.putIfAbsent(seqNum, fields) == null) {
+        if (waitingMessages.putIfAbsent(seqNum, fields) == null) {
             waitingByteCount += fields.length;
+        }
+    }
+
+    /** Drops at least {@code byteCount} bytes of the latest waiting messages. A resend request covers them. */
+    void dropWaitingBytes(int byteCount) {
+        for (int targetCount = waitingByteCount - byteCount; waitingByteCount > targetCount; ) {
+            waitingByteCount -= waitingMessages.pollLastEntry().getValue().length;
         }
     }
 

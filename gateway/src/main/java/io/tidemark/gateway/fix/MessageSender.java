@@ -1,5 +1,9 @@
 package io.tidemark.gateway.fix;
 
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.nio.ByteBuffer;
+
 /** Numbers and stores the messages of all sessions, at the time of the current log entry. */
 final class MessageSender {
     private final FieldWriter body = new FieldWriter();
@@ -31,8 +35,24 @@ final class MessageSender {
 
     /** A session without a connection keeps the message for the resend that follows its next logon. */
     void send(FixSession session, char type, FieldWriter fields) {
-        session.store.append(type, wallTimeMs, fields.encode());
+        send(session, type, fields.encode());
+    }
+
+    void send(FixSession session, char type, ByteBuffer encodedBody) {
+        if (Dictionary.isReport(type)) {
+            session.delivery.lastReportSeqNum = session.store.getNextSeqNum();
+        }
+        session.store.append(type, wallTimeMs, encodedBody);
         session.lastSendTimeNs = logTimeNs;
         hasSentInEntry = true;
+    }
+
+    /** Tells the client of evicted messages, which it could not tell from skipped administrative ones. */
+    void sendGapNotice(FixSession session, long firstSeqNum, long lastSeqNum) {
+        FieldWriter notice = beginBody()
+                .addText(FIX44Tags.Headline, "resend_gap")
+                .addInteger(FIX44Tags.NoLinesOfText, 1)
+                .addText(FIX44Tags.Text, "messages " + firstSeqNum + " to " + lastSeqNum + " are no longer retained");
+        send(session, FIX44MsgTypes.News, notice);
     }
 }

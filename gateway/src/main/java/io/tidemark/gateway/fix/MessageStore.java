@@ -81,6 +81,16 @@ public final class MessageStore {
         }
     }
 
+    /** Returns a store with all messages of this one, which starts again at number 1. */
+    MessageStore takeMessages() {
+        var previous = new MessageStore(chunkPool);
+        previous.chunks.addAll(chunks);
+        previous.nextSeqNum = nextSeqNum;
+        chunks.clear();
+        nextSeqNum = 1;
+        return previous;
+    }
+
     void reset() {
         chunks.forEach(chunkPool::release);
         chunks.clear();

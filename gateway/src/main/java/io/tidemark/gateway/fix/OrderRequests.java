@@ -1,5 +1,6 @@
 package io.tidemark.gateway.fix;
 
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
@@ -22,7 +23,8 @@ import io.tidemark.protocol.wire.TimeInForce;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntHashSet;
 
 /**
  * Translates application messages to the gateway's requests. Each method reads all fields before it changes anything, so
@@ -30,14 +32,35 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrderRequests {
     /** Instructions that would change how an order executes, so that ignoring them is not safe. */
-    private static final int[] UNSUPPORTED_TAGS = {
-        FIX44Tags.ExecInst,
-        FIX44Tags.StopPx,
-        FIX44Tags.MinQty,
-        FIX44Tags.MaxFloor,
-        FIX44Tags.ExpireTime,
-        FIX44Tags.EffectiveTime
-    };
+    private static final IntHashSet UNSUPPORTED_TAGS = IntStream.of(
+                    FIX44Tags.ExecInst,
+                    FIX44Tags.StopPx,
+                    FIX44Tags.MinQty,
+                    FIX44Tags.MaxFloor,
+                    FIX44Tags.MaxShow,
+                    FIX44Tags.ExpireTime,
+                    FIX44Tags.ExpireDate,
+                    FIX44Tags.EffectiveTime,
+                    FIX44Tags.CashOrderQty,
+                    FIX44Tags.OrderPercent,
+                    FIX44Tags.PegOffsetValue,
+                    FIX44Tags.DiscretionInst,
+                    FIX44Tags.DiscretionOffsetValue,
+                    FIX44Tags.TargetStrategy,
+                    FIX44Tags.PutOrCall,
+                    FIX44Tags.StrikePrice,
+                    1084, // DisplayMethod
+                    1089, // MatchIncrement
+                    1090, // MaxPriceLevels
+                    1094, // PegPriceType
+                    1100, // TriggerType
+                    1138, // DisplayQty
+                    2362, // SelfMatchPreventionID
+                    2964, // SelfMatchPreventionInstruction
+                    7928, // SelfMatchPreventionID, as a user-defined field
+                    8000 // SelfMatchPreventionInstruction, as a user-defined field
+                    )
+            .collect(IntHashSet::new, IntHashSet::add, IntHashSet::addAll);
 
     private static final String SIDES = "12";
     private static final String ORDER_TYPES = "12";
@@ -49,6 +72,8 @@ final class OrderRequests {
     private final OrderEntry orderEntry;
     private final AccountNames accountNames;
     private final Reports reports;
+    private final Rejects rejects;
+    private final ClOrdIdArchive archive;
     private final HeapBuffer request = new HeapBuffer(new byte[Messages.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH]);
     private final NewOrderEncoder newOrder = new NewOrderEncoder();
     private final CancelOrderEncoder cancel = new CancelOrderEncoder();
@@ -62,20 +87,23 @@ final class OrderRequests {
     /** Counts down from 0. The id of an order is that of the request that entered it. */
     private long lastRequestId;
 
-    private int tradingDay;
-
-    OrderRequests(int gateway, OrderEntry orderEntry, AccountNames accountNames, Reports reports) {
+    OrderRequests(
+            int gateway,
+            OrderEntry orderEntry,
+            AccountNames accountNames,
+            Reports reports,
+            Rejects rejects,
+            ClOrdIdArchive archive) {
         this.gateway = gateway;
         this.orderEntry = orderEntry;
         this.accountNames = accountNames;
         this.reports = reports;
-    }
-
-    void startNextDay() {
-        tradingDay++;
+        this.rejects = rejects;
+        this.archive = archive;
     }
 
     void onNewOrder(FixSession session, InboundMessage message) throws InvalidFieldException {
+        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
         CharSequence accountName = message.getId(FIX44Tags.Account);
         int account = findAccount(session, accountName);
         FixOrder order = readOrder(
@@ -85,10 +113,12 @@ final class OrderRequests {
         TimeInForce timeInForce = readTimeInForce(message);
         Effect effect = readEffect(message);
 
-        FixOrder earlierOrder = findDuplicate(session, clOrdId);
-        if (earlierOrder != null && message.getFlag(FIX44Tags.PossResend)) {
-            reports.sendStatus(session, earlierOrder, null);
-        } else if (earlierOrder != null) {
+        FixOrder resentOrder = message.getFlag(FIX44Tags.PossResend) ? session.orders.findByClOrdId(clOrdId) : null;
+        if (resentOrder != null) {
+            reports.sendStatus(session, resentOrder, null);
+        } else if (isUnverifiableResend(session, message)) {
+            rejectResend(session, message);
+        } else if (isDuplicate(session, clOrdId)) {
             reports.sendOrderReject(session, order, Reason.DUPLICATE_ORDER_ID);
         } else if (account == ReferenceData.NOT_FOUND) {
             reports.sendOrderReject(session, order, Reason.UNKNOWN_ACCOUNT);
@@ -105,7 +135,7 @@ final class OrderRequests {
                     .side(toSide(order.side))
                     .effect(effect)
                     .timeInForce(timeInForce);
-            session.orders.addOrder(order, orderId, tradingDay);
+            session.orders.addOrder(order, orderId, archive.getTradingDay());
             orderEntry.applyRequest(session.clientId, orderId, request);
         }
     }
@@ -120,8 +150,12 @@ final class OrderRequests {
 
         if (order == null || order.hasEnded()) {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.UNKNOWN_ORDER);
-        } else if (findDuplicate(session, clOrdId) != null) {
+        } else if (isDuplicate(session, clOrdId)) {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.DUPLICATE_ORDER_ID);
+        } else if (isReplace && isUnverifiableResend(session, message)) {
+            rejectResend(session, message);
+        } else if (session.orders.getUnansweredCount() >= FixLimits.MAX_UNANSWERED_REQUESTS_PER_SESSION) {
+            reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.OVERLOADED);
         } else if (!matchesOrder(message, order) || (isReplace && readTimeInForce(message) != TimeInForce.DAY)) {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.INVALID_FIELD);
         } else {
@@ -153,17 +187,26 @@ final class OrderRequests {
         Side side = message.hasField(FIX44Tags.Side) ? toSide(message.getChoice(FIX44Tags.Side, SIDES)) : Side.NULL_VAL;
 
         Reason reason;
-        if (hasContract && contract == ReferenceData.NOT_FOUND) {
+        if (isDuplicate(session, clOrdId)) {
+            reason = Reason.DUPLICATE_ORDER_ID;
+        } else if (isUnverifiableResend(session, message)) {
+            rejectResend(session, message);
+            return;
+        } else if (hasContract && contract == ReferenceData.NOT_FOUND) {
             reason = Reason.UNKNOWN_CONTRACT;
         } else if (hasAccount && account == ReferenceData.NOT_FOUND) {
             reason = Reason.UNKNOWN_ACCOUNT;
         } else {
             reason = orderEntry.cancelOrders(session.member, account, contract, side);
         }
+        if (reason == Reason.NONE) {
+            archive.addId(session, clOrdId);
+        }
         reports.sendMassCancelReport(session, clOrdId, type, reason);
     }
 
     void onStatusRequest(FixSession session, InboundMessage message) throws InvalidFieldException {
+        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
         FixOrder unknownOrder = readOrder(message, "");
         unknownOrder.status = OrdStatusValues.Rejected;
         CharSequence statusRequestId =
@@ -174,20 +217,35 @@ final class OrderRequests {
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(lastRequestId);
-        output.writeInt(tradingDay);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         lastRequestId = input.readLong();
-        tradingDay = input.readInt();
     }
 
     /** An id may be used again on a later trading day, once its order has ended and its request is answered. */
-    private @Nullable FixOrder findDuplicate(FixSession session, ClOrdId id) {
+    private boolean isDuplicate(FixSession session, ClOrdId id) {
         FixOrder order = session.orders.findByClOrdId(id);
-        boolean isReusable =
-                order != null && order.hasEnded() && order.tradingDay != tradingDay && !session.orders.isUnanswered(id);
-        return isReusable ? null : order;
+        boolean isInUse = order != null
+                && (!order.hasEnded()
+                        || order.tradingDay == archive.getTradingDay()
+                        || session.orders.isUnanswered(id));
+        return isInUse || archive.containsId(session, id);
+    }
+
+    /** Returns whether the message may repeat a request whose result is no longer retained. */
+    private boolean isUnverifiableResend(FixSession session, InboundMessage message) throws InvalidFieldException {
+        return message.getFlag(FIX44Tags.PossResend)
+                && (!archive.isComplete(session) || archive.containsId(session, clOrdId));
+    }
+
+    /** An ExecutionReport would call the order rejected, although its first copy may have been filled. */
+    private void rejectResend(FixSession session, InboundMessage message) {
+        rejects.sendBusinessReject(
+                session,
+                message,
+                BusinessRejectReasonValues.Other,
+                "PossResend is refused: this ClOrdID may have been applied, and its result is no longer retained");
     }
 
     /** Returns {@code NOT_FOUND} also for an account of another member or another gateway. */
@@ -205,7 +263,6 @@ final class OrderRequests {
         ReferenceData referenceData = orderEntry.getReferenceData();
         CharSequence symbol = message.getId(FIX44Tags.Symbol);
         int contract = referenceData.findContract(symbol);
-        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
         receivedOrder.reset(
                 account,
                 contract == ReferenceData.NOT_FOUND
@@ -225,15 +282,23 @@ final class OrderRequests {
     /** Returns the price of a plain limit order, or {@link Messages#NO_PRICE} for a plain market order. */
     private static long readPrice(InboundMessage message) throws InvalidFieldException {
         boolean isMarket = message.getChoice(FIX44Tags.OrdType, ORDER_TYPES) == OrdTypeValues.Market;
-        for (int tag : UNSUPPORTED_TAGS) {
-            if (message.hasField(tag)) {
-                throw InboundMessage.createValueError(tag, "is not supported");
-            }
+        for (int index = 0; index < message.fields.getFieldCount(); index++) {
+            checkSupported(message, message.fields.getTag(index));
         }
         if (isMarket && message.hasField(FIX44Tags.Price)) {
             throw InboundMessage.createValueError(FIX44Tags.Price, "must be absent from a market order");
         }
         return isMarket ? Messages.NO_PRICE : message.getDecimal(FIX44Tags.Price, Prices.SCALE);
+    }
+
+    private static void checkSupported(InboundMessage message, int tag) throws InvalidFieldException {
+        if (tag == FIX44Tags.ExpireTime || tag == FIX44Tags.EffectiveTime) {
+            // A session-level error takes precedence.
+            message.getEpochSecond(tag);
+        }
+        if (UNSUPPORTED_TAGS.contains(tag)) {
+            throw InboundMessage.createValueError(tag, "is not supported");
+        }
     }
 
     private static TimeInForce readTimeInForce(InboundMessage message) throws InvalidFieldException {

@@ -15,7 +15,11 @@ final class SessionLifecycle {
     static final int CANCEL_ON_DISCONNECT_TAG = 8013;
     static final int DROP_COPY_TAG = 9406;
 
+    /** A connection that is silent for this many heartbeat intervals counts as lost, for the gateway and for clients. */
+    private static final int TIMEOUT_INTERVAL_COUNT = 3;
+
     private final SessionTable sessions;
+    private final SequenceResets resets;
     private final MessageSender sender;
     private final OrderEntry orderEntry;
     private final LongFunction<ConnectionListener> connections;
@@ -29,20 +33,54 @@ final class SessionLifecycle {
             OrderEntry orderEntry,
             LongFunction<ConnectionListener> connections) {
         this.sessions = sessions;
+        resets = new SequenceResets(sender, sessions.archive);
         this.sender = sender;
         this.orderEntry = orderEntry;
         this.connections = connections;
     }
 
-    /** Answers a Logon. Returns the session, or null if the connection is to close. */
+    /** Answers a Logon. Returns its session, which has no connection if the Logon is refused, or null. */
     @Nullable
     FixSession logOn(long connectionId, int member, InboundMessage logon) {
+        FixSession session;
         try {
-            return attachConnection(connectionId, member, logon);
+            MessageChecks.checkSendingTime(logon, sender.getWallTimeMs());
+            session = selectSession(
+                    member,
+                    logon.getId(FIX44Tags.SenderCompID).toString(),
+                    logon.getId(FIX44Tags.TargetCompID).toString());
         } catch (InvalidFieldException error) {
             connections.apply(connectionId).onRefused(String.valueOf(error.getMessage()));
             return null;
         }
+        try {
+            acceptLogon(session, connectionId, logon);
+        } catch (InvalidFieldException error) {
+            refuseLogon(session, connectionId, String.valueOf(error.getMessage()));
+        }
+        return session;
+    }
+
+    /** A connected client may log on again only to reset the sequence numbers. */
+    void onRepeatedLogon(FixSession session, InboundMessage logon) {
+        try {
+            if (!logon.getFlag(FIX44Tags.ResetSeqNumFlag)) {
+                throw InboundMessage.createValueError(
+                        FIX44Tags.ResetSeqNumFlag, "must be Y in a Logon that is not the first of its connection");
+            }
+            MessageChecks.checkOrigin(session, logon, sender.getWallTimeMs());
+            session.delivery.lastSentSeqNum = session.store.getNextSeqNum() - 1;
+            acceptLogon(session, session.connectionId, logon);
+        } catch (InvalidFieldException error) {
+            logOut(session, String.valueOf(error.getMessage()));
+        }
+    }
+
+    void confirmLogout(FixSession session) {
+        if (!session.delivery.mayHaveGap) {
+            session.delivery.logoutConnectionId = session.connectionId;
+        }
+        logOut(session, "logout confirmed");
     }
 
     void logOut(FixSession session, String text) {
@@ -52,9 +90,7 @@ final class SessionLifecycle {
     }
 
     void logOutForLowSeqNum(FixSession session, long seqNum) {
-        logOut(
-                session,
-                "MsgSeqNum too low, expecting " + session.inbound.getExpectedSeqNum() + " but received " + seqNum);
+        logOut(session, describeLowSeqNum(session, seqNum));
     }
 
     void onDisconnected(FixSession session) {
@@ -91,35 +127,40 @@ final class SessionLifecycle {
         nextDeadlineNs = input.readLong();
     }
 
-    private @Nullable FixSession attachConnection(long connectionId, int member, InboundMessage logon)
-            throws InvalidFieldException {
-        boolean isReset = logon.getFlag(FIX44Tags.ResetSeqNumFlag);
-        long seqNum = logon.getInteger(FIX44Tags.MsgSeqNum, 1, isReset ? 1 : FixLimits.MAX_SEQ_NUM);
+    /** Reads all fields before it changes anything. */
+    private void acceptLogon(FixSession session, long connectionId, InboundMessage logon) throws InvalidFieldException {
+        MessageChecks.checkLength(logon);
+        boolean hasResetFlag = logon.getFlag(FIX44Tags.ResetSeqNumFlag);
+        long seqNum = logon.getInteger(FIX44Tags.MsgSeqNum, 1, hasResetFlag ? 1 : FixLimits.MAX_SEQ_NUM);
         long heartbeatSeconds = logon.getInteger(FIX44Tags.HeartBtInt, 1, FixLimits.MAX_HEARTBEAT_INTERVAL_SECONDS);
         char encryptMethod = logon.getChoice(FIX44Tags.EncryptMethod, "0");
         boolean isDropCopy = logon.getFlag(DROP_COPY_TAG);
         boolean cancelsOnDisconnect = logon.getFlag(CANCEL_ON_DISCONNECT_TAG);
-        FixSession session = selectSession(
-                member,
-                logon.getId(FIX44Tags.SenderCompID).toString(),
-                logon.getId(FIX44Tags.TargetCompID).toString());
-        if (isReset) {
-            session.inbound.advanceTo(1);
-            session.store.reset();
+        boolean isLow = seqNum < session.inbound.getExpectedSeqNum();
+        boolean isReset = hasResetFlag || (seqNum == 1 && isLow && resets.hasDayChanged(session));
+        if (isReset && !resets.isResetAllowed(session)) {
+            throw InboundMessage.createValueError(FIX44Tags.MsgSeqNum, "restarts at 1 too soon after the last reset");
         }
-        sessions.setConnection(session, connectionId);
-        connections.apply(connectionId).onAttached(session.store, session.store.getNextSeqNum());
-        if (seqNum < session.inbound.getExpectedSeqNum()) {
-            logOutForLowSeqNum(session, seqNum);
-            return null;
+        if (isLow && !isReset) {
+            refuseLogon(session, connectionId, describeLowSeqNum(session, seqNum));
+            return;
         }
         session.isDropCopy = isDropCopy;
         session.heartbeatIntervalNs = TimeUnit.SECONDS.toNanos(heartbeatSeconds);
         recordReceipt(session);
-        FieldWriter reply = sender.beginBody()
+        attachConnection(session, connectionId, isReset ? 1 : session.store.getNextSeqNum());
+        FieldWriter response = sender.beginBody()
                 .addChar(FIX44Tags.EncryptMethod, encryptMethod)
                 .addInteger(FIX44Tags.HeartBtInt, heartbeatSeconds);
-        sender.send(session, FIX44MsgTypes.Logon, isReset ? reply.addChar(FIX44Tags.ResetSeqNumFlag, 'Y') : reply);
+        if (isReset) {
+            resets.resetSequences(session, hasResetFlag ? response.addChar(FIX44Tags.ResetSeqNumFlag, 'Y') : response);
+        } else {
+            if (session.inbound.getExpectedSeqNum() == 1) {
+                resets.recordSequenceStart(session);
+            }
+            session.delivery.onLogon(sender.getLogTimeNs());
+            sender.send(session, FIX44MsgTypes.Logon, response);
+        }
         runSessionTimers(session);
         if (cancelsOnDisconnect) {
             orderEntry.onConnected(session.clientId);
@@ -127,10 +168,34 @@ final class SessionLifecycle {
             // Ends the grace period of a connection that had the option and was lost in a failover.
             orderEntry.onDisconnected(session.clientId);
         }
-        return session;
+    }
+
+    /**
+     * QuickFIX C++ counts any Logout as the message that it expects next, whatever its number, and never requests that
+     * message. So the cause is sent only to a client that has all of its reports.
+     */
+    private void refuseLogon(FixSession session, long connectionId, String cause) {
+        if (session.delivery.hasUnconfirmedReports()) {
+            connections.apply(connectionId).onRefused(cause);
+        } else {
+            attachConnection(session, connectionId, session.store.getNextSeqNum());
+            logOut(session, cause);
+        }
+    }
+
+    private static String describeLowSeqNum(FixSession session, long seqNum) {
+        return "MsgSeqNum too low, expecting " + session.inbound.getExpectedSeqNum() + " but received " + seqNum;
+    }
+
+    private void attachConnection(FixSession session, long connectionId, long firstSeqNum) {
+        sessions.setConnection(session, connectionId);
+        connections.apply(connectionId).onAttached(session.store, firstSeqNum);
     }
 
     private void detachConnection(FixSession session) {
+        if (session.isConnected()) {
+            session.delivery.lastSentSeqNum = session.store.getNextSeqNum() - 1;
+        }
         sessions.setConnection(session, FixSession.NO_CONNECTION);
         session.inbound.clearGap();
     }
@@ -153,14 +218,16 @@ final class SessionLifecycle {
         long nowNs = sender.getLogTimeNs();
         if (nowNs >= getSilenceDeadlineNs(session)) {
             if (session.hasSentTestRequest) {
-                logOut(session, "no answer to a TestRequest");
+                logOut(session, "no response to a TestRequest");
                 return;
             }
-            sender.send(
-                    session,
-                    FIX44MsgTypes.TestRequest,
-                    sender.beginBody().addInteger(FIX44Tags.TestReqID, session.store.getNextSeqNum()));
+            sendTestRequest(session);
             session.hasSentTestRequest = true;
+        }
+        Delivery delivery = session.delivery;
+        if (delivery.lastReportSeqNum > delivery.testRequestSeqNum
+                && nowNs >= delivery.testRequestTimeNs + session.heartbeatIntervalNs) {
+            sendTestRequest(session);
         }
         if (nowNs >= session.lastSendTimeNs + session.heartbeatIntervalNs) {
             sender.send(session, FIX44MsgTypes.Heartbeat, sender.beginBody());
@@ -169,8 +236,17 @@ final class SessionLifecycle {
         nextDeadlineNs = Math.min(nextDeadlineNs, Math.min(heartbeatDeadlineNs, getSilenceDeadlineNs(session)));
     }
 
+    /** The response shows that the client is alive, and confirms every earlier message. */
+    private void sendTestRequest(FixSession session) {
+        long seqNum = session.store.getNextSeqNum();
+        session.delivery.testRequestSeqNum = seqNum;
+        session.delivery.testRequestTimeNs = sender.getLogTimeNs();
+        sender.send(session, FIX44MsgTypes.TestRequest, sender.beginBody().addInteger(FIX44Tags.TestReqID, seqNum));
+    }
+
     /** A silent client gets a TestRequest after 1.5 heartbeat intervals, and a Logout after 3. */
     private static long getSilenceDeadlineNs(FixSession session) {
-        return session.lastReceiveTimeNs + 3 * session.heartbeatIntervalNs / (session.hasSentTestRequest ? 1 : 2);
+        return session.lastReceiveTimeNs
+                + TIMEOUT_INTERVAL_COUNT * session.heartbeatIntervalNs / (session.hasSentTestRequest ? 1 : 2);
     }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.fix;
 
+import static io.tidemark.gateway.fix.KeyScrambler.scrambleKey;
+
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -28,6 +30,8 @@ final class SessionOrders {
     private final Map<ClOrdId, ClOrdId> idsByText = new Object2ObjectHashMap<>();
 
     private final Queue<ClOrdId> retiredIds = new ArrayDeque<>();
+
+    // The gateway assigns the keys, but a client chooses which of them stay.
     private final Long2ObjectHashMap<ClOrdId> unansweredIds = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<FixOrder> liveOrders = new Long2ObjectHashMap<>();
 
@@ -43,16 +47,20 @@ final class SessionOrders {
 
     @Nullable
     FixOrder findLiveOrder(long orderId) {
-        return liveOrders.get(orderId);
+        return liveOrders.get(scrambleKey(orderId));
     }
 
     boolean isUnanswered(ClOrdId text) {
         ClOrdId id = idsByText.get(text);
-        return id != null && unansweredIds.containsKey(id.requestId);
+        return id != null && unansweredIds.containsKey(scrambleKey(id.requestId));
     }
 
     int getLiveOrderCount() {
         return liveOrders.size();
+    }
+
+    int getUnansweredCount() {
+        return unansweredIds.size();
     }
 
     int getRetiredIdCount() {
@@ -67,19 +75,19 @@ final class SessionOrders {
         order.price = receivedOrder.price;
         order.quantity = receivedOrder.quantity;
         order.clOrdId = addRequest(order, receivedOrder.getClOrdId(), orderId);
-        liveOrders.put(orderId, order);
+        liveOrders.put(scrambleKey(orderId), order);
     }
 
     ClOrdId addRequest(FixOrder order, CharSequence clOrdId, long requestId) {
         ClOrdId id = addId(order, clOrdId, requestId);
-        unansweredIds.put(requestId, id);
+        unansweredIds.put(scrambleKey(requestId), id);
         return id;
     }
 
     /** Marks the request as answered and returns its id, or returns null if it is not this session's. */
     @Nullable
     ClOrdId takeRequest(long requestId) {
-        return unansweredIds.remove(requestId);
+        return unansweredIds.remove(scrambleKey(requestId));
     }
 
     void retireId(ClOrdId id) {
@@ -87,20 +95,23 @@ final class SessionOrders {
     }
 
     void retireOrder(FixOrder order) {
-        liveOrders.remove(order.orderId);
+        liveOrders.remove(scrambleKey(order.orderId));
         retireId(order.getClOrdId());
     }
 
-    void evictRetiredIds(int count) {
-        for (int remaining = count; remaining > 0; remaining--) {
-            ClOrdId id = retiredIds.remove();
-            ClOrdId latestUse = idsByText.remove(id);
-            if (latestUse != null && latestUse.requestId != id.requestId) {
-                // The text was used again on a later trading day.
-                idsByText.put(latestUse, latestUse);
-            }
-            releaseId(id);
+    /** Returns the id that {@link #evictOldestId} evicts. */
+    ClOrdId getOldestRetiredId() {
+        return retiredIds.element();
+    }
+
+    void evictOldestId() {
+        ClOrdId id = retiredIds.remove();
+        ClOrdId latestUse = idsByText.remove(id);
+        if (latestUse != null && latestUse.requestId != id.requestId) {
+            // The text was used again on a later trading day.
+            idsByText.put(latestUse, latestUse);
         }
+        releaseId(id);
     }
 
     /** Repeats an order with each of its ids. {@link #readSnapshot} merges the copies. */
@@ -121,7 +132,7 @@ final class SessionOrders {
         Snapshots.readEach(input, () -> {
             FixOrder order = readId(input, restoredOrders).getOrder();
             if (!order.hasEnded()) {
-                liveOrders.put(order.orderId, order);
+                liveOrders.put(scrambleKey(order.orderId), order);
             }
         });
     }
@@ -158,7 +169,7 @@ final class SessionOrders {
             id.getOrder().writeSnapshot(output);
             output.writeUTF(id.toString());
             output.writeLong(id.requestId);
-            output.writeBoolean(unansweredIds.containsKey(id.requestId));
+            output.writeBoolean(unansweredIds.containsKey(scrambleKey(id.requestId)));
         });
     }
 
@@ -170,7 +181,7 @@ final class SessionOrders {
             order.clOrdId = id;
         }
         if (input.readBoolean()) {
-            unansweredIds.put(id.requestId, id);
+            unansweredIds.put(scrambleKey(id.requestId), id);
         }
         return id;
     }

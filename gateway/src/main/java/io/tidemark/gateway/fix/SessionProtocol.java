@@ -1,6 +1,7 @@
 package io.tidemark.gateway.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.function.LongFunction;
@@ -8,16 +9,22 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Puts a session's messages in sequence, applies each once, and answers the administrative ones. */
 final class SessionProtocol {
+    private final SessionTable sessions;
     private final SessionLifecycle lifecycle;
     private final MessageSender sender;
+    private final Rejects rejects;
     private final OrderRequests orderRequests;
     private final LongFunction<ConnectionListener> connections;
 
     SessionProtocol(
+            SessionTable sessions,
             SessionLifecycle lifecycle,
             MessageSender sender,
+            Rejects rejects,
             OrderRequests orderRequests,
             LongFunction<ConnectionListener> connections) {
+        this.sessions = sessions;
+        this.rejects = rejects;
         this.lifecycle = lifecycle;
         this.sender = sender;
         this.orderRequests = orderRequests;
@@ -48,24 +55,61 @@ final class SessionProtocol {
     }
 
     private void sequenceMessage(FixSession session, InboundMessage message) throws InvalidFieldException {
-        checkCompId(message, FIX44Tags.SenderCompID, session.senderCompId);
-        checkCompId(message, FIX44Tags.TargetCompID, session.targetCompId);
+        if (message.hasField(FIX44Tags.BeginString)
+                && !message.hasValue(FIX44Tags.BeginString, FixLimits.BEGIN_STRING)) {
+            throw InboundMessage.createValueError(FIX44Tags.BeginString, "must be " + FixLimits.BEGIN_STRING);
+        }
         long seqNum = message.getInteger(FIX44Tags.MsgSeqNum, 0, FixLimits.MAX_SEQ_NUM);
         long expectedSeqNum = session.inbound.getExpectedSeqNum();
-        if (message.getType() == FIX44MsgTypes.SequenceReset && !message.hasValue(FIX44Tags.GapFillFlag, "Y")) {
-            applyMessage(session, message, seqNum);
+        boolean isReset =
+                message.getType() == FIX44MsgTypes.SequenceReset && !message.hasValue(FIX44Tags.GapFillFlag, "Y");
+        try {
+            MessageChecks.checkOrigin(session, message, sender.getWallTimeMs());
+        } catch (InvalidFieldException error) {
+            rejectHeader(session, message, error, seqNum == expectedSeqNum && !isReset);
+            return;
+        }
+        if (isReset) {
+            applyMessage(session, message);
         } else if (seqNum < expectedSeqNum) {
-            if (!message.hasValue(FIX44Tags.PossDupFlag, "Y")) {
-                lifecycle.logOutForLowSeqNum(session, seqNum);
-            }
+            onLowSeqNum(session, message, seqNum);
         } else {
             if (seqNum == expectedSeqNum) {
                 applyInSequence(session, message);
             } else {
                 session.inbound.addWaitingMessage(seqNum, message.copyFields());
+                sessions.enforceOutOfOrderLimit();
             }
             if (isAppliedOnArrival(message)) {
-                applyMessage(session, message, seqNum);
+                applyMessage(session, message);
+            }
+        }
+    }
+
+    private void rejectHeader(
+            FixSession session, InboundMessage message, InvalidFieldException error, boolean consumesSeqNum) {
+        if (consumesSeqNum) {
+            session.inbound.advanceTo(session.inbound.getExpectedSeqNum() + 1);
+        }
+        rejects.sendReject(session, message, error);
+        if (error.sessionRejectReason == SessionRejectReasonValues.CompIDProblem
+                || error.sessionRejectReason == SessionRejectReasonValues.SendingTimeAccuracyProblem) {
+            lifecycle.logOut(session, String.valueOf(error.getMessage()));
+        }
+    }
+
+    private void onLowSeqNum(FixSession session, InboundMessage message, long seqNum) {
+        if (!message.hasValue(FIX44Tags.PossDupFlag, "Y")) {
+            if (message.getType() == FIX44MsgTypes.ResendRequest) {
+                // The client has a gap, and would count the Logout as the first message of it.
+                applyMessage(session, message);
+            }
+            lifecycle.logOutForLowSeqNum(session, seqNum);
+        } else if (message.getType() != FIX44MsgTypes.SequenceReset) {
+            try {
+                message.getEpochSecond(FIX44Tags.OrigSendingTime);
+            } catch (InvalidFieldException error) {
+                rejects.sendReject(session, message, error);
             }
         }
     }
@@ -76,20 +120,27 @@ final class SessionProtocol {
     }
 
     private void applyInSequence(FixSession session, InboundMessage message) {
-        long seqNum = session.inbound.getExpectedSeqNum();
-        session.inbound.advanceTo(seqNum + 1);
+        session.inbound.advanceTo(session.inbound.getExpectedSeqNum() + 1);
         if (!isAppliedOnArrival(message)) {
-            applyMessage(session, message, seqNum);
+            applyMessage(session, message);
         }
     }
 
-    private void applyMessage(FixSession session, InboundMessage message, long seqNum) {
+    private void applyMessage(FixSession session, InboundMessage message) {
+        char type = message.getType();
+        if (type == FIX44MsgTypes.Logon
+                || type == FIX44MsgTypes.Reject
+                || type == FIX44MsgTypes.BusinessMessageReject) {
+            return;
+        }
+        if (type == FIX44MsgTypes.Logout) {
+            lifecycle.confirmLogout(session);
+            return;
+        }
         try {
-            switch (message.getType()) {
-                case FIX44MsgTypes.Logon,
-                        FIX44MsgTypes.Heartbeat,
-                        FIX44MsgTypes.Reject,
-                        FIX44MsgTypes.BusinessMessageReject -> {}
+            MessageChecks.checkStructure(message);
+            switch (type) {
+                case FIX44MsgTypes.Heartbeat -> confirmDelivery(session.delivery, message);
                 case FIX44MsgTypes.TestRequest ->
                     sender.send(
                             session,
@@ -99,26 +150,28 @@ final class SessionProtocol {
                 case FIX44MsgTypes.SequenceReset ->
                     session.inbound.advanceTo(message.getInteger(
                             FIX44Tags.NewSeqNo, session.inbound.getExpectedSeqNum(), FixLimits.MAX_SEQ_NUM));
-                case FIX44MsgTypes.Logout -> lifecycle.logOut(session, "logout confirmed");
-                default -> applyApplicationMessage(session, message, seqNum);
+                default -> applyApplicationMessage(session, message);
             }
         } catch (InvalidFieldException error) {
-            FieldWriter reject = sender.beginBody()
-                    .addInteger(FIX44Tags.RefSeqNum, seqNum)
-                    .addInteger(FIX44Tags.RefTagID, error.tag)
-                    .addInteger(FIX44Tags.SessionRejectReason, error.sessionRejectReason)
-                    .addText(FIX44Tags.Text, String.valueOf(error.getMessage()));
-            sender.send(session, FIX44MsgTypes.Reject, reject);
+            rejects.sendReject(session, message, error);
         }
     }
 
-    private void applyApplicationMessage(FixSession session, InboundMessage message, long seqNum)
-            throws InvalidFieldException {
+    private static void confirmDelivery(Delivery delivery, InboundMessage heartbeat) {
+        int index = heartbeat.fields.findIndex(FIX44Tags.TestReqID, 0);
+        if (index >= 0) {
+            int seqNum = heartbeat.fields.parseNumber(index);
+            if (seqNum > delivery.confirmedSeqNum && seqNum <= delivery.testRequestSeqNum) {
+                delivery.confirmMessages(seqNum);
+            }
+        }
+    }
+
+    private void applyApplicationMessage(FixSession session, InboundMessage message) throws InvalidFieldException {
         if (session.isDropCopy) {
             rejectType(
                     session,
                     message,
-                    seqNum,
                     BusinessRejectReasonValues.NotAuthorized,
                     "a drop-copy session may send no request");
             return;
@@ -133,20 +186,18 @@ final class SessionProtocol {
                 rejectType(
                         session,
                         message,
-                        seqNum,
                         BusinessRejectReasonValues.UnsupportedMessageType,
                         "the supported application messages are D, F, G, H and q");
         }
     }
 
-    private void rejectType(FixSession session, InboundMessage message, long seqNum, int reason, String text)
+    private void rejectType(FixSession session, InboundMessage message, int reason, String text)
             throws InvalidFieldException {
-        FieldWriter reject = sender.beginBody()
-                .addInteger(FIX44Tags.RefSeqNum, seqNum)
-                .addText(FIX44Tags.RefMsgType, message.getId(FIX44Tags.MsgType))
-                .addInteger(FIX44Tags.BusinessRejectReason, reason)
-                .addText(FIX44Tags.Text, text);
-        sender.send(session, FIX44MsgTypes.BusinessMessageReject, reject);
+        if (!Dictionary.isMessageType(message.getId(FIX44Tags.MsgType))) {
+            throw new InvalidFieldException(
+                    FIX44Tags.MsgType, SessionRejectReasonValues.InvalidMsgType, "is not a message type of FIX 4.4");
+        }
+        rejects.sendBusinessReject(session, message, reason, text);
     }
 
     /** The connection skips evicted messages with a gap fill. A client cannot see that, so a News message says it. */
@@ -157,21 +208,9 @@ final class SessionProtocol {
                 ? lastSentSeqNum
                 : Math.min(lastSentSeqNum, request.getInteger(FIX44Tags.EndSeqNo, firstSeqNum, FixLimits.MAX_SEQ_NUM));
         connections.apply(session.connectionId).onResendRequested(firstSeqNum, lastSeqNum);
+        session.delivery.mayHaveGap = false;
         if (firstSeqNum < session.store.getFirstSeqNum()) {
-            long lastEvictedSeqNum = Math.min(lastSeqNum, session.store.getFirstSeqNum() - 1);
-            FieldWriter notice = sender.beginBody()
-                    .addText(FIX44Tags.Headline, "resend_gap")
-                    .addInteger(FIX44Tags.NoLinesOfText, 1)
-                    .addText(
-                            FIX44Tags.Text,
-                            "messages " + firstSeqNum + " to " + lastEvictedSeqNum + " are no longer retained");
-            sender.send(session, FIX44MsgTypes.News, notice);
-        }
-    }
-
-    private static void checkCompId(InboundMessage message, int tag, String expected) throws InvalidFieldException {
-        if (!message.hasValue(tag, expected)) {
-            throw InboundMessage.createValueError(tag, "must be " + expected + ", as in the Logon");
+            sender.sendGapNotice(session, firstSeqNum, Math.min(lastSeqNum, session.store.getFirstSeqNum() - 1));
         }
     }
 }

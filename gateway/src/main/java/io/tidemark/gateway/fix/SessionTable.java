@@ -19,6 +19,8 @@ final class SessionTable {
     /** One eviction takes this fraction of what a session retains. */
     private static final int EVICTION_DIVISOR = 256;
 
+    final ClOrdIdArchive archive = new ClOrdIdArchive(FixLimits.MAX_ARCHIVED_ID_COUNT);
+
     private final SessionPools pools = new SessionPools();
     private final List<FixSession> sessions = new ArrayList<>();
     private final Int2ObjectHashMap<List<FixSession>> sessionsByMember = new Int2ObjectHashMap<>();
@@ -57,10 +59,14 @@ final class SessionTable {
         int memberLimit = sessions.size() < FixLimits.MAX_SESSION_COUNT
                 ? FixLimits.MAX_SESSIONS_PER_MEMBER
                 : FixLimits.GUARANTEED_SESSIONS_PER_MEMBER;
-        if (getSessions(member).size() >= memberLimit && !removeIdleSession(member)) {
+        boolean isAtLimit = getSessions(member).size() >= memberLimit;
+        if (isAtLimit && !removeIdleSession(member)) {
             return null;
         }
         FixSession session = new FixSession(--lastClientId, member, senderCompId, targetCompId, pools);
+        if (isAtLimit) {
+            archive.onSessionCreated(session);
+        }
         addSession(session);
         return session;
     }
@@ -79,10 +85,14 @@ final class SessionTable {
                 FixLimits.MAX_STORED_BYTES,
                 session -> session.store.getByteCount(),
                 (session, count) -> session.store.evictBytes(count));
+        evictExcess(FixLimits.MAX_RETIRED_ID_COUNT, session -> session.orders.getRetiredIdCount(), this::archiveIds);
+    }
+
+    void enforceOutOfOrderLimit() {
         evictExcess(
-                FixLimits.MAX_RETIRED_ID_COUNT,
-                session -> session.orders.getRetiredIdCount(),
-                (session, count) -> session.orders.evictRetiredIds(count));
+                FixLimits.MAX_OUT_OF_ORDER_BYTES,
+                session -> session.inbound.getWaitingByteCount(),
+                (session, count) -> session.inbound.dropWaitingBytes(count));
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -93,6 +103,16 @@ final class SessionTable {
     void readSnapshot(DataInput input) throws IOException {
         lastClientId = input.readLong();
         Snapshots.readEach(input, () -> addSession(FixSession.readSnapshot(input, pools)));
+    }
+
+    private void archiveIds(FixSession session, int count) {
+        for (int remaining = count; remaining > 0; remaining--) {
+            ClOrdId id = session.orders.getOldestRetiredId();
+            if (id.getOrder().tradingDay == archive.getTradingDay()) {
+                archive.addId(session, id);
+            }
+            session.orders.evictOldestId();
+        }
     }
 
     private void addSession(FixSession session) {
@@ -108,6 +128,7 @@ final class SessionTable {
                 .filter(session -> !session.isConnected() && session.orders.getLiveOrderCount() == 0)
                 .min(Comparator.comparingLong(session -> session.lastReceiveTimeNs));
         idleSession.ifPresent(session -> {
+            archive.onSessionRemoved(session);
             session.store.reset();
             sessions.remove(session);
             getSessions(member).remove(session);

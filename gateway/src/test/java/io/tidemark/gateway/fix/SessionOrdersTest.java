@@ -14,7 +14,7 @@ class SessionOrdersTest {
         orders.retireOrder(order);
         orders.retireId(orders.takeRequest(-2));
 
-        orders.evictRetiredIds(1);
+        orders.evictOldestId();
         addOrder("other", -3);
 
         assertThat(findOrder("new")).isNull();
@@ -26,7 +26,7 @@ class SessionOrdersTest {
         FixOrder order = addOrder("first", -1);
         orders.retireOrder(order);
 
-        orders.evictRetiredIds(1);
+        orders.evictOldestId();
 
         assertThat(addOrder("second", -2)).isSameAs(order);
         assertThat(findOrder("first")).isNull();

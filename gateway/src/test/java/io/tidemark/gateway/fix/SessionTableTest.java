@@ -22,6 +22,21 @@ class SessionTableTest {
         assertThat(table.getSessions()).hasSize(FixLimits.MAX_SESSION_COUNT + 2);
     }
 
+    @Test
+    void messagesBehindGapsShareOneLimitThatSparesAQuietSession() {
+        FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK");
+        FixSession busy = table.findOrCreate(1, "BUSY", "TIDEMARK");
+        quiet.inbound.addWaitingMessage(2, new byte[100]);
+
+        for (int seqNum = 2; seqNum < 2_000; seqNum++) {
+            busy.inbound.addWaitingMessage(seqNum, new byte[FixLimits.MAX_MESSAGE_LENGTH]);
+            table.enforceOutOfOrderLimit();
+        }
+
+        assertThat(quiet.inbound.getWaitingByteCount()).isEqualTo(100);
+        assertThat(busy.inbound.getWaitingByteCount()).isLessThan(FixLimits.MAX_OUT_OF_ORDER_BYTES);
+    }
+
     private boolean tryLogOn(int member) {
         long connectionId = ++connectionCount;
         FixSession session = table.findOrCreate(member, "SENDER" + connectionId, "TIDEMARK");

@@ -2,14 +2,13 @@ package io.tidemark.server.fix;
 
 import static java.util.Objects.requireNonNull;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.gateway.fix.ConnectionListener;
-import io.tidemark.gateway.fix.FieldWriter;
 import io.tidemark.gateway.fix.FixLimits;
+import io.tidemark.gateway.fix.MessageFields;
 import io.tidemark.gateway.fix.MessageStore;
+import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.FixInputEncoder;
@@ -22,7 +21,7 @@ import io.tidemark.server.session.RateLimiter;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
-import org.agrona.DirectBuffer;
+import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +39,7 @@ public final class FixConnection implements ConnectionListener {
     private final GatewayService service;
     private final Authenticator authenticator;
     private final MessageParser parser;
+    private final Consumer<String> refusalLog;
     private final RateLimiter rateLimiter;
     private final FixInputEncoder encoder = new FixInputEncoder();
     private final UnsafeBuffer command = new UnsafeBuffer(
@@ -47,16 +47,19 @@ public final class FixConnection implements ConnectionListener {
                     [Messages.HEADER_LENGTH
                             + FixInputEncoder.BLOCK_LENGTH
                             + FixInputEncoder.fieldsHeaderLength()
-                            + FixLimits.MAX_MESSAGE_LENGTH]);
+                            + MessageFields.CAPACITY]);
 
-    private MessageFramer framer = new MessageFramer("TIDEMARK", "UNKNOWN");
+    private @Nullable MessageFramer framer;
     private @Nullable User user;
     private @Nullable SessionOutput sessionOutput;
     private final ByteBuffer output;
     private boolean hasSubmittedLogon;
     private int unappliedCount;
     private long nextTokenCheckNs;
+    private long remainderLength;
     private boolean isClosing;
+    private boolean hasWrittenLogout;
+    private String senderCompId = "";
 
     private record User(int member, Principal principal, String token, AdmissionControl.Window window) {
         @Override
@@ -67,11 +70,17 @@ public final class FixConnection implements ConnectionListener {
 
     /** The connection appends to {@code output}, from which its owner removes what the socket takes. */
     public FixConnection(
-            long id, GatewayService service, Authenticator authenticator, MessageParser parser, ByteBuffer output) {
+            long id,
+            GatewayService service,
+            Authenticator authenticator,
+            MessageParser parser,
+            Consumer<String> refusalLog,
+            ByteBuffer output) {
         this.id = id;
         this.service = service;
         this.authenticator = authenticator;
         this.parser = parser;
+        this.refusalLog = refusalLog;
         this.output = output;
         rateLimiter = new RateLimiter(service.getTuning().getLong(Setting.MAX_REQUESTS_PER_SECOND));
     }
@@ -94,15 +103,22 @@ public final class FixConnection implements ConnectionListener {
     public boolean readMessages(ByteBuffer input, long nowNs) {
         try {
             while (!isClosing) {
-                int start = input.position();
-                FIXMessage message = parser.parseMessage(input);
-                if (message == null) {
+                int discardedCount = (int) Math.min(remainderLength, input.remaining());
+                remainderLength -= discardedCount;
+                int start = input.position(input.position() + discardedCount).position();
+                MessageParser.Result result = parser.parseMessage(input);
+                if (result == MessageParser.Result.INCOMPLETE) {
                     return true;
                 }
-                user = user != null ? user : authenticateLogon(message);
-                if (!trySubmitMessage(user, nowNs)) {
-                    input.position(start);
-                    return false;
+                if (result == MessageParser.Result.MESSAGE) {
+                    user = user != null ? user : authenticateLogon(parser.getFields());
+                    if (!trySubmitMessage(user, nowNs)) {
+                        input.position(start);
+                        return false;
+                    }
+                    remainderLength = parser.getRemainderLength();
+                } else if (user == null) {
+                    throw new ProtocolException("the first message is garbled, or is not FIX");
                 }
             }
         } catch (ProtocolException error) {
@@ -148,7 +164,7 @@ public final class FixConnection implements ConnectionListener {
 
     @Override
     public void onAttached(MessageStore store, long firstSeqNum) {
-        sessionOutput = new SessionOutput(store, framer, firstSeqNum);
+        sessionOutput = new SessionOutput(store, requireNonNull(framer), firstSeqNum);
     }
 
     @Override
@@ -162,33 +178,48 @@ public final class FixConnection implements ConnectionListener {
         requireNonNull(user).window().addRequests(-REQUESTS_PER_MESSAGE);
     }
 
-    /** The Logout has the number 0, because only the log may assign a number of the session. */
+    /**
+     * Only the log may assign a number of the session, and QuickFIX C++ skips one stored report for each Logout that has
+     * none. So the cause goes to the node's log, and the client gets no message.
+     */
     @Override
-    public void onRefused(String text) {
-        if (output.remaining() >= FixLimits.MAX_MESSAGE_LENGTH) {
-            framer.beginHeader(FIX44MsgTypes.Logout, 0, service.getWallTimeMs());
-            framer.writeMessage(new FieldWriter().addText(FIX44Tags.Text, text).encode(), output);
-        }
+    public void onRefused(String cause) {
+        refusalLog.accept(
+                "SenderCompID " + Decimals.quote(senderCompId) + (user == null ? "" : " of " + user) + ": " + cause);
         close();
     }
 
     @Override
     public void onDetached() {
-        requireNonNull(sessionOutput).writeMessages(output, service.getWallTimeMs());
+        SessionOutput lastOutput = requireNonNull(sessionOutput);
+        lastOutput.writeMessages(output, service.getWallTimeMs());
+        hasWrittenLogout = !lastOutput.hasFallenBehind() && !lastOutput.hasMessage();
         close();
     }
 
-    private User authenticateLogon(FIXMessage logon) throws ProtocolException {
-        framer = new MessageFramer(getText(logon, FIX44Tags.TargetCompID), getText(logon, FIX44Tags.SenderCompID));
-        if (!getText(logon, FIX44Tags.MsgType).equals(String.valueOf(FIX44MsgTypes.Logon))) {
-            throw new ProtocolException("the first message must be a Logon");
+    /**
+     * The client has closed its end after the whole output was written, and without the reset that unread data causes. If
+     * the log has no room for this, a later sequence reset sends some reports again as {@code PossResend}.
+     */
+    public void onOrderlyClose() {
+        if (hasWrittenLogout) {
+            submitInput(requireNonNull(user), 0);
+        }
+    }
+
+    private User authenticateLogon(MessageFields logon) throws ProtocolException {
+        senderCompId = getText(logon, FIX44Tags.SenderCompID);
+        framer = new MessageFramer(getText(logon, FIX44Tags.TargetCompID), senderCompId);
+        if (!logon.hasValue(FIX44Tags.BeginString, FixLimits.BEGIN_STRING)
+                || !logon.hasValue(FIX44Tags.MsgType, String.valueOf(FIX44MsgTypes.Logon))) {
+            throw new ProtocolException("the first message must be a Logon of " + FixLimits.BEGIN_STRING);
         }
         String token = getText(logon, FIX44Tags.Password);
         Principal principal = authenticator.authenticateToken(token);
         if (principal == null || principal.role() != UserRole.MEMBER) {
             throw new ProtocolException("tag " + FIX44Tags.Password + " must be the token of a member");
         }
-        if (logon.indexOf(FIX44Tags.Username) >= 0
+        if (logon.findValue(FIX44Tags.Username) != null
                 && !getText(logon, FIX44Tags.Username).equals(principal.name())) {
             throw new ProtocolException("tag " + FIX44Tags.Username + " must be the member to which the token belongs");
         }
@@ -203,13 +234,8 @@ public final class FixConnection implements ConnectionListener {
                 || !sender.window().requestAdmission(nowNs)) {
             return false;
         }
-        DirectBuffer fields = parser.encodeWithoutPasswords();
-        Messages.wrapEncoder(encoder, command, 0)
-                .connectionId(id)
-                .member(sender.member())
-                .isLogon(Messages.toFlag(!hasSubmittedLogon))
-                .putFields(fields, 0, fields.capacity());
-        if (!service.getReplica().submit(command, 0, Messages.HEADER_LENGTH + encoder.encodedLength())) {
+        parser.getFields().maskSecrets();
+        if (!submitInput(sender, parser.getFields().getLength())) {
             return false;
         }
         if (!hasSubmittedLogon) {
@@ -222,8 +248,17 @@ public final class FixConnection implements ConnectionListener {
         return true;
     }
 
-    private static String getText(FIXMessage message, int tag) throws ProtocolException {
-        FIXValue value = message.valueOf(tag);
+    private boolean submitInput(User sender, int fieldsLength) {
+        Messages.wrapEncoder(encoder, command, 0)
+                .connectionId(id)
+                .member(sender.member())
+                .isLogon(Messages.toFlag(!hasSubmittedLogon))
+                .putFields(parser.getFields().getBuffer(), 0, fieldsLength);
+        return service.getReplica().submit(command, 0, Messages.HEADER_LENGTH + encoder.encodedLength());
+    }
+
+    private static String getText(MessageFields message, int tag) throws ProtocolException {
+        CharSequence value = message.findValue(tag);
         if (value == null || value.isEmpty()) {
             throw new ProtocolException("tag " + tag + " is missing");
         }

@@ -107,7 +107,13 @@ public final class FixListener implements Poller {
         long id = random.nextLong(1, Long.MAX_VALUE);
         var socket = new FixSocket(
                 Transport.accept(channel, tlsContext, loop.getSelector()),
-                output -> new FixConnection(id, service, authenticator, parser, output));
+                output -> new FixConnection(
+                        id,
+                        service,
+                        authenticator,
+                        parser,
+                        cause -> log.logWarning("closed a FIX connection with {}", cause),
+                        output));
         sockets.add(socket);
         unauthenticated.addConnection(socket, socket::isAwaitingLogon, loop.nanoTime());
     }

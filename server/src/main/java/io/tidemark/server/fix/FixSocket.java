@@ -3,6 +3,7 @@ package io.tidemark.server.fix;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.SocketHandler;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,10 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     private boolean isReading = true;
     private boolean isWriteBlocked;
     private long closeTimeNs = NO_DEADLINE;
+
+    /** Whether the socket has taken the last byte of a closing connection. */
+    private boolean isOutputComplete;
+
     private boolean isSelected;
     private boolean isClosed;
 
@@ -63,6 +68,12 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
             }
             boolean hasWork = hasConsumedInput || hasMoreOutput || (isReading && transport.hasBufferedInput());
             return hasWork ? nowNs : Math.min(closeTimeNs, connection.getDeadlineNs(nowNs));
+        } catch (EOFException endOfStream) {
+            if (isOutputComplete) {
+                connection.onOrderlyClose();
+            }
+            close();
+            return nowNs;
         } catch (IOException connectionLost) {
             close();
             return nowNs;
@@ -100,6 +111,7 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
             isWriteBlocked = output.hasRemaining();
             output.compact();
         }
+        isOutputComplete = connection.isClosing() && output.position() == 0;
         return hasMoreMessages && !isWriteBlocked;
     }
 }

@@ -3,12 +3,11 @@ package io.tidemark.server.fix;
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.gateway.fix.FieldWriter;
+import io.tidemark.gateway.fix.FixLimits;
 import java.nio.ByteBuffer;
 
 /** Writes whole FIX 4.4 messages: {@code BeginString}, {@code BodyLength}, header, body and {@code CheckSum}. */
 public final class MessageFramer {
-    static final String BEGIN_STRING = "FIX.4.4";
-
     private final FieldWriter header = new FieldWriter();
     private final FIXMessage envelope = new FIXMessage(2, 16);
     private final String senderCompId;
@@ -34,7 +33,7 @@ public final class MessageFramer {
         ByteBuffer headerBytes = header.encode();
         int start = output.position();
         envelope.reset();
-        envelope.addField(FIX44Tags.BeginString).setString(BEGIN_STRING);
+        envelope.addField(FIX44Tags.BeginString).setString(FixLimits.BEGIN_STRING);
         envelope.addField(FIX44Tags.BodyLength).setInt((long) headerBytes.remaining() + body.remaining());
         envelope.put(output);
         output.put(headerBytes).put(body);

@@ -1,128 +1,134 @@
 package io.tidemark.server.fix;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static io.tidemark.gateway.fix.MessageFields.SEPARATOR;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.paritytrading.philadelphia.FIXConfig;
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXMessageParser;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.gateway.fix.FixLimits;
-import java.io.IOException;
-import java.net.ProtocolException;
+import io.tidemark.gateway.fix.MessageFields;
 import java.nio.ByteBuffer;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Takes whole messages from a connection's input. It checks {@code BodyLength} and the tags itself, because the
- * library reads any byte in them as a digit, and a negative length would move its parser backwards.
- */
+/** Finds the messages in a connection's input. It keeps no state between them, so connections can share it. */
 public final class MessageParser {
-    private static final byte SEPARATOR = 1;
-    private static final byte[] PREFIX =
-            ("8=" + MessageFramer.BEGIN_STRING + (char) SEPARATOR + "9=").getBytes(ISO_8859_1);
-    private static final int MAX_LENGTH_DIGIT_COUNT = 9;
-    private static final int CHECKSUM_FIELD_LENGTH = 7;
-    private static final int MAX_TAG = 99_999;
+    public enum Result {
+        /** More input is needed, and none is consumed. */
+        INCOMPLETE,
 
-    private final FIXMessageParser parser;
+        /** Bytes are consumed that FIX requires to be ignored. The gap in the sequence numbers causes their resend. */
+        GARBLED,
 
-    /** Leaves room for malformed tags, which can grow when they are encoded again. */
-    private final ByteBuffer encodedFields = ByteBuffer.allocate(2 * FixLimits.MAX_MESSAGE_LENGTH);
+        MESSAGE
+    }
 
-    private final UnsafeBuffer encodedFieldsView = new UnsafeBuffer();
-    private FIXMessage message = new FIXMessage(0, 1);
+    private static final byte[] MESSAGE_START = "8=FIX".getBytes(US_ASCII);
+    private static final byte[] CHECKSUM_START = "10=".getBytes(US_ASCII);
+    private static final int CHECKSUM_FIELD_LENGTH = "10=000|".length();
+    private static final int BODY_LENGTH_INDEX = 1;
+    private static final int MSG_TYPE_INDEX = 2;
 
-    // Of the message at the input's position.
-    private int bodyStart;
-    private int bodyLength;
+    private final MessageFields fields = new MessageFields();
+    private final UnsafeBuffer bytes = new UnsafeBuffer();
+    private long remainderLength;
 
-    public MessageParser() {
-        FIXConfig config = FIXConfig.newBuilder()
-                .setMaxFieldCount(FixLimits.MAX_FIELD_COUNT)
-                .setFieldCapacity(FixLimits.MAX_VALUE_LENGTH + 1)
-                .build();
-        parser = new FIXMessageParser(config, parsedMessage -> message = parsedMessage);
+    /** Returns the latest message from {@code BeginString} up to {@code CheckSum}, or its start if it is unusable. */
+    public MessageFields getFields() {
+        return fields;
+    }
+
+    /** Returns how many more bytes belong to the latest message, which is too long. The caller discards them. */
+    long getRemainderLength() {
+        return remainderLength;
     }
 
     /**
-     * Consumes and returns the next message, which is valid until the next call, or returns null if none is complete.
-     * As FIX requires, a message with a wrong checksum is skipped: the gap in the sequence numbers causes its resend.
+     * A resend cannot repair a message that is too long, or one that its sender has encoded wrongly. The start of such a
+     * message is returned, so that the acceptor rejects it and consumes its sequence number.
      */
-    public @Nullable FIXMessage parseMessage(ByteBuffer input) throws ProtocolException {
-        while (locateBody(input)) {
-            int end = bodyStart + bodyLength + CHECKSUM_FIELD_LENGTH;
-            int limit = input.limit();
-            try {
-                if (parseFrame(input.limit(end))) {
-                    checkTags(input.position(bodyStart).limit(bodyStart + bodyLength));
-                    return message;
-                }
-            } finally {
-                input.limit(limit).position(end);
-            }
+    public Result parseMessage(ByteBuffer input) {
+        bytes.wrap(input);
+        remainderLength = 0;
+        int start = input.position();
+        int limit = input.limit();
+        if (!mayStartWith(MESSAGE_START, start, limit)) {
+            return skipToNextMessage(input, start + 1);
         }
-        return null;
+        int bodyStart = findBodyStart(start, Math.min(limit, start + FixLimits.MAX_PREFIX_LENGTH));
+        if (bodyStart < 0) {
+            return limit - start < FixLimits.MAX_PREFIX_LENGTH
+                    ? Result.INCOMPLETE
+                    : skipToNextMessage(input, start + 1);
+        }
+        int bodyLength = parseBodyLength(start, bodyStart);
+        if (bodyLength < 0) {
+            return skipToNextMessage(input, start + 1);
+        }
+        int bodyEnd = bodyStart + Math.min(bodyLength, FixLimits.MAX_MESSAGE_LENGTH);
+        if (bodyEnd + CHECKSUM_FIELD_LENGTH > limit) {
+            return Result.INCOMPLETE;
+        }
+        boolean isTooLong = bodyLength > FixLimits.MAX_MESSAGE_LENGTH;
+        if (!isTooLong && !hasValidChecksum(start, bodyEnd)) {
+            return skipToNextMessage(input, bodyEnd);
+        }
+        boolean isWellFormed = fields.parse(bytes, start, bodyEnd - start);
+        input.position(isTooLong ? bodyEnd : bodyEnd + CHECKSUM_FIELD_LENGTH);
+        if (fields.findIndex(FIX44Tags.MsgType, 0) != MSG_TYPE_INDEX
+                || !(isWellFormed || isTooLong || fields.hasValue(FIX44Tags.PossDupFlag, "Y"))) {
+            return Result.GARBLED;
+        }
+        if (isTooLong) {
+            remainderLength = (long) bodyLength - FixLimits.MAX_MESSAGE_LENGTH + CHECKSUM_FIELD_LENGTH;
+        }
+        return Result.MESSAGE;
     }
 
-    /** Returns the fields of the latest message for the log, which must hold no secret. */
-    DirectBuffer encodeWithoutPasswords() {
-        for (int index = 0; index < message.getFieldCount(); index++) {
-            int tag = message.tagAt(index);
-            if (tag == FIX44Tags.Password || tag == FIX44Tags.NewPassword || tag == FIX44Tags.RawData) {
-                message.valueAt(index).setString("");
-                message.put(encodedFields.clear());
-                encodedFields.flip();
+    /** Returns the index behind the second separator, or -1. */
+    private int findBodyStart(int start, int end) {
+        int separatorCount = 0;
+        for (int index = start; index < end; index++) {
+            if (bytes.getByte(index) == SEPARATOR && ++separatorCount == 2) {
+                return index + 1;
             }
         }
-        encodedFieldsView.wrap(encodedFields, 0, encodedFields.limit());
-        return encodedFieldsView;
+        return -1;
     }
 
-    /** Returns whether the whole message has arrived. */
-    private boolean locateBody(ByteBuffer input) throws ProtocolException {
-        bodyLength = 0;
-        for (int index = 0; index < input.remaining(); index++) {
-            byte value = input.get(input.position() + index);
-            if (index > PREFIX.length && value == SEPARATOR) {
-                bodyStart = input.position() + index + 1;
-                return bodyStart + bodyLength + CHECKSUM_FIELD_LENGTH <= input.limit();
-            }
-            boolean isExpected = index < PREFIX.length
-                    ? value == PREFIX[index]
-                    : value >= '0' && value <= '9' && index < PREFIX.length + MAX_LENGTH_DIGIT_COUNT;
-            if (!isExpected) {
-                throw new ProtocolException("a message must start with BeginString FIX.4.4 and a numeric BodyLength");
-            }
-            bodyLength = index < PREFIX.length ? 0 : 10 * bodyLength + value - '0';
-            if (bodyLength > FixLimits.MAX_MESSAGE_LENGTH) {
-                throw new ProtocolException("BodyLength exceeds the limit of " + FixLimits.MAX_MESSAGE_LENGTH);
-            }
+    private int parseBodyLength(int start, int bodyStart) {
+        if (!fields.parse(bytes, start, bodyStart - start)
+                || fields.getTag(BODY_LENGTH_INDEX) != FIX44Tags.BodyLength) {
+            return -1;
         }
-        return false;
+        return fields.parseNumber(BODY_LENGTH_INDEX);
     }
 
-    private boolean parseFrame(ByteBuffer frame) throws ProtocolException {
-        try {
-            return parser.parse(frame);
-        } catch (IOException overflow) {
-            throw new ProtocolException("a message may have %d fields of %d bytes each"
-                    .formatted(FixLimits.MAX_FIELD_COUNT, FixLimits.MAX_VALUE_LENGTH));
+    private boolean hasValidChecksum(int start, int bodyEnd) {
+        int sum = 0;
+        for (int index = start; index < bodyEnd; index++) {
+            sum += bytes.getByte(index);
         }
+        int valueEnd = bodyEnd + CHECKSUM_FIELD_LENGTH - 1;
+        return mayStartWith(CHECKSUM_START, bodyEnd, valueEnd)
+                && MessageFields.parseDigits(bytes, bodyEnd + CHECKSUM_START.length, valueEnd) == (sum & 0xFF)
+                && bytes.getByte(valueEnd) == SEPARATOR;
     }
 
-    private void checkTags(ByteBuffer body) throws ProtocolException {
-        boolean isValid = true;
-        for (int index = 0; index < message.getFieldCount(); index++) {
-            isValid &= message.tagAt(index) >= 1 && message.tagAt(index) <= MAX_TAG;
+    private Result skipToNextMessage(ByteBuffer input, int firstIndex) {
+        int index = firstIndex;
+        while (!mayStartWith(MESSAGE_START, index, input.limit())) {
+            index++;
         }
-        if (isValid) {
-            message.put(encodedFields.clear());
-            isValid = encodedFields.flip().equals(body);
+        input.position(index);
+        return Result.GARBLED;
+    }
+
+    /** Compares the bytes that have arrived, which end at {@code end}. */
+    private boolean mayStartWith(byte[] prefix, int start, int end) {
+        for (int index = 0; index < prefix.length && start + index < end; index++) {
+            if (bytes.getByte(start + index) != prefix[index]) {
+                return false;
+            }
         }
-        if (!isValid) {
-            throw new ProtocolException("a tag must be a number from 1 to " + MAX_TAG);
-        }
+        return true;
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.server.fix;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.gateway.fix.MessageFields;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.protocol.wire.UserRole;
@@ -20,18 +21,21 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +46,8 @@ class FixConnectionTest {
 
     private SimulatedServers servers;
     private long connectionCount;
+    private long clockSkewMs;
+    private final List<String> refusals = new ArrayList<>();
 
     private final class Client {
         final ByteBuffer input = ByteBuffer.allocate(1 << 20).flip();
@@ -52,6 +58,7 @@ class FixConnectionTest {
                 (GatewayService) leader.service(),
                 leader.authenticator(),
                 new MessageParser(),
+                refusals::add,
                 output);
 
         /** Returns false on back pressure. */
@@ -96,9 +103,8 @@ class FixConnectionTest {
         "A, 554=%2$s|, tag 554 must be the token of a member",
         "A, 553=BETA|554=%s|, tag 553 must be the member",
         "D, 554=%s|, the first message must be a Logon",
-        "A, 554=%s|8013=1|, tag 8013 must be one of",
     })
-    void invalidLogonGetsALogoutThatNamesTheCause(String type, String fields, String expectedText) {
+    void unauthenticatedLogonGetsNoMessageAndItsCauseIsLogged(String type, String fields, String expectedText) {
         Client client = new Client();
         String credentials = fields.formatted(
                 servers.getToken("ALPHA"), servers.getCredentials().getFirstToken(UserRole.OPERATOR));
@@ -106,18 +112,46 @@ class FixConnectionTest {
         List<String> replies =
                 client.exchangeText(formatMessage(type, 1, "98=0|108=30|" + credentials) + formatOrder(2));
 
-        assertThat(replies).singleElement().asString().contains("|35=5|", expectedText);
+        assertThat(replies).isEmpty();
+        assertThat(refusals).singleElement().asString().contains("TRADER", expectedText);
         assertThat(client.connection.isClosing()).isTrue();
     }
 
     @Test
-    void passwordIsRemovedBeforeTheLog() throws IOException {
+    void invalidLogonOfAMemberGetsANumberedLogout() {
+        String logon = formatMessage("A", 1, "98=0|108=30|8013=1|554=" + servers.getToken("ALPHA") + "|");
+
+        assertThat(new Client().exchangeText(logon))
+                .singleElement()
+                .asString()
+                .contains("|35=5|", "|34=1|", "tag 8013 must be one of");
+    }
+
+    @Test
+    void duplicateIdentityGetsNoMessage() {
+        logOn();
+
+        assertThat(new Client().exchangeText(formatLogon(2))).isEmpty();
+        assertThat(refusals).singleElement().asString().contains("already logged on");
+    }
+
+    @Test
+    void logonWithAStaleSendingTimeIsRefused() {
+        clockSkewMs = -122_000;
+
+        assertThat(new Client().exchangeText(formatLogon(1))).isEmpty();
+        assertThat(refusals).singleElement().asString().contains("tag 52");
+    }
+
+    @Test
+    void passwordIsRemovedBeforeTheLog() {
         MessageParser parser = new MessageParser();
         parser.parseMessage(ISO_8859_1.encode(formatLogon(1).replace('|', '\1')));
+        MessageFields fields = parser.getFields();
 
-        DirectBuffer fields = parser.encodeWithoutPasswords();
+        fields.maskSecrets();
 
-        assertThat(fields.getStringWithoutLengthAscii(0, fields.capacity()))
+        assertThat(fields.getBuffer().getStringWithoutLengthAscii(0, fields.getLength()))
                 .contains("108=30")
                 .doesNotContain(servers.getToken("ALPHA"));
     }
@@ -131,29 +165,59 @@ class FixConnectionTest {
         client.leader.authenticator().setCredentials(NodeCredentials.generate(rotated));
         servers.runFor(Duration.ofSeconds(1));
 
-        assertThat(client.exchangeText("")).singleElement().asString().contains("|35=5|", "revoked");
+        assertThat(client.exchangeText("")).isEmpty();
+        assertThat(client.connection.isClosing()).isTrue();
+        assertThat(refusals).singleElement().asString().contains("revoked");
     }
 
-    static Stream<Arguments> listMalformedInputs() {
-        return Stream.of(
-                Arguments.of("8=FIX.4.2|9=5|", "BeginString"),
-                Arguments.of("8=FIX.4.4|9=-20|", "numeric BodyLength"),
-                Arguments.of("8=FIX.4.4|9=4097|", "exceeds the limit"),
-                Arguments.of(formatMessage("0", 2, "58=" + "x".repeat(257) + "|"), "256 bytes"),
-                Arguments.of(formatMessage("0", 2, "58=x|".repeat(129)), "128 fields"),
-                Arguments.of(formatMessage("0", 2, "5x=1|"), "a tag must be a number"),
-                Arguments.of(formatMessage("0", 2, "100000=1|"), "a tag must be a number"));
+    static Stream<String> listUnusualFields() {
+        return Stream.of("58=" + "x".repeat(3_000) + "|", "5000=x|".repeat(200), "100000=1|", "354=8|355=a|38=9|b|");
     }
 
     @ParameterizedTest
-    @MethodSource("listMalformedInputs")
-    void malformedInputEndsTheConnectionAndLeavesTheSessionUsable(String text, String expectedText) {
-        assertThat(logOn().exchangeText(text)).singleElement().asString().contains("|35=5|", expectedText);
-
-        assertThat(new Client().exchangeText(formatLogon(2)))
+    @MethodSource("listUnusualFields")
+    void orderWithUnusualFieldsIsAccepted(String fields) {
+        assertThat(logOn().exchangeText(formatMessage("D", 2, "11=a|" + fields + ORDER_TERMS)))
                 .singleElement()
                 .asString()
-                .contains("|35=A|", "|34=2|");
+                .contains("|150=0|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4_096, 100_000})
+    void messageThatIsTooLongIsRejectedAndConsumesItsNumber(int textLength) {
+        Client client = logOn();
+        String text = formatMessage("D", 2, "11=a|" + ORDER_TERMS + "58=" + "x".repeat(textLength) + "|");
+        client.sendText(text.substring(0, text.length() - 20));
+
+        assertThat(client.exchangeText(text.substring(text.length() - 20) + formatOrder(3)))
+                .satisfiesExactly(
+                        reject -> assertThat(reject).contains("|35=3|", "|45=2|", "exceeds 4096"),
+                        report -> assertThat(report).contains("|150=0|", "|11=3|"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"noise 8=F", "8=FIX.4.4|9=-20|", "35=0|8=FIX.4.4|9=5|34=2|10=000|", "8=FIX.4.4|9=3|35=0|"})
+    void garbledInputIsIgnored(String text) {
+        assertThat(logOn().exchangeText(text + formatOrder(2)))
+                .singleElement()
+                .asString()
+                .contains("|150=0|");
+    }
+
+    @Test
+    void messageThatIsGarbledAgainInItsResendIsRejected() {
+        Client client = logOn();
+        String body = "11=a|" + ORDER_TERMS + "58=one|two|";
+        assertThat(client.exchangeText(formatMessage("D", 2, body) + formatOrder(3)))
+                .singleElement()
+                .asString()
+                .contains("|35=2|", "|7=2|");
+
+        assertThat(client.exchangeText(formatMessage("D", 2, "43=Y|" + body)))
+                .satisfiesExactly(
+                        reject -> assertThat(reject).contains("|35=3|", "|45=2|"),
+                        report -> assertThat(report).contains("|150=0|", "|11=3|"));
     }
 
     @Test
@@ -202,7 +266,8 @@ class FixConnectionTest {
             client.write(ISO_8859_1.encode(text.replace('|', '\1')));
             try (var socket = new FixSocket(
                     Transport.accept(listener.accept(), null, selector),
-                    output -> new FixConnection(1, service, leader.authenticator(), new MessageParser(), output))) {
+                    output -> new FixConnection(
+                            1, service, leader.authenticator(), new MessageParser(), refusals::add, output))) {
                 servers.runFor(Duration.ofMillis(10));
                 servers.pauseFollowers(SimulatedServers.GATEWAY);
                 selector.select();
@@ -249,9 +314,8 @@ class FixConnectionTest {
     void burstBeyondTheWindowGetsBackPressureAndEveryAnswer() {
         Client client = logOn();
 
-        assertThat(client.sendText(IntStream.range(2, 1_002)
-                        .mapToObj(FixConnectionTest::formatOrder)
-                        .collect(Collectors.joining())))
+        assertThat(client.sendText(
+                        IntStream.range(2, 1_002).mapToObj(this::formatOrder).collect(Collectors.joining())))
                 .isFalse();
 
         assertThat(client.exchangeText("")).hasSize(1_000).allMatch(report -> report.contains("|150=0|"));
@@ -293,12 +357,17 @@ class FixConnectionTest {
         return formatMessage("A", seqNum, "98=0|108=30|553=ALPHA|554=" + servers.getToken("ALPHA") + "|");
     }
 
-    private static String formatOrder(int seqNum) {
+    private String formatOrder(int seqNum) {
         return formatMessage("D", seqNum, "11=" + seqNum + "|" + ORDER_TERMS);
     }
 
-    private static String formatMessage(String type, int seqNum, String body) {
-        String fields = "35=" + type + "|49=TRADER|56=TIDEMARK|34=" + seqNum + "|" + body;
+    private String formatMessage(String type, int seqNum, String body) {
+        var service = (GatewayService)
+                servers.getServer(servers.awaitLeader(SimulatedServers.GATEWAY)).service();
+        String sendingTime = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss", Locale.ROOT)
+                .withZone(ZoneOffset.UTC)
+                .format(Instant.ofEpochMilli(service.getWallTimeMs() + clockSkewMs));
+        String fields = "35=" + type + "|49=TRADER|56=TIDEMARK|34=" + seqNum + "|52=" + sendingTime + "|" + body;
         String message = "8=FIX.4.4|9=" + fields.length() + "|" + fields;
         return message + "10=%03d|".formatted(message.replace('|', '\1').chars().sum() % 256);
     }

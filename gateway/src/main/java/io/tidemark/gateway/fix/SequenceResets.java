@@ -1,0 +1,80 @@
+package io.tidemark.gateway.fix;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+
+/** Restarts a session's sequence numbers at 1, and moves the reports that its client may lack to the new sequence. */
+final class SequenceResets {
+    private static final ByteBuffer POSS_RESEND = ByteBuffer.wrap("97=Y\1".getBytes(US_ASCII));
+
+    // Moving reports takes log time, so a reset that moves many delays the next one.
+    private static final int FREE_MESSAGE_COUNT = 256;
+    private static final long PAUSE_PER_MESSAGE_NS = TimeUnit.MICROSECONDS.toNanos(20);
+
+    private final MessageSender sender;
+    private final ClOrdIdArchive archive;
+    private final StoredMessage message = new StoredMessage();
+    private final ByteBuffer markedBody = ByteBuffer.allocate(MessageStore.MAX_BODY_LENGTH);
+
+    SequenceResets(MessageSender sender, ClOrdIdArchive archive) {
+        this.sender = sender;
+        this.archive = archive;
+    }
+
+    /** An engine with a daily schedule starts its day with number 1, and without {@code ResetSeqNumFlag}. */
+    boolean hasDayChanged(FixSession session) {
+        return session.sequenceTradingDay != archive.getTradingDay() || session.sequenceEpochDay != getEpochDay();
+    }
+
+    void recordSequenceStart(FixSession session) {
+        session.sequenceTradingDay = archive.getTradingDay();
+        session.sequenceEpochDay = getEpochDay();
+    }
+
+    boolean isResetAllowed(FixSession session) {
+        return sender.getLogTimeNs() >= session.nextResetTimeNs;
+    }
+
+    /** Sends {@code logon} as message 1, and behind it the unconfirmed reports. */
+    void resetSequences(FixSession session, FieldWriter logon) {
+        Delivery delivery = session.delivery;
+        long firstSeqNum = delivery.confirmedSeqNum + 1;
+        long lastSeqNum = delivery.lastReportSeqNum;
+        long lastSentSeqNum = delivery.lastSentSeqNum;
+        MessageStore previousStore = session.store.takeMessages();
+        delivery.reset();
+        delivery.onLogon(sender.getLogTimeNs());
+        session.inbound.advanceTo(1);
+        session.inbound.clearGap();
+        recordSequenceStart(session);
+
+        sender.send(session, FIX44MsgTypes.Logon, logon);
+        long firstRetainedSeqNum = Math.max(firstSeqNum, previousStore.getFirstSeqNum());
+        if (firstSeqNum < firstRetainedSeqNum && firstSeqNum <= lastSeqNum) {
+            sender.sendGapNotice(session, firstSeqNum, firstRetainedSeqNum - 1);
+        }
+        for (long seqNum = firstRetainedSeqNum; seqNum <= lastSeqNum; seqNum++) {
+            if (Dictionary.isReport(previousStore.readMessage(seqNum, message).type)) {
+                sender.send(session, message.type, seqNum <= lastSentSeqNum ? markResend(message.body) : message.body);
+            }
+        }
+        previousStore.reset();
+        long chargedCount = Math.max(0, lastSeqNum - firstRetainedSeqNum - FREE_MESSAGE_COUNT);
+        session.nextResetTimeNs = sender.getLogTimeNs() + chargedCount * PAUSE_PER_MESSAGE_NS;
+    }
+
+    /** {@code PossResend} comes first, where it continues the header. An earlier reset may have added it. */
+    private ByteBuffer markResend(ByteBuffer body) {
+        if (body.mismatch(POSS_RESEND) == POSS_RESEND.capacity()) {
+            return body;
+        }
+        return markedBody.clear().put(POSS_RESEND.array()).put(body).flip();
+    }
+
+    private long getEpochDay() {
+        return TimeUnit.MILLISECONDS.toDays(sender.getWallTimeMs());
+    }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.wire.CloseDayEncoder;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FixSequenceResetTest extends GatewayFixture {
+    private final FixTestConnection trader = new FixTestConnection(this, MEMBER, "TRADER").logOn("");
+
+    @BeforeEach
+    void enterOrder() {
+        trader.sendOrder("a", 5, "100");
+    }
+
+    @Test
+    void resetAfterACompletedLogoutSendsOnlyTheMissedReports() {
+        trader.completeLogout();
+        fillOrder(-1, 1, 100);
+
+        assertThat(logOnFromOne("141=Y|").readMessages())
+                .satisfiesExactly(
+                        logon -> assertThat(logon).contains("35=A|34=1|", "141=Y"),
+                        fill -> assertThat(fill).contains("|34=2|", "|150=F|").doesNotContain("|97="));
+    }
+
+    @Test
+    void reportThatMayHaveArrivedIsMarkedOnceAsPossResend() {
+        trader.sendMessage("5", "");
+        logOnFromOne("141=Y|").disconnect();
+
+        assertThat(logOnFromOne("141=Y|").readMessages())
+                .hasSize(2)
+                .last()
+                .asString()
+                .startsWith("35=8|34=2|97=Y|37=ACCOUNT:-1|");
+    }
+
+    @Test
+    void responseToATestRequestConfirmsTheEarlierReports() {
+        advanceTime(Duration.ofSeconds(30));
+        trader.expectMessages("150=0", "35=1|112=3");
+        fillOrder(-1, 1, 100);
+        trader.sendMessage("0", "112=3|");
+        trader.disconnect();
+
+        logOnFromOne("141=Y|").expectMessages("35=A", "97=Y|150=F");
+    }
+
+    @Test
+    void logoutConfirmsNoReportOfAGapThatTheClientLeftOpen() {
+        trader.disconnect();
+        trader.reconnect().logOn("").completeLogout();
+
+        logOnFromOne("141=Y|").expectMessages("35=A", "97=Y|150=0");
+    }
+
+    @Test
+    void numberOneResetsWithoutTheFlagOnlyOnANewDay() {
+        trader.completeLogout();
+        logOnFromOne("").expectMessages("35=5|58=MsgSeqNum too low, expecting 4 but received 1");
+        fillOrder(-1, 1, 100);
+
+        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+
+        logOnFromOne("").expectMessages("35=A|34=1", "34=2|150=F");
+    }
+
+    @Test
+    void connectedClientMayReset() {
+        trader.nextSeqNum = 1;
+
+        trader.sendMessage("A", "98=0|108=30|141=Y|");
+        trader.sendMessage("1", "112=ping|");
+
+        trader.expectMessages("35=A|34=1|141=Y", "97=Y|150=0", "35=0|34=3|112=ping");
+    }
+
+    @Test
+    void refusedLogonGetsNoLogoutWhileAReportIsUnconfirmed() {
+        trader.disconnect();
+
+        assertThat(logOnFromOne("").refusal).contains("MsgSeqNum too low");
+        trader.reconnect().sendLogon("").expectMessages("35=A|34=3");
+    }
+
+    @Test
+    void resetThatMovesManyReportsDelaysTheNextOne() {
+        trader.sendMessages(5_000, "H", index -> "11=a|55=MINI|54=1|");
+        trader.disconnect();
+        logOnFromOne("141=Y|").disconnect();
+
+        assertThat(logOnFromOne("141=Y|").refusal).contains("too soon");
+        advanceTime(Duration.ofMillis(100));
+        assertThat(logOnFromOne("141=Y|").readMessages()).hasSize(5_002);
+    }
+
+    private FixTestConnection logOnFromOne(String extraFields) {
+        return new FixTestConnection(this, MEMBER, "TRADER").sendLogon(extraFields);
+    }
+}
