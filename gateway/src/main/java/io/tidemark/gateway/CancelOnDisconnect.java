@@ -7,14 +7,12 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The clients whose orders are cancelled when their session ends. A leader that dies cannot log the end of its sessions,
- * so at a leader change each client has a grace period in which to connect again. The leader's connection limit bounds
+ * so at a leader change each client has a grace period in which to connect again. It is longer for a client that notices a paused leader only by missing heartbeats. The leader's connection limit bounds
  * the table.
  */
 final class CancelOnDisconnect {
@@ -25,15 +23,21 @@ final class CancelOnDisconnect {
 
     private final OrderTable orders;
     private final Cancellations cancellations;
-    private final Set<Long> connectedClients = new TreeSet<>();
 
-    /** Clients that were connected to an earlier leader. */
-    private final Set<Long> missingClients = new TreeSet<>();
+    /** Each with the time that it may need to notice a lost leader. */
+    private final Map<Long, Long> connectedClients = new TreeMap<>();
+
+    /** The same for the clients that were connected to an earlier leader. */
+    private final Map<Long, Long> missingClients = new TreeMap<>();
 
     /** The clients whose orders the next scan cancels, each with {@link OrderTable#getKeyBound} at its disconnect. */
     private final Map<Long, Long> keyBoundsByClient = new TreeMap<>();
 
     private long graceEndNs;
+
+    /** No later than the end of the first grace period. */
+    private long nextExpiryNs;
+
     private long nextScanTimeNs;
 
     CancelOnDisconnect(OrderTable orders, Cancellations cancellations) {
@@ -42,26 +46,30 @@ final class CancelOnDisconnect {
     }
 
     void onConnected(long clientId) {
+        onConnected(clientId, 0);
+    }
+
+    void onConnected(long clientId, long detectionTimeNs) {
         missingClients.remove(clientId);
-        connectedClients.add(clientId);
+        connectedClients.put(clientId, detectionTimeNs);
     }
 
     void onDisconnected(long clientId) {
-        if (connectedClients.remove(clientId) || missingClients.remove(clientId)) {
+        if (connectedClients.remove(clientId) != null || missingClients.remove(clientId) != null) {
             scheduleCancels(clientId);
         }
     }
 
     void onLeaderChange(long nowNs) {
-        missingClients.addAll(connectedClients);
+        missingClients.putAll(connectedClients);
         connectedClients.clear();
         graceEndNs = nowNs + GRACE_PERIOD_NS;
+        nextExpiryNs = graceEndNs;
     }
 
     void endEntry(long nowNs) {
-        if (!missingClients.isEmpty() && nowNs >= graceEndNs) {
-            missingClients.forEach(this::scheduleCancels);
-            missingClients.clear();
+        if (!missingClients.isEmpty() && nowNs >= nextExpiryNs) {
+            expireMissingClients(nowNs);
         }
         if (!keyBoundsByClient.isEmpty() && nowNs >= nextScanTimeNs) {
             cancellations.cancelDisconnectedClients(keyBoundsByClient);
@@ -72,7 +80,7 @@ final class CancelOnDisconnect {
 
     long getNextDeadlineNs() {
         return Math.min(
-                missingClients.isEmpty() ? StateMachine.NO_DEADLINE : graceEndNs,
+                missingClients.isEmpty() ? StateMachine.NO_DEADLINE : nextExpiryNs,
                 keyBoundsByClient.isEmpty() ? StateMachine.NO_DEADLINE : nextScanTimeNs);
     }
 
@@ -83,17 +91,37 @@ final class CancelOnDisconnect {
             output.writeLong(entry.getKey());
             output.writeLong(entry.getValue());
         });
-        for (Set<Long> clients : List.of(connectedClients, missingClients)) {
-            Snapshots.writeEach(output, clients, clientId -> output.writeLong(clientId));
+        for (Map<Long, Long> clients : List.of(connectedClients, missingClients)) {
+            Snapshots.writeEach(
+                    output,
+                    clients.entrySet(),
+                    entry -> Snapshots.writeLongs(output, entry.getKey(), entry.getValue()));
         }
+        output.writeLong(nextExpiryNs);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         graceEndNs = input.readLong();
         nextScanTimeNs = input.readLong();
         Snapshots.readEach(input, () -> keyBoundsByClient.put(input.readLong(), input.readLong()));
-        for (Set<Long> clients : List.of(connectedClients, missingClients)) {
-            Snapshots.readEach(input, () -> clients.add(input.readLong()));
+        boolean hasDetectionTimes = Snapshots.getVersion(input) >= 2;
+        for (Map<Long, Long> clients : List.of(connectedClients, missingClients)) {
+            Snapshots.readEach(input, () -> clients.put(input.readLong(), hasDetectionTimes ? input.readLong() : 0));
+        }
+        nextExpiryNs = hasDetectionTimes ? input.readLong() : graceEndNs;
+    }
+
+    private void expireMissingClients(long nowNs) {
+        nextExpiryNs = StateMachine.NO_DEADLINE;
+        for (var iterator = missingClients.entrySet().iterator(); iterator.hasNext(); ) {
+            Map.Entry<Long, Long> client = iterator.next();
+            long expiryNs = graceEndNs + client.getValue();
+            if (nowNs >= expiryNs) {
+                scheduleCancels(client.getKey());
+                iterator.remove();
+            } else {
+                nextExpiryNs = Math.min(nextExpiryNs, expiryNs);
+            }
         }
     }
 

@@ -414,8 +414,8 @@ public final class Gateway implements StateMachine {
         }
 
         @Override
-        public void onConnected(long clientId) {
-            cancelOnDisconnect.onConnected(clientId);
+        public void onConnected(long clientId, long detectionTimeNs) {
+            cancelOnDisconnect.onConnected(clientId, detectionTimeNs);
         }
 
         @Override

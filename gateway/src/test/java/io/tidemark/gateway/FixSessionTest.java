@@ -185,8 +185,14 @@ class FixSessionTest extends GatewayFixture {
         skipEvents();
 
         applyEntry(Gateway::onLeaderChange);
-        trader.reconnect().logOn("8013=Y|");
-        advanceTime(Duration.ofNanos(CancelOnDisconnect.GRACE_PERIOD_NS));
+        FixTestConnection returned = trader.reconnect().logOn("8013=Y|");
+        // The grace period is 5 s and three heartbeat intervals.
+        advanceTime(Duration.ofSeconds(80));
+        returned.sendMessage("0", "");
+        advanceTime(Duration.ofSeconds(14));
+        runEngine();
+        expectEvents();
+        advanceTime(Duration.ofSeconds(1));
         runEngine();
 
         expectEvents("cancelled -2 x2 20.00 disconnected");

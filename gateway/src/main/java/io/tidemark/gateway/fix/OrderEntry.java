@@ -39,8 +39,8 @@ public interface OrderEntry {
     @Nullable
     OrderState findOrder(int account, long orderId);
 
-    /** Registers the client for cancel on disconnect. */
-    void onConnected(long clientId);
+    /** Registers the client for cancel on disconnect. It may need {@code detectionTimeNs} to notice a lost leader. */
+    void onConnected(long clientId, long detectionTimeNs);
 
     /** Cancels the client's orders if it is registered. */
     void onDisconnected(long clientId);

@@ -163,7 +163,7 @@ final class SessionLifecycle {
         }
         runSessionTimers(session);
         if (cancelsOnDisconnect) {
-            orderEntry.onConnected(session.clientId);
+            orderEntry.onConnected(session.clientId, TIMEOUT_INTERVAL_COUNT * session.heartbeatIntervalNs);
         } else {
             // Ends the grace period of a connection that had the option and was lost in a failover.
             orderEntry.onDisconnected(session.clientId);
