@@ -91,6 +91,9 @@ class StoredDataTest {
 
     private static void checkFixSession(TestCluster cluster) throws Exception {
         try (var seller = FixClient.logOn(cluster, 0, "SELLER", "RECORDED", "141=Y")) {
+            // The recorded client never confirmed its reports.
+            seller.expectMessage("97=Y|150=0|11=first");
+            seller.expectMessage("97=Y|150=5|11=second");
             seller.sendMessage(MsgType.ORDER_CANCEL_REQUEST, "11=third|41=second|55=X1|54=2|38=2");
             seller.expectMessage("150=4|41=second|38=2|44=120");
         }
