@@ -12,8 +12,8 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
 
 /**
- * Adds the routes under {@link #PREFIX}. Each class of request has its own share of the HTTP threads, and the shares leave
- * some over, so that no number of slow queries or withdrawals can delay a kill switch.
+ * Adds the routes under {@link #PREFIX}. Each class of request has its own concurrency limit, and a kill switch has
+ * none, so that no number of slow queries or withdrawals can delay it.
  */
 public final class ApiRouter {
     public static final String PREFIX = "/api/v1";

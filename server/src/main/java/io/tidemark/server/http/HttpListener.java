@@ -1,54 +1,100 @@
 package io.tidemark.server.http;
 
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.server.loop.TcpListener;
+import io.tidemark.server.loop.Worker;
 import java.io.IOException;
-import java.util.Map;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
-/** The JDK's HTTP server with bounded resources. {@code journal/http-server.md} compares it with Javalin. */
+/**
+ * Accepts HTTP connections and gives each a thread. Connections that have sent no valid token have their own quota, so
+ * they cannot displace those of users. {@code journal/http-server.md} compares the HTTP libraries.
+ */
 public final class HttpListener implements AutoCloseable {
-    static final int MAX_CONNECTION_COUNT = 256;
+    /** Shared among remote addresses. */
+    static final int MAX_UNAUTHENTICATED_COUNT = 256;
 
-    /** The server's only configuration interface. It reads them once, when its first instance is created. */
-    private static final Map<String, String> SERVER_PROPERTIES = Map.of(
-            "jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT),
-            "sun.net.httpserver.maxReqHeaderSize", "16384",
-            "sun.net.httpserver.maxReqTime", "10",
-            "sun.net.httpserver.maxRspTime", "120",
-            // A client that is still sending a refused body would otherwise see a reset instead of the status.
-            "sun.net.httpserver.drainAmount", Integer.toString(16 * Request.MAX_BODY_LENGTH),
-            "sun.net.httpserver.nodelay", "true");
+    /** Shared among users. */
+    static final int MAX_AUTHENTICATED_COUNT = 256;
 
-    private final HttpServer server;
+    private static final int ACCEPT_BACKLOG = 1_024;
+    private static final long ACCEPT_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ConnectionQuota unauthenticated = new ConnectionQuota(MAX_UNAUTHENTICATED_COUNT);
+    private final ConnectionQuota authenticated = new ConnectionQuota(MAX_AUTHENTICATED_COUNT);
+    private final ExecutorService threads = Executors.newCachedThreadPool(Worker.createThreadFactory("http"));
+    private final ServerSocket serverSocket = new ServerSocket();
+    private final @Nullable SSLContext tlsContext;
+    private final Router router;
 
     /** Binds {@code address} and starts to serve {@code router}. */
     public HttpListener(Endpoint address, @Nullable SSLContext tlsContext, Router router) throws IOException {
-        SERVER_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
-        server = tlsContext == null ? HttpServer.create() : createTlsServer(tlsContext);
+        this.tlsContext = tlsContext;
+        this.router = router;
         try {
-            server.bind(address.resolveAddress(), 0);
+            serverSocket.bind(address.resolveAddress(), ACCEPT_BACKLOG);
         } catch (IOException e) {
             close();
             throw TcpListener.createBindError(address, e);
         }
-        server.setExecutor(router.getExecutor());
-        server.createContext("/", router);
-        server.start();
+        threads.execute(this::acceptConnections);
     }
 
     @Override
     public void close() {
-        server.stop(0);
+        CloseHelper.quietClose(serverSocket);
+        threads.shutdown();
+        unauthenticated.closeConnections();
+        authenticated.closeConnections();
     }
 
-    private static HttpServer createTlsServer(SSLContext tlsContext) throws IOException {
-        HttpsServer server = HttpsServer.create();
-        server.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
-        return server;
+    private void acceptConnections() {
+        while (!serverSocket.isClosed()) {
+            try {
+                startConnection(serverSocket.accept());
+            } catch (IOException error) {
+                if (!serverSocket.isClosed()) {
+                    LoggerFactory.getLogger(HttpListener.class)
+                            .warn("cannot accept an HTTP connection: {}", error.toString());
+                    LockSupport.parkNanos(ACCEPT_RETRY_DELAY_NS);
+                }
+            }
+        }
+    }
+
+    private void startConnection(Socket socket) throws IOException {
+        unauthenticated.addConnection(socket, socket.getInetAddress());
+        try {
+            threads.execute(() -> serveConnection(socket));
+        } catch (RejectedExecutionException listenerClosed) {
+            socket.close();
+        }
+    }
+
+    private void serveConnection(Socket socket) {
+        try {
+            new HttpConnection(socket, router, principal -> onAuthenticated(socket, principal))
+                    .serveRequests(tlsContext);
+        } finally {
+            CloseHelper.quietClose(socket);
+            unauthenticated.removeConnection(socket);
+            authenticated.removeConnection(socket);
+        }
+    }
+
+    private void onAuthenticated(Socket socket, Principal principal) {
+        unauthenticated.removeConnection(socket);
+        authenticated.addConnection(socket, principal);
     }
 }

@@ -4,14 +4,20 @@ import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.net.httpserver.HttpExchange;
+import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.base.InvalidInputException;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLDecoder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP request that has matched a route and passed its access check. */
@@ -20,12 +26,12 @@ public final class Request {
 
     private static final String BEARER_PREFIX = "Bearer ";
 
-    private final HttpExchange exchange;
+    private final ClassicHttpRequest message;
     private final Matcher path;
     private final @Nullable Principal principal;
 
-    Request(HttpExchange exchange, Matcher path, @Nullable Principal principal) {
-        this.exchange = exchange;
+    Request(ClassicHttpRequest message, Matcher path, @Nullable Principal principal) {
+        this.message = message;
         this.path = path;
         this.principal = principal;
     }
@@ -36,7 +42,7 @@ public final class Request {
 
     /** Returns the bearer token, with which a handler can call other nodes on the user's behalf. */
     public String getToken() {
-        return requireNonNull(findBearerToken(exchange), "a public route has no token");
+        return requireNonNull(findBearerToken(message), "a public route has no token");
     }
 
     /** Returns the path segment that the route's template calls {@code {name}}. */
@@ -46,25 +52,27 @@ public final class Request {
 
     public Map<String, String> getQueryParameters() {
         Map<String, String> parameters = new LinkedHashMap<>();
-        String query = exchange.getRequestURI().getRawQuery();
+        String query = parseTarget(message).getRawQuery();
         if (query != null && !query.isEmpty()) {
             for (String parameter : query.split("&", 0)) {
                 String[] parts = parameter.split("=", 2);
-                parameters.put(
-                        URLDecoder.decode(parts[0], UTF_8),
-                        parts.length == 1 ? "" : URLDecoder.decode(parts[1], UTF_8));
+                String name = URLDecoder.decode(parts[0], UTF_8);
+                if (parameters.put(name, parts.length == 1 ? "" : URLDecoder.decode(parts[1], UTF_8)) != null) {
+                    throw new InvalidInputException("the query parameter " + Decimals.quote(name) + " is repeated");
+                }
             }
         }
         return parameters;
     }
 
     public @Nullable String findHeader(String name) {
-        return exchange.getRequestHeaders().getFirst(name);
+        return findHeader(message, name);
     }
 
     /** Reads the body, or ends the request with status 413 if it is longer than {@link #MAX_BODY_LENGTH}. */
     public byte[] readBody() throws IOException {
-        byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_LENGTH + 1);
+        HttpEntity entity = message.getEntity();
+        byte[] body = entity == null ? new byte[0] : entity.getContent().readNBytes(MAX_BODY_LENGTH + 1);
         if (body.length > MAX_BODY_LENGTH) {
             throw new HttpException(
                     HTTP_ENTITY_TOO_LARGE, "the request body exceeds the limit of " + MAX_BODY_LENGTH + " bytes");
@@ -72,9 +80,26 @@ public final class Request {
         return body;
     }
 
-    static @Nullable String findBearerToken(HttpExchange exchange) {
-        String header = exchange.getRequestHeaders().getFirst("Authorization");
-        boolean isBearer = header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
-        return isBearer ? header.substring(BEARER_PREFIX.length()).strip() : null;
+    static URI parseTarget(ClassicHttpRequest message) {
+        try {
+            return new URI(message.getPath());
+        } catch (URISyntaxException error) {
+            throw new InvalidInputException("the request target is malformed: " + error.getReason(), error);
+        }
+    }
+
+    private static @Nullable String findHeader(ClassicHttpRequest message, String name) {
+        Header[] headers = message.getHeaders(name);
+        if (headers.length > 1) {
+            throw new InvalidInputException("the header " + name + " is repeated");
+        }
+        return headers.length == 0 ? null : headers[0].getValue();
+    }
+
+    static @Nullable String findBearerToken(ClassicHttpRequest message) {
+        String header = findHeader(message, "Authorization");
+        return header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? header.substring(BEARER_PREFIX.length()).strip()
+                : null;
     }
 }

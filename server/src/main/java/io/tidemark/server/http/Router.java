@@ -7,23 +7,23 @@ import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.InvalidInputException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.slf4j.LoggerFactory;
 
 /** Finds the handler of a request, checks its bearer token, and turns exceptions into {@code {"error": message}}. */
-public final class Router implements HttpHandler {
+public final class Router {
     private static final Map<String, String> DEFAULT_HEADERS = Map.of(
             "Cache-Control", "no-store",
             "Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'",
@@ -38,7 +38,6 @@ public final class Router implements HttpHandler {
     private record Route(String method, String template, Pattern path, Access access, Handler handler) {}
 
     private final List<Route> routes = new ArrayList<>();
-    private final ExchangeThreads threads = new ExchangeThreads();
     private final Function<String, Optional<Principal>> authenticator;
 
     /** {@code authenticator} returns the holder of a token. */
@@ -59,65 +58,50 @@ public final class Router implements HttpHandler {
                 .toList();
     }
 
-    /** Returns the executor on which {@link #handle} must run. */
-    Executor getExecutor() {
-        return threads;
+    /** Tells {@code authenticationListener} of a valid token before the handler runs. */
+    Response createResponse(ClassicHttpRequest message, Consumer<Principal> authenticationListener) throws IOException {
+        Response response = runHandler(message, authenticationListener);
+        Map<String, String> headers = new HashMap<>(DEFAULT_HEADERS);
+        headers.putAll(response.headers());
+        return new Response(response.status(), headers, response.body());
     }
 
-    @Override
-    public void handle(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            Response response = createResponse(exchange);
-            DEFAULT_HEADERS.forEach(exchange.getResponseHeaders()::set);
-            response.headers().forEach(exchange.getResponseHeaders()::set);
-            boolean hasBody =
-                    response.body().length > 0 && !exchange.getRequestMethod().equals("HEAD");
-            exchange.sendResponseHeaders(response.status(), hasBody ? response.body().length : -1);
-            if (hasBody) {
-                exchange.getResponseBody().write(response.body());
-                exchange.getResponseBody().flush();
-            }
-            // Closing the exchange would swallow a failure to drain the body, and the dead connection would still count
-            // toward the server's limit.
-            exchange.getRequestBody().close();
-        }
-    }
-
-    private Response createResponse(HttpExchange exchange) throws IOException {
+    private Response runHandler(ClassicHttpRequest message, Consumer<Principal> authenticationListener)
+            throws IOException {
         try {
-            return routeRequest(exchange);
+            return routeRequest(message, authenticationListener);
         } catch (HttpException e) {
             Response error = Response.createError(e.getStatus(), String.valueOf(e.getMessage()));
             return e.getStatus() == HTTP_UNAUTHORIZED ? error.withHeader("WWW-Authenticate", "Bearer") : error;
         } catch (InvalidInputException e) {
             return Response.createError(HTTP_BAD_REQUEST, String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {
-            LoggerFactory.getLogger(Router.class)
-                    .error("a request for {} failed", exchange.getRequestURI().getRawPath(), e);
+            LoggerFactory.getLogger(Router.class).error("a request for {} failed", message.getPath(), e);
             return Response.createError(HTTP_INTERNAL_ERROR, "internal error; the node's log has the cause");
         }
     }
 
-    private Response routeRequest(HttpExchange exchange) throws IOException {
-        String path = String.valueOf(exchange.getRequestURI().getPath());
-        String method = exchange.getRequestMethod().equals("HEAD") ? "GET" : exchange.getRequestMethod();
+    private Response routeRequest(ClassicHttpRequest message, Consumer<Principal> authenticationListener)
+            throws IOException {
+        String path = String.valueOf(Request.parseTarget(message).getPath());
+        String method = message.getMethod().equals("HEAD") ? "GET" : message.getMethod();
         List<String> allowedMethods = new ArrayList<>();
         for (Route route : routes) {
             Matcher matcher = route.path().matcher(path);
             if (matcher.matches()) {
                 if (route.method().equals(method)) {
                     Principal principal =
-                            route.access() == Access.PUBLIC ? null : authorizeRequest(exchange, route.access());
-                    var request = new Request(exchange, matcher, principal);
-                    return principal == null
-                            ? route.handler().handleRequest(request)
-                            : threads.runAuthenticated(route.handler(), request);
+                            route.access() == Access.PUBLIC ? null : authorizeRequest(message, route.access());
+                    if (principal != null) {
+                        authenticationListener.accept(principal);
+                    }
+                    return route.handler().handleRequest(new Request(message, matcher, principal));
                 }
                 allowedMethods.add(route.method());
             }
         }
         if (path.startsWith("/api/")) {
-            authorizeRequest(exchange, Access.AUTHENTICATED);
+            authorizeRequest(message, Access.AUTHENTICATED);
         }
         if (allowedMethods.isEmpty()) {
             throw new HttpException(HTTP_NOT_FOUND, "no resource has this path");
@@ -127,8 +111,8 @@ public final class Router implements HttpHandler {
                 .withHeader("Allow", allowed);
     }
 
-    private Principal authorizeRequest(HttpExchange exchange, Access access) {
-        String token = Request.findBearerToken(exchange);
+    private Principal authorizeRequest(ClassicHttpRequest message, Access access) {
+        String token = Request.findBearerToken(message);
         if (token == null) {
             throw new HttpException(HTTP_UNAUTHORIZED, "the header 'Authorization: Bearer TOKEN' is required");
         }

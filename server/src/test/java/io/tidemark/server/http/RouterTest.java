@@ -32,11 +32,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RouterTest {
     private static final Endpoint ADDRESS = TestPorts.findFreeEndpoint();
     private static final String REQUEST_WITHOUT_BODY = "POST /api/v1/marks HTTP/1.1\r\nContent-Length: 9\r\n\r\n";
+    private static final String OPERATOR_REQUEST = "GET /metrics HTTP/1.1\r\nAuthorization: Bearer admin\r\n\r\n";
     private static final HttpClient CLIENT =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private static final Map<String, UserRole> ROLES_BY_TOKEN =
             Map.of("member", UserRole.MEMBER, "monitor", UserRole.READ_ONLY, "admin", UserRole.OPERATOR);
-    /** Half of the server's request timeout, which would also close the connections. */
+    /** Less than the server's read timeout, which would also close the connections. */
     private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(5);
 
     private static HttpListener listener;
@@ -77,6 +78,7 @@ class RouterTest {
             GET  | /metrics                    | member  | 403 | may not use
             GET  | /metrics                    | monitor | 200 | monitor
             GET  | /api/v1/members/M.1?a=b%20c | member  | 200 | M.1{a=b c}
+            GET  | /api/v1/members/M?a=1&a=2   | member  | 400 | is repeated
             GET  | /api/v1/absent              |         | 401 | Bearer TOKEN
             GET  | /api/v1/absent              | member  | 404 | no resource
             GET  | /api/v1/marks               | admin   | 405 | supports POST
@@ -104,11 +106,11 @@ class RouterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"GET /hea", REQUEST_WITHOUT_BODY})
+    @ValueSource(strings = {"", "GET /hea", "GET /health HTTP/1.1\r\n\r\n", REQUEST_WITHOUT_BODY})
     void stalledUnauthenticatedRequestsDelayNoOther(String incompleteRequest) throws Exception {
         List<Socket> sockets = new ArrayList<>();
         try {
-            while (sockets.size() < ExchangeThreads.MAX_UNAUTHENTICATED_COUNT + 20) {
+            while (sockets.size() < HttpListener.MAX_UNAUTHENTICATED_COUNT + 20) {
                 Socket socket = new Socket(ADDRESS.host(), ADDRESS.port());
                 sockets.add(socket);
                 socket.getOutputStream().write(incompleteRequest.getBytes(StandardCharsets.US_ASCII));
@@ -116,16 +118,14 @@ class RouterTest {
                         .isEqualTo(200);
             }
 
-            // An evicted connection closes at its thread's next I/O.
             long deadlineNs = System.nanoTime() + EVICTION_TIMEOUT.toNanos();
             long openCount;
             do {
                 openCount = sockets.stream().filter(RouterTest::isOpen).count();
-            } while (openCount > ExchangeThreads.MAX_UNAUTHENTICATED_COUNT && System.nanoTime() - deadlineNs < 0);
+            } while (openCount > HttpListener.MAX_UNAUTHENTICATED_COUNT && System.nanoTime() - deadlineNs < 0);
             // If a request had waited for a thread, the stalled ones would have timed out first.
             assertThat((int) openCount)
-                    .isBetween(
-                            ExchangeThreads.MAX_UNAUTHENTICATED_COUNT / 2, ExchangeThreads.MAX_UNAUTHENTICATED_COUNT);
+                    .isBetween(HttpListener.MAX_UNAUTHENTICATED_COUNT / 2, HttpListener.MAX_UNAUTHENTICATED_COUNT);
         } finally {
             CloseHelper.closeAll(sockets);
         }
@@ -133,7 +133,7 @@ class RouterTest {
 
     @Test
     void abandonedRequestsReleaseTheirConnections() throws IOException {
-        for (int i = 0; i < 2 * HttpListener.MAX_CONNECTION_COUNT; i++) {
+        for (int i = 0; i < 2 * HttpListener.MAX_UNAUTHENTICATED_COUNT; i++) {
             try (Socket socket = new Socket(ADDRESS.host(), ADDRESS.port())) {
                 socket.getOutputStream().write(REQUEST_WITHOUT_BODY.getBytes(StandardCharsets.US_ASCII));
                 socket.shutdownOutput();
@@ -142,6 +142,57 @@ class RouterTest {
                         .startsWith("HTTP/1.1 401");
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "GET /api/v1/members/M HTTP/1.1\r\nAuthorization: Bearer member\r\n\r\n"})
+    void idleConnectionsLockNoOperatorOut(String request) throws IOException {
+        List<Socket> sockets = new ArrayList<>();
+        try (Socket earlierSocket = new Socket(ADDRESS.host(), ADDRESS.port())) {
+            assertThat(exchangeText(earlierSocket, OPERATOR_REQUEST, "admin")).startsWith("HTTP/1.1 200");
+            while (sockets.size() < HttpListener.MAX_AUTHENTICATED_COUNT + 50) {
+                Socket socket = new Socket(ADDRESS.host(), ADDRESS.port());
+                sockets.add(socket);
+                exchangeText(socket, request, request.isEmpty() ? "" : "M{}");
+            }
+
+            try (Socket laterSocket = new Socket(ADDRESS.host(), ADDRESS.port())) {
+                assertThat(exchangeText(laterSocket, OPERATOR_REQUEST, "admin")).startsWith("HTTP/1.1 200");
+            }
+            assertThat(exchangeText(earlierSocket, OPERATOR_REQUEST, "admin")).startsWith("HTTP/1.1 200");
+            assertThat(isOpen(sockets.get(0))).isFalse();
+        } finally {
+            CloseHelper.closeAll(sockets);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GET /health?a=%zz HTTP/1.1                                            | 400
+            GET /metrics HTTP/1.1;Authorization: Bearer admin;Authorization: none | 400
+            GET /health HTTP/1.1;no colon                                         | 400
+            POST /api/v1/marks HTTP/1.1;Content-Length: -1                        | 400
+            POST /api/v1/marks HTTP/1.1;Content-Length: 1;Expect: 100-continue    | 100
+            HEAD /health HTTP/1.0                                                 | 200
+            """)
+    void unusualRequestGetsAStatus(String lines, int expectedStatus) throws IOException {
+        try (Socket socket = new Socket(ADDRESS.host(), ADDRESS.port())) {
+            assertThat(exchangeText(socket, lines.replace(";", "\r\n") + "\r\n\r\n", "\r\n"))
+                    .startsWith("HTTP/1.1 " + expectedStatus);
+        }
+    }
+
+    /** Sends {@code request}, and reads up to {@code expectedSuffix}. */
+    private static String exchangeText(Socket socket, String request, String expectedSuffix) throws IOException {
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        var response = new StringBuilder();
+        while (!response.toString().endsWith(expectedSuffix)) {
+            int nextByte = socket.getInputStream().read();
+            assertThat(nextByte).as("the byte after '%s'", response).isNotNegative();
+            response.append((char) nextByte);
+        }
+        return response.toString();
     }
 
     private static boolean isOpen(Socket socket) {
