@@ -63,7 +63,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $value | humanize }} of members' funds is held by unreachable groups." }
       - alert: TidemarkCorrectionSlow
-        expr: max by (group) (tidemark_correction_pass_microseconds and tidemark_leader == 1) > 2e6
+        expr: max by (group) (tidemark_correction_pass_seconds and tidemark_leader == 1) > 2
         labels: { severity: critical }
         annotations: { summary: "The latest revaluation at {{ $labels.group }} exceeded the 2 s correction cycle." }
       - alert: TidemarkChangeIncomplete

@@ -16,13 +16,16 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
+import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Release;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.server.http.NodeMetrics.Sample;
 import io.tidemark.server.session.LatencyHistogram;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 
@@ -30,6 +33,7 @@ import java.util.Map;
 final class PrometheusFormat {
     private static final String PREFIX = "tidemark_";
     private static final String COUNTER_SUFFIX = "_total";
+    private static final String MICROSECONDS_SUFFIX = "_microseconds";
 
     private PrometheusFormat() {}
 
@@ -46,8 +50,7 @@ final class PrometheusFormat {
         readJvmSamples().forEach(sample -> snapshots.metricSnapshot(convertSample(sample)));
         metrics.groupCounters()
                 .values()
-                .forEach((name, value) -> snapshots.metricSnapshot(
-                        convertSample(new Sample(name, value, "Replicated state of the node's group"))));
+                .forEach((name, value) -> snapshots.metricSnapshot(convertSample(createGroupSample(name, value))));
         if (metrics.acceptLatency() != null) {
             snapshots.metricSnapshot(convertRejects(metrics.groupCounters().rejectsByReason()));
             snapshots.metricSnapshot(convertLatency(metrics.acceptLatency()));
@@ -68,6 +71,14 @@ final class PrometheusFormat {
                 new Sample("gc_seconds_total", Unit.millisToSeconds(collectionTimeMs), "Time in garbage collection"));
     }
 
+    /** A group counts in integers, and Prometheus expects base units. */
+    private static Sample createGroupSample(String name, long value) {
+        String help = "Replicated state of the node's group";
+        return name.contains(MICROSECONDS_SUFFIX)
+                ? new Sample(name.replace(MICROSECONDS_SUFFIX, "_seconds"), value / 1e6, help)
+                : new Sample(name, value, help);
+    }
+
     private static MetricSnapshot convertSample(Sample sample) {
         String name = PREFIX + sample.name();
         double value = sample.value().doubleValue();
@@ -85,12 +96,15 @@ final class PrometheusFormat {
                 .build();
     }
 
+    /** Includes the reasons with a count of 0, because {@code rate} ignores the first value of a new series. */
     private static MetricSnapshot convertRejects(Map<String, Long> countsByReason) {
         var counter = CounterSnapshot.builder().name(PREFIX + "rejects").help("Rejected new orders by reason");
-        countsByReason.forEach((reason, count) -> counter.dataPoint(CounterDataPointSnapshot.builder()
-                .labels(Labels.of("reason", reason))
-                .value(count.doubleValue())
-                .build()));
+        EnumSet.complementOf(EnumSet.of(Reason.NONE, Reason.NULL_VAL)).stream()
+                .map(Codes::getCode)
+                .forEach(reason -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                        .labels(Labels.of("reason", reason))
+                        .value(countsByReason.getOrDefault(reason, 0L).doubleValue())
+                        .build()));
         return counter.build();
     }
 
