@@ -119,6 +119,14 @@ class ClusterCommandTest {
             assertThat(Files.getPosixFilePermissions(bundle.resolve(secret)))
                     .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         }
+        assertThat(Files.readAllLines(bundle.resolve("systemd/tidemark-engine-0-a.service")))
+                .as("the target stops after the node, and an invalid configuration is not restarted")
+                .contains(
+                        "After=network-online.target tidemark.target",
+                        "RestartPreventExitStatus="
+                                + CommandResult.runCommand(
+                                                "node", "--config", bundle.resolve("absent.toml"), "--id", "engine-0-a")
+                                        .exitCode());
         Topology topology = Topology.read(bundle.resolve("cluster.toml"));
         assertThat(topology.createNodeTlsContext(topology.getNode("engine-0-a")))
                 .isNotNull();

@@ -32,7 +32,10 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
             Description=Tidemark node %1$s
             PartOf=tidemark.target
             Wants=network-online.target
-            After=network-online.target
+            # Units stop in reverse order, so "systemctl stop tidemark.target" waits for the node.
+            After=network-online.target tidemark.target
+            StartLimitIntervalSec=600
+            StartLimitBurst=20
 
             [Service]
             User=%2$s
@@ -40,6 +43,8 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
             ExecStart=%4$s/tidemark node --config %5$s/%6$s --id %1$s
             Restart=on-failure
             RestartSec=2
+            # The exit status of an invalid configuration.
+            RestartPreventExitStatus=2
             SuccessExitStatus=143
             LimitNOFILE=65536
             UMask=0077
@@ -52,7 +57,8 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
     private static final String TARGET_UNIT = """
             [Unit]
             Description=The Tidemark nodes of this host
-            Wants=%s
+            Wants=%1$s
+            Before=%1$s
 
             [Install]
             WantedBy=multi-user.target
