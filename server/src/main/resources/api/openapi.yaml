@@ -107,6 +107,7 @@ paths:
         - $ref: '#/components/parameters/member'
         - $ref: '#/components/parameters/account'
         - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/partial'
       responses:
         '200':
           description: Success
@@ -122,6 +123,7 @@ paths:
         - $ref: '#/components/parameters/member'
         - $ref: '#/components/parameters/account'
         - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/partial'
       responses:
         '200':
           description: Success
@@ -283,7 +285,7 @@ paths:
   /limits:
     get:
       operationId: listLimits
-      summary: The position limits with the largest fraction held
+      summary: The position limits with the largest fraction held or working
       tags: [read_only]
       parameters:
         - $ref: '#/components/parameters/limitScope'
@@ -424,6 +426,11 @@ components:
     key: { name: key, in: path, required: true, schema: { type: string } }
     account: { name: account, in: query, schema: { type: string } }
     cursor: { name: cursor, in: query, description: The previous page's next_cursor, schema: { type: string } }
+    partial:
+      name: partial
+      in: query
+      description: Skips an unreachable gateway and names it in `unreachable_groups`, instead of failing with status 503
+      schema: { type: boolean, default: false }
     format: { name: format, in: query, schema: { type: string, enum: [json, csv], default: json } }
     limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
     limitScope: { name: scope, in: query, schema: { type: string, enum: [member, group] } }
@@ -650,7 +657,7 @@ components:
     Node:
       type: object
       additionalProperties: false
-      required: [node, group, state, leader, term, applied_index]
+      required: [node, group, state, leader, term, applied_index, url]
       properties:
         node: { type: string }
         group: { type: string }
@@ -658,6 +665,7 @@ components:
         leader: { type: boolean }
         term: { type: integer, format: int64 }
         applied_index: { type: integer, format: int64 }
+        url: { type: string, description: The address of the node's console }
     Transfer:
       description: "`transfer_id` is positive and unique per member. A repetition gets the first result and moves no money."
       type: object
@@ -712,6 +720,7 @@ components:
       properties:
         rows: { type: array, items: { $ref: '#/components/schemas/Order' } }
         next_cursor: { type: [string, 'null'] }
+        unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
     PositionPage:
       type: object
       additionalProperties: false
@@ -719,6 +728,7 @@ components:
       properties:
         rows: { type: array, items: { $ref: '#/components/schemas/Position' } }
         next_cursor: { type: [string, 'null'] }
+        unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
     StatementPage:
       type: object
       additionalProperties: false

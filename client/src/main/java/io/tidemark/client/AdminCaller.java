@@ -14,4 +14,9 @@ public interface AdminCaller {
      * request is invalid or not authorized, and with an {@link OutcomeUnknownException} after {@code timeout}.
      */
     <R> CompletableFuture<R> call(int group, AdminRequest<R> request, Duration timeout);
+
+    /** Like {@link #call}, but it also fails as soon as {@code group} is known to be unavailable. */
+    default <R> CompletableFuture<R> callIfAvailable(int group, AdminRequest<R> request, Duration timeout) {
+        return call(group, request, timeout);
+    }
 }

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.ClientCore;
 import io.tidemark.client.core.CoreListener;
+import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.protocol.Codes;
@@ -19,7 +20,6 @@ import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,17 +30,22 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ClientCore} on its own thread, and turns its answers into futures. Any thread may submit. */
 final class ClientAgent implements CoreListener, AdminCaller {
     private static final long POLL_TIMEOUT_MS = 50;
 
+    /** Covers a failover of a group that a caller can do without. */
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
+
     private final PendingRequests<OrderEvent> orderRequests = new PendingRequests<>();
     private final PendingRequests<Reason> commands = new PendingRequests<>();
     private final PendingRequests<byte[]> adminCalls = new PendingRequests<>();
     private final Map<Integer, Long> eventPositions = new ConcurrentHashMap<>();
-    private final Set<Integer> unopenedGateways = new HashSet<>();
+    private final LiveOrders liveOrders = new LiveOrders();
     private final CountDownLatch sessionsOpened = new CountDownLatch(1);
     private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
     private final Thread thread = new Thread(this::runEventLoop, "tidemark-client");
@@ -49,6 +54,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final DirectoryCache directory;
     private final EventListener listener;
     private final ClientCore core;
+    private final GatewayMonitor monitor;
+    private int subscribedGatewayCount;
+    private Set<Integer> awaitedGateways = Set.of();
     private volatile boolean isClosed;
     private volatile @Nullable Throwable failure;
 
@@ -59,19 +67,24 @@ final class ClientAgent implements CoreListener, AdminCaller {
         requestTimeout = config.requestTimeout();
         submissions = new LinkedBlockingQueue<>(config.queueCapacity());
         core = new ClientCore(group -> config, options, directory.getDirectory(), this);
+        monitor = new GatewayMonitor(core, listener);
         if (options.resumePoint() != null) {
             eventPositions.putAll(options.resumePoint().positions());
         }
     }
 
-    /** Starts the thread and waits for the sessions with {@code gateways}, but not for one that is unavailable. */
-    void start(Set<Integer> gateways) throws InterruptedIOException {
-        unopenedGateways.addAll(gateways);
-        gateways.forEach(core::openSession);
+    /**
+     * Starts the thread, subscribes to the first {@code subscribedGatewayCount} gateways, and waits for the sessions with
+     * {@code awaitedGateways}, but not for one that is unavailable.
+     */
+    void start(int subscribedGatewayCount, Set<Integer> awaitedGateways) throws InterruptedIOException {
+        this.subscribedGatewayCount = subscribedGatewayCount;
+        this.awaitedGateways = awaitedGateways;
+        IntStream.range(0, subscribedGatewayCount).forEach(core::openSession);
         thread.setDaemon(true);
         thread.start();
         try {
-            if (!gateways.isEmpty()) {
+            if (!awaitedGateways.isEmpty()) {
                 sessionsOpened.await(requestTimeout.toNanos(), TimeUnit.NANOSECONDS);
             }
         } catch (InterruptedException interrupt) {
@@ -81,12 +94,20 @@ final class ClientAgent implements CoreListener, AdminCaller {
         }
     }
 
-    CompletableFuture<OrderEvent> submitOrderRequest(int gateway, PendingRequests.Sender sender) {
-        return submitRequest(orderRequests.createRequest(gateway, requestTimeout, sender));
+    CompletableFuture<OrderEvent> submitNewOrder(int gateway, PendingRequests.Sender sender) {
+        return submitRequest(orderRequests.createRequest(gateway, createTimeout(gateway, requestTimeout), sender));
+    }
+
+    /** Submits a cancel or a replace, whose response waits for the order's engine. */
+    CompletableFuture<OrderEvent> submitOrderChange(
+            Directory.Account account, long orderId, PendingRequests.Sender sender) {
+        var expiry = createTimeout(requestTimeout, () -> describeAwaitedGroup(account, orderId));
+        return submitRequest(orderRequests.createRequest(account.gateway(), expiry, sender));
     }
 
     CompletableFuture<Reason> submitCommand(int group, Duration extraTimeout, PendingRequests.Sender sender) {
-        return submitRequest(commands.createRequest(group, requestTimeout.plus(extraTimeout), sender));
+        return submitRequest(
+                commands.createRequest(group, createTimeout(group, requestTimeout.plus(extraTimeout)), sender));
     }
 
     @Override
@@ -96,9 +117,18 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public <R> CompletableFuture<R> call(int group, AdminRequest<R> request, Duration timeout) {
-        Objects.checkIndex(group, getLayout().getGroupCount());
-        return submitRequest(adminCalls.createRequest(group, timeout, target -> target.sendAdminCall(group, request)))
-                .thenApplyAsync(body -> AdminJson.readResult(body, request));
+        return submitCall(group, request, createTimeout(group, timeout));
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callIfAvailable(int group, AdminRequest<R> request, Duration timeout) {
+        PendingRequests.Expiry timeoutExpiry = createTimeout(group, timeout);
+        return submitCall(
+                group,
+                request,
+                elapsedNs -> core.isGroupUnavailable(group, LEADER_TIMEOUT)
+                        ? "no leader of " + core.describeGroup(group)
+                        : timeoutExpiry.findCause(elapsedNs));
     }
 
     ResumePoint getResumePoint() {
@@ -124,6 +154,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     @Override
     public void onEvent(int gateway, long requestId, AccountEventDecoder message) {
         OrderEvent event = OrderEvent.decode(gateway, message, directory);
+        liveOrders.applyEvent(event);
         listener.onEvent(event);
         orderRequests.removeRequest(requestId).ifPresent(answer -> answer.complete(event));
     }
@@ -155,7 +186,11 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onResumeGap(int gateway, int accountCount) {
-        listener.onGap(gateway);
+        // A gateway with none of the member's accounts has had no event for it.
+        if (accountCount > 0) {
+            liveOrders.clearOrders();
+            listener.onGap(gateway);
+        }
     }
 
     @Override
@@ -166,9 +201,37 @@ final class ClientAgent implements CoreListener, AdminCaller {
     @Override
     public void onEventPosition(int gateway, long position) {
         eventPositions.put(gateway, position);
-        if (unopenedGateways.remove(gateway) && unopenedGateways.isEmpty()) {
-            sessionsOpened.countDown();
+        monitor.updateGateway(gateway);
+    }
+
+    private <R> CompletableFuture<R> submitCall(int group, AdminRequest<R> request, PendingRequests.Expiry expiry) {
+        Objects.checkIndex(group, getLayout().getGroupCount());
+        return submitRequest(adminCalls.createRequest(group, expiry, target -> target.sendAdminCall(group, request)))
+                .thenApplyAsync(body -> AdminJson.readResult(body, request));
+    }
+
+    private PendingRequests.Expiry createTimeout(int group, Duration timeout) {
+        return createTimeout(timeout, () -> core.describeGroup(group));
+    }
+
+    private static PendingRequests.Expiry createTimeout(Duration timeout, Supplier<String> describeAwaitedGroup) {
+        return elapsedNs -> elapsedNs < timeout.toNanos()
+                ? null
+                : "no answer within " + timeout.toMillis() + " ms from " + describeAwaitedGroup.get();
+    }
+
+    private String describeAwaitedGroup(Directory.Account account, long orderId) {
+        if (!core.isSessionResponsive(account.gateway())) {
+            return core.describeGroup(account.gateway());
         }
+        String contract = liveOrders.findContract(account.name(), orderId);
+        String engine = contract == null
+                ? "the engine"
+                : getLayout()
+                        .getGroupName(getLayout()
+                                .getEngineGroup(
+                                        directory.resolveContract(contract).engine()));
+        return engine + " of order " + orderId + "; its gateway is responding";
     }
 
     private <T> CompletableFuture<T> submitRequest(PendingRequests<T>.Request request) {
@@ -188,18 +251,28 @@ final class ClientAgent implements CoreListener, AdminCaller {
             while (!isClosed) {
                 sendSubmissions();
                 core.poll(POLL_TIMEOUT_MS);
+                updateGateways();
                 long nowNs = System.nanoTime();
                 if (nowNs - nextExpiryNs >= 0) {
                     nextExpiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(POLL_TIMEOUT_MS);
-                    orderRequests.expireRequests(nowNs, core, (group, requestId) -> {});
-                    commands.expireRequests(nowNs, core, (group, requestId) -> {});
-                    adminCalls.expireRequests(nowNs, core, core::abandonAdminCall);
+                    orderRequests.expireRequests(nowNs, (group, requestId) -> {});
+                    commands.expireRequests(nowNs, (group, requestId) -> {});
+                    adminCalls.expireRequests(nowNs, core::abandonAdminCall);
                 }
             }
         } catch (IOException | RuntimeException | Error error) {
             failure = error;
         }
         finishRequests();
+    }
+
+    private void updateGateways() {
+        for (int gateway = 0; gateway < subscribedGatewayCount; gateway++) {
+            monitor.updateGateway(gateway);
+        }
+        if (sessionsOpened.getCount() > 0 && monitor.hasReported(awaitedGateways)) {
+            sessionsOpened.countDown();
+        }
     }
 
     private void sendSubmissions() {

@@ -17,4 +17,11 @@ public interface EventListener {
     }
 
     default void onSnapshot(AccountSnapshot snapshot) {}
+
+    /**
+     * Reports the first state of each gateway's session, and every change. A gateway is disconnected as soon as the
+     * connection to its leader closes, or after a second of silence. The client reconnects by itself, and delivers the
+     * events since the session's first opening. Resting orders can still trade in the meantime.
+     */
+    default void onConnectionChange(int gateway, boolean isConnected) {}
 }

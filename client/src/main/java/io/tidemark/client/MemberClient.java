@@ -36,7 +36,7 @@ public final class MemberClient implements AutoCloseable {
         isDropCopy = options.mode() == SessionOptions.Mode.DROP_COPY;
     }
 
-    /** Connects for trading. {@code listener} receives the events from now on. */
+    /** Connects for trading. {@code listener} receives the events from now on. An unavailable gateway delays this by at most 2 s. */
     public static MemberClient connect(ClientConfig config, EventListener listener) throws IOException {
         return connect(config, SessionOptions.TRADING, listener);
     }
@@ -44,7 +44,8 @@ public final class MemberClient implements AutoCloseable {
     public static MemberClient connect(ClientConfig config, SessionOptions options, EventListener listener)
             throws IOException {
         MemberClient client = new MemberClient(config, options, listener);
-        client.agent.start(client.selectGateways());
+        // An account may be added to any gateway, so the client subscribes to all of them.
+        client.agent.start(client.agent.getLayout().gatewayCount(), client.selectAwaitedGateways());
         return client;
     }
 
@@ -52,7 +53,7 @@ public final class MemberClient implements AutoCloseable {
         Directory.Account account = resolveTradingAccount(order.account());
         int contract = directory.resolveContract(order.contract()).index();
         long price = WireDecimals.encodePrice(order.price());
-        return agent.submitOrderRequest(
+        return agent.submitNewOrder(
                 account.gateway(),
                 core -> core.sendOrder(
                         account.gateway(),
@@ -68,8 +69,8 @@ public final class MemberClient implements AutoCloseable {
 
     public CompletableFuture<OrderEvent> cancelOrder(String accountName, long orderId) {
         Directory.Account account = resolveTradingAccount(accountName);
-        return agent.submitOrderRequest(
-                account.gateway(), core -> core.sendCancel(account.gateway(), account.index(), orderId));
+        return agent.submitOrderChange(
+                account, orderId, core -> core.sendCancel(account.gateway(), account.index(), orderId));
     }
 
     /** {@code quantity} is the new total, filled lots included. */
@@ -77,8 +78,9 @@ public final class MemberClient implements AutoCloseable {
             String accountName, long orderId, long quantity, BigDecimal price) {
         Directory.Account account = resolveTradingAccount(accountName);
         long wirePrice = WireDecimals.encodePrice(price);
-        return agent.submitOrderRequest(
-                account.gateway(),
+        return agent.submitOrderChange(
+                account,
+                orderId,
                 core -> core.sendReplace(account.gateway(), account.index(), orderId, quantity, wirePrice));
     }
 
@@ -125,8 +127,7 @@ public final class MemberClient implements AutoCloseable {
         agent.close();
     }
 
-    /** A drop copy subscribes to every gateway, because an account may be added to any of them. */
-    private Set<Integer> selectGateways() {
+    private Set<Integer> selectAwaitedGateways() {
         Stream<Integer> gateways = isDropCopy
                 ? IntStream.range(0, agent.getLayout().gatewayCount()).boxed()
                 : getDirectory().listAccounts().stream().map(Directory.Account::gateway);

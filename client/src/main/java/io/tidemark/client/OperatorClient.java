@@ -31,7 +31,7 @@ public final class OperatorClient implements AdminCaller, AutoCloseable {
 
     public static OperatorClient connect(ClientConfig config) throws IOException {
         OperatorClient client = new OperatorClient(config);
-        client.agent.start(Set.of());
+        client.agent.start(/* subscribedGatewayCount= */ 0, Set.of());
         return client;
     }
 
@@ -64,6 +64,11 @@ public final class OperatorClient implements AdminCaller, AutoCloseable {
     @Override
     public <R> CompletableFuture<R> call(int group, AdminRequest<R> request, Duration timeout) {
         return agent.call(group, request, timeout);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callIfAvailable(int group, AdminRequest<R> request, Duration timeout) {
+        return agent.callIfAvailable(group, request, timeout);
     }
 
     @Override

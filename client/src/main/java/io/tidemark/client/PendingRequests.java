@@ -3,11 +3,11 @@ package io.tidemark.client;
 import io.tidemark.client.core.ClientCore;
 import io.tidemark.protocol.base.InvalidInputException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The futures of the requests that wait for an answer of type {@code T}. Only the I/O thread may call. */
 final class PendingRequests<T> {
@@ -17,17 +17,25 @@ final class PendingRequests<T> {
         long send(ClientCore core);
     }
 
+    /** Decides when a request fails with an unknown outcome. */
+    @FunctionalInterface
+    interface Expiry {
+        /** Returns the cause of the failure, or null while the request may still wait after {@code elapsedNs}. */
+        @Nullable
+        String findCause(long elapsedNs);
+    }
+
     /** One request from its submission, on any thread, to its answer. */
     final class Request {
         final CompletableFuture<T> answer = new CompletableFuture<>();
         private final long submitTimeNs = System.nanoTime();
         private final int group;
-        private final Duration timeout;
+        private final Expiry expiry;
         private final Sender sender;
 
-        private Request(int group, Duration timeout, Sender sender) {
+        private Request(int group, Expiry expiry, Sender sender) {
             this.group = group;
-            this.timeout = timeout;
+            this.expiry = expiry;
             this.sender = sender;
         }
 
@@ -55,8 +63,8 @@ final class PendingRequests<T> {
     private final Map<Long, Request> requestsById = new LinkedHashMap<>();
 
     /** Any thread may call. */
-    Request createRequest(int group, Duration timeout, Sender sender) {
-        return new Request(group, timeout, sender);
+    Request createRequest(int group, Expiry expiry, Sender sender) {
+        return new Request(group, expiry, sender);
     }
 
     /** Returns the future of the request, unless it has been answered or has timed out. */
@@ -64,17 +72,15 @@ final class PendingRequests<T> {
         return Optional.ofNullable(requestsById.remove(requestId)).map(request -> request.answer);
     }
 
-    void expireRequests(long nowNs, ClientCore core, TimeoutListener listener) {
+    void expireRequests(long nowNs, TimeoutListener listener) {
         for (var entries = requestsById.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<Long, Request> entry = entries.next();
             Request request = entry.getValue();
-            if (nowNs - request.submitTimeNs >= request.timeout.toNanos()) {
+            String cause = request.expiry.findCause(nowNs - request.submitTimeNs);
+            if (cause != null) {
                 listener.onTimeout(request.group, entry.getKey());
                 entries.remove();
-                request.answer.completeExceptionally(new OutcomeUnknownException(
-                        "no answer within " + request.timeout.toMillis() + " ms from "
-                                + core.describeGroup(request.group),
-                        null));
+                request.answer.completeExceptionally(new OutcomeUnknownException(cause, null));
             }
         }
     }

@@ -8,6 +8,7 @@ import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.client.core.SessionRefusedException;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.EventBatchEncoder;
 import io.tidemark.protocol.wire.EventType;
@@ -165,6 +166,33 @@ class MemberClientTest {
     }
 
     @Test
+    void cancelThatTimesOutAtAResponsiveGatewayNamesTheEngine() throws Exception {
+        connectClient(group.createConfig().withRequestTimeout(Duration.ofSeconds(2)));
+        leader.sendEvent(
+                FIRST_POSITION + 1,
+                event -> event.eventType(EventType.ACCEPTED).orderId(7).quantity(1));
+        events.take();
+
+        var response = client.cancelOrder("A1", 7);
+        while (!response.isDone()) {
+            leader.becomeLeader(1);
+            Thread.sleep(SessionProtocol.LEADER_HEARTBEAT_INTERVAL_MS);
+        }
+
+        assertThatThrownBy(response::join).hasMessageContaining("from engine-0 of order 7");
+    }
+
+    @Test
+    void gapAtAGatewayWithoutAccountsIsNotReported() throws Exception {
+        connectClient(group.createConfig());
+
+        leader.sendMessage(new ResumeGapEncoder(), gap -> gap.nextPosition(900).accountCount(0));
+        leader.sendEvent(901, event -> event.sequence(1));
+
+        expectSequences(1);
+    }
+
+    @Test
     void fullQueueAndClosedClientReportWhetherTheRequestWasSent() throws Exception {
         connectClient(group.createConfig().withQueueCapacity(1));
         var sent = placeAndExpectOrder(1);
@@ -196,7 +224,7 @@ class MemberClientTest {
     void unhandledGapClosesTheClientAndKeepsItsResumePoint() throws Exception {
         connectClient(group.createConfig());
 
-        leader.sendMessage(new ResumeGapEncoder(), gap -> gap.nextPosition(900));
+        leader.sendMessage(new ResumeGapEncoder(), gap -> gap.nextPosition(900).accountCount(1));
 
         assertThatThrownBy(client.getTermination()::join).hasMessageContaining("no longer retains");
         assertThat(client.getResumePoint().positions()).containsExactly(Map.entry(0, FIRST_POSITION));

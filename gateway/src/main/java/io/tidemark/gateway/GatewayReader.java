@@ -13,6 +13,7 @@ import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
 import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.admin.WorkingLots;
 import io.tidemark.protocol.base.InvalidInputException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -166,6 +167,11 @@ public final class GatewayReader implements GroupView.GatewayView {
             rows.add(new CreditChecks(member.index, member.checkCount, member.missCount, requestCounts[member.index]));
         }
         return rows;
+    }
+
+    @Override
+    public Page<WorkingLots> listWorkingLots(Page.Cursor start) {
+        return new WorkingLotsReport(orders, accounts, contracts).readPage(start);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one page of a shard's most used position limits. It changes no state. */
@@ -38,14 +39,48 @@ final class LimitReport {
     /** Ranks all limits of the query's owner, or without an owner, the limits under which lots are held. */
     Page<LedgerLimit> readPage() {
         LimitScope scope = query.scope() == null ? null : PositionLimits.toLimitScope(query.scope());
+        List<LimitScope> scopes = scope == null ? List.of(LimitScope.values()) : List.of(scope);
         if (query.id() == null) {
-            return scanOwners(scope == null ? List.of(LimitScope.values()) : List.of(scope));
+            return query.resources() == null
+                    ? scanOwners(scopes)
+                    : rankResources(query.resources(), scopes, owner -> true);
         }
         if (scope == null) {
             throw new InvalidInputException("scope is required with id");
         }
-        rankLimits(scope, limits.requireOwner(scope, query.id()));
+        int selectedOwner = limits.requireOwner(scope, query.id());
+        if (query.resources() != null) {
+            return rankResources(query.resources(), scopes, owner -> owner == selectedOwner);
+        }
+        rankLimits(scope, selectedOwner);
         return createPage(null);
+    }
+
+    /** Skips the ids that are not limits of this shard. */
+    private Page<LedgerLimit> rankResources(List<Long> resources, List<LimitScope> scopes, IntPredicate isSelected) {
+        for (long resource : resources) {
+            LimitScope scope = getScope(resource);
+            int owner = ResourceIds.getOwner(resource);
+            int product = ResourceIds.getProduct(resource);
+            boolean isKnownLimit = shard.isOwnerOf(owner)
+                    && owner < getOwnerCount(scope)
+                    && product < shard.getReferenceData().getProductCount()
+                    && resource == ResourceIds.getLimit(scope, owner, product, ResourceIds.isLong(resource));
+            if (isKnownLimit && scopes.contains(scope) && isSelected.test(owner)) {
+                rankLimit(resource);
+            }
+        }
+        return createPage(null);
+    }
+
+    private int getOwnerCount(LimitScope scope) {
+        return scope == LimitScope.MEMBER
+                ? shard.getReferenceData().getMemberCount()
+                : shard.getReferenceData().getGroupCount();
+    }
+
+    private static LimitScope getScope(long resource) {
+        return ResourceIds.isGroupLimit(resource) ? LimitScope.GROUP : LimitScope.MEMBER;
     }
 
     private Page<LedgerLimit> scanOwners(List<LimitScope> scopes) {
@@ -55,9 +90,7 @@ final class LimitReport {
         long end = start + indexCount;
         boolean hasNextPage = false;
         for (LimitScope scope : scopes) {
-            int ownerCount = scope == LimitScope.MEMBER
-                    ? shard.getReferenceData().getMemberCount()
-                    : shard.getReferenceData().getGroupCount();
+            int ownerCount = getOwnerCount(scope);
             for (int owner = start; owner < Math.min(end, ownerCount); owner++) {
                 rankLimits(scope, owner);
             }
@@ -77,8 +110,8 @@ final class LimitReport {
 
     private void rankLimit(long resource) {
         long heldLots = shard.lender.getSettled(resource);
-        if (heldLots > 0 || query.id() != null) {
-            mostUsed.add(new Usage(resource, LedgerLimit.computeHeldFraction(heldLots, limits.getLimit(resource))));
+        if (heldLots > 0 || query.id() != null || query.resources() != null) {
+            mostUsed.add(new Usage(resource, LedgerLimit.computeUsedFraction(heldLots, limits.getLimit(resource))));
             if (mostUsed.size() > query.maxCount()) {
                 mostUsed.remove();
             }
@@ -96,7 +129,7 @@ final class LimitReport {
 
     private LedgerLimit describeLimit(long resource) {
         ReferenceData referenceData = shard.getReferenceData();
-        LimitScope scope = ResourceIds.isGroupLimit(resource) ? LimitScope.GROUP : LimitScope.MEMBER;
+        LimitScope scope = getScope(resource);
         Pool pool = shard.lender.peekPool(resource);
         return new LedgerLimit(
                 Scope.valueOf(scope.name()),

@@ -187,7 +187,12 @@ class RiskDeskApiTest {
         TestCluster.waitUntil(
                 "the trade is applied",
                 () -> operator.readJson("/members/LARGE/positions").get("rows").size() == 2
-                        && operator.readJson("/limits").get("rows").size() == 3);
+                        && operator.readJson("/limits")
+                                        .get("rows")
+                                        .valueStream()
+                                        .filter(row -> row.get("held").asLong() > 0)
+                                        .count()
+                                == 3);
 
         assertThat(readPages("/members/LARGE/orders?", "account"))
                 .hasSize(orderCount)

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -93,10 +94,15 @@ public final class ApiClient {
 
     /** Follows the pages of a list until it has {@code maxRowCount} rows. */
     List<JsonNode> readRows(String path, int maxRowCount) throws IOException {
+        return readRows(path, maxRowCount, page -> {});
+    }
+
+    List<JsonNode> readRows(String path, int maxRowCount, Consumer<JsonNode> pageListener) throws IOException {
         List<JsonNode> rows = new ArrayList<>();
         String cursor = null;
         do {
             JsonNode page = readJson(addParameter(path, "cursor", cursor));
+            pageListener.accept(page);
             page.get("rows").forEach(rows::add);
             cursor = page.hasNonNull("next_cursor") ? page.get("next_cursor").asString() : null;
         } while (cursor != null && rows.size() < maxRowCount);

@@ -3,15 +3,19 @@ package io.tidemark.cli.desk;
 import static io.tidemark.cli.desk.ApiClient.addParameter;
 import static io.tidemark.cli.desk.ApiClient.formatPath;
 
+import io.tidemark.cli.CommandFailedException;
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Page;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -68,8 +72,8 @@ final class ReportCommands {
         }
     }
 
-    @Command(name = "positions", description = "List a member's positions.")
-    static final class ListPositions extends ApiCommand {
+    /** Prints a member's rows from the gateways that respond, and then fails if some did not. */
+    abstract static class GatewayReport extends ApiCommand {
         @Parameters(index = "0", paramLabel = "MEMBER", description = "The member's name.")
         String member;
 
@@ -77,29 +81,37 @@ final class ReportCommands {
         @Nullable
         String account;
 
+        final void printReport(ApiClient client, String resource, Table table) throws IOException {
+            String path = addParameter(formatPath("members", member, resource) + "?partial=true", "account", account);
+            Set<String> unreachableGroups = new LinkedHashSet<>();
+            Consumer<JsonNode> pageListener =
+                    page -> page.get("unreachable_groups").forEach(group -> unreachableGroups.add(group.asString()));
+            printRows(client.readRows(path, Integer.MAX_VALUE, pageListener), table);
+            if (!unreachableGroups.isEmpty()) {
+                throw new CommandFailedException("the list is incomplete: it lacks the " + resource + " of "
+                        + String.join(", ", unreachableGroups) + ", which did not respond");
+            }
+        }
+    }
+
+    @Command(name = "positions", description = "List a member's positions.")
+    static final class ListPositions extends GatewayReport {
         @Override
         void runCommand(ApiClient client) throws IOException {
-            String path = addParameter(formatPath("members", member, "positions"), "account", account);
-            printRows(
-                    client.readRows(path, Integer.MAX_VALUE),
+            printReport(
+                    client,
+                    "positions",
                     new Table().addText("account", "contract").addNumbers("long_lots", "short_lots"));
         }
     }
 
     @Command(name = "orders", description = "List a member's live orders.")
-    static final class ListOrders extends ApiCommand {
-        @Parameters(index = "0", paramLabel = "MEMBER", description = "The member's name.")
-        String member;
-
-        @Option(names = "--account", paramLabel = "ACCOUNT", description = "Only this account.")
-        @Nullable
-        String account;
-
+    static final class ListOrders extends GatewayReport {
         @Override
         void runCommand(ApiClient client) throws IOException {
-            String path = addParameter(formatPath("members", member, "orders"), "account", account);
-            printRows(
-                    client.readRows(path, Integer.MAX_VALUE),
+            printReport(
+                    client,
+                    "orders",
                     new Table()
                             .addText("account", "order_id", "contract", "side", "effect")
                             .addNumbers("price", "quantity", "filled_quantity", "frozen"));

@@ -17,6 +17,7 @@ import io.tidemark.protocol.wire.TransferType;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Selector;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -90,6 +91,16 @@ public final class ClientCore implements Closeable {
 
     public boolean isSessionOpen(int group) {
         return getSession(group).isOpen();
+    }
+
+    /** Returns whether the session with {@code group} is open, and its leader has sent something in the last second. */
+    public boolean isSessionResponsive(int group) {
+        return isSessionOpen(group) && getSession(group).getTracker().isLeaderResponsive();
+    }
+
+    /** Returns whether the connections to most replicas have failed, or no replica has led for {@code leaderTimeout}. */
+    public boolean isGroupUnavailable(int group, Duration leaderTimeout) {
+        return getSession(group).getTracker().isUnavailable(leaderTimeout.toNanos());
     }
 
     /** Returns how many events the followers of {@code gateway} have delivered before its leader. */

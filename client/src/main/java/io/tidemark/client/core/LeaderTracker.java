@@ -1,6 +1,7 @@
 package io.tidemark.client.core;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.DirectoryDecoder;
 import io.tidemark.protocol.wire.DirectoryRequestEncoder;
@@ -42,6 +43,13 @@ final class LeaderTracker {
     /** Longer than a failover takes, so that an election causes no directory requests. */
     private static final long ADDRESS_REFRESH_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Ten of the leader's heartbeat intervals. */
+    private static final long LEADER_SILENCE_TIMEOUT_NS =
+            10 * TimeUnit.MILLISECONDS.toNanos(SessionProtocol.LEADER_HEARTBEAT_INTERVAL_MS);
+
+    /** A longer interval between two timer runs is a pause of this process, which is not attributed to the group. */
+    private static final long MAX_TIMER_STEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final int group;
     private final ClientConfig config;
     private final Selector selector;
@@ -52,6 +60,9 @@ final class LeaderTracker {
     private long leaderTerm;
     private long highestTerm;
     private long leaderSeenNs = System.nanoTime();
+    private long timerRunNs = System.nanoTime();
+    private long leaderlessNs;
+    private long leaderSilenceNs;
 
     LeaderTracker(int group, ClientConfig config, Directory directory, Selector selector, Listener listener) {
         this.group = group;
@@ -92,8 +103,28 @@ final class LeaderTracker {
         return leaderTerm < highestTerm;
     }
 
+    /** Returns whether a leader is selected and has not been silent for {@link #LEADER_SILENCE_TIMEOUT_NS}. */
+    boolean isLeaderResponsive() {
+        return leader != null && leader.connection.isOpen() && leaderSilenceNs < LEADER_SILENCE_TIMEOUT_NS;
+    }
+
+    /** Returns whether there is no leader, and either most connections have failed or that has lasted {@code timeoutNs}. */
+    boolean isUnavailable(long timeoutNs) {
+        if (leader != null) {
+            return false;
+        }
+        long failedCount = Stream.of(replicas)
+                .filter(replica -> replica.connection.getFailure() != null)
+                .count();
+        return failedCount > replicas.length / 2 || leaderlessNs >= timeoutNs;
+    }
+
     /** Sends heartbeats and reconnects. Throws if a node has refused the client for a permanent reason. */
     void runTimers(long nowNs) throws SessionRefusedException {
+        long elapsedNs = Math.min(nowNs - timerRunNs, MAX_TIMER_STEP_NS);
+        timerRunNs = nowNs;
+        leaderlessNs = leader == null ? leaderlessNs + elapsedNs : 0;
+        leaderSilenceNs += elapsedNs;
         if (leader != null) {
             leaderSeenNs = nowNs;
         }
@@ -189,6 +220,9 @@ final class LeaderTracker {
             term = status.term();
             highestTerm = Math.max(highestTerm, term);
             selectLeader();
+            if (this == leader) {
+                leaderSilenceNs = 0;
+            }
             if (status.offersEvents() == Flag.TRUE) {
                 listener.onEventsOffered(connection);
             }
@@ -203,6 +237,7 @@ final class LeaderTracker {
                         new Directory(expectedClusterId, Messages.wrapDecoder(new DirectoryDecoder(), buffer, offset));
                 updateAddresses(directory.getReplicas(group));
             } else if (this == leader) {
+                leaderSilenceNs = 0;
                 listener.onLeaderMessage(buffer, offset, length);
             }
         }

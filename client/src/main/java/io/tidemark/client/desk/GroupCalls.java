@@ -20,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,8 +73,13 @@ final class GroupCalls {
 
     /** Calls {@code groups} concurrently, and returns the results of those that answer in time, by group. */
     <R> SortedMap<Integer, R> callReachable(IntStream groups, AdminRequest<R> request) throws IOException {
+        return awaitReachable(groups, group -> caller.callIfAvailable(group, request, OPTIONAL_TIMEOUT));
+    }
+
+    private static <R> SortedMap<Integer, R> awaitReachable(
+            IntStream groups, IntFunction<CompletableFuture<R>> startCall) throws IOException {
         Map<Integer, CompletableFuture<R>> calls = new HashMap<>();
-        groups.forEach(group -> calls.put(group, caller.call(group, request, OPTIONAL_TIMEOUT)));
+        groups.forEach(group -> calls.put(group, startCall.apply(group)));
         SortedMap<Integer, R> results = new TreeMap<>();
         for (Map.Entry<Integer, CompletableFuture<R>> call : calls.entrySet()) {
             try {
@@ -87,27 +93,42 @@ final class GroupCalls {
 
     /** Reads all pages from each of {@code groups} concurrently, and concatenates the rows. */
     <T> Stream<T> readPages(IntStream groups, Function<Page.Cursor, AdminRequest<Page<T>>> queryAt) throws IOException {
-        return awaitRows(groups.mapToObj(group -> appendPages(group, queryAt, Page.Cursor.START, new ArrayList<>()))
+        return awaitRows(groups.mapToObj(
+                        group -> readAllPages(start -> caller.call(group, queryAt.apply(start), REQUIRED_TIMEOUT)))
                 .toList());
     }
 
+    /** Like {@link #readPages}, without the rows of the groups that do not answer in time. */
+    <T> Stream<T> readReachablePages(IntStream groups, Function<Page.Cursor, AdminRequest<Page<T>>> queryAt)
+            throws IOException {
+        IntFunction<CompletableFuture<List<T>>> readGroup =
+                group -> readAllPages(start -> caller.callIfAvailable(group, queryAt.apply(start), OPTIONAL_TIMEOUT));
+        return awaitReachable(groups, readGroup).values().stream().flatMap(List::stream);
+    }
+
     /** Reads from {@code cursor} on, through the ascending {@code groups}, until it has a full page. */
-    <T> ClusterPage<T> readPage(
+    <T> PartialPage<T> readPage(
             IntStream groups, ClusterPage.Cursor cursor, Function<Page.Cursor, AdminRequest<Page<T>>> queryAt)
             throws IOException {
         List<T> rows = new ArrayList<>();
+        List<String> unreachableGroups = new ArrayList<>();
         for (int group : groups.filter(candidate -> candidate >= cursor.group()).toArray()) {
             Page.Cursor start = group == cursor.group() ? cursor.start() : Page.Cursor.START;
-            while (start != null) {
-                if (rows.size() >= Page.MAX_ROW_COUNT) {
-                    return new ClusterPage<>(rows, new ClusterPage.Cursor(group, start).formatText());
+            try {
+                while (start != null) {
+                    if (rows.size() >= Page.MAX_ROW_COUNT) {
+                        String nextCursor = new ClusterPage.Cursor(group, start).formatText();
+                        return new PartialPage<>(rows, nextCursor, unreachableGroups);
+                    }
+                    Page<T> page = awaitResult(caller.callIfAvailable(group, queryAt.apply(start), REQUIRED_TIMEOUT));
+                    rows.addAll(page.rows());
+                    start = page.next();
                 }
-                Page<T> page = callGroup(group, queryAt.apply(start));
-                rows.addAll(page.rows());
-                start = page.next();
+            } catch (OutcomeUnknownException timeout) {
+                unreachableGroups.add(getLayout().getGroupName(group));
             }
         }
-        return new ClusterPage<>(rows, null);
+        return new PartialPage<>(rows, null, unreachableGroups);
     }
 
     /** Polls with a growing interval. Returns the first value that satisfies {@code isDone}, or the last at the timeout. */
@@ -135,13 +156,18 @@ final class GroupCalls {
         }
     }
 
-    private <T> CompletableFuture<List<T>> appendPages(
-            int group, Function<Page.Cursor, AdminRequest<Page<T>>> queryAt, Page.Cursor start, List<T> rows) {
-        return caller.call(group, queryAt.apply(start), REQUIRED_TIMEOUT).thenCompose(page -> {
+    private static <T> CompletableFuture<List<T>> readAllPages(
+            Function<Page.Cursor, CompletableFuture<Page<T>>> readPageAt) {
+        return appendPages(readPageAt, Page.Cursor.START, new ArrayList<>());
+    }
+
+    private static <T> CompletableFuture<List<T>> appendPages(
+            Function<Page.Cursor, CompletableFuture<Page<T>>> readPageAt, Page.Cursor start, List<T> rows) {
+        return readPageAt.apply(start).thenCompose(page -> {
             rows.addAll(page.rows());
             return page.next() == null
                     ? CompletableFuture.completedFuture(rows)
-                    : appendPages(group, queryAt, page.next(), rows);
+                    : appendPages(readPageAt, page.next(), rows);
         });
     }
 

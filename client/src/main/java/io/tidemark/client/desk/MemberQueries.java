@@ -60,13 +60,20 @@ public sealed class MemberQueries permits RiskDesk {
     public ClusterPage<ExchangeInfo.AccountInfo> readAccountPage(@Nullable String member, ClusterPage.Cursor cursor)
             throws IOException {
         return calls.readPage(
-                IntStream.of(calls.getAuthorityGroup()),
-                cursor,
-                start -> new LedgerRequest.ListAccounts(member, start));
+                        IntStream.of(calls.getAuthorityGroup()),
+                        cursor,
+                        start -> new LedgerRequest.ListAccounts(member, start))
+                .requireComplete();
     }
 
     /** Reads one page of {@link #listOrders}. */
     public ClusterPage<GatewayQuery.OpenOrder> readOrderPage(
+            String member, @Nullable String account, ClusterPage.Cursor cursor) throws IOException {
+        return readPartialOrderPage(member, account, cursor).requireComplete();
+    }
+
+    /** Like {@link #readOrderPage}, but it skips and names the gateways that are unreachable. */
+    public PartialPage<GatewayQuery.OpenOrder> readPartialOrderPage(
             String member, @Nullable String account, ClusterPage.Cursor cursor) throws IOException {
         return calls.readPage(
                 listGateways(member, account), cursor, start -> new GatewayQuery.ListOrders(member, account, start));
@@ -74,6 +81,12 @@ public sealed class MemberQueries permits RiskDesk {
 
     /** Reads one page of {@link #listPositions}. */
     public ClusterPage<GatewayQuery.AccountPosition> readPositionPage(
+            String member, @Nullable String account, ClusterPage.Cursor cursor) throws IOException {
+        return readPartialPositionPage(member, account, cursor).requireComplete();
+    }
+
+    /** Like {@link #readPositionPage}, but it skips and names the gateways that are unreachable. */
+    public PartialPage<GatewayQuery.AccountPosition> readPartialPositionPage(
             String member, @Nullable String account, ClusterPage.Cursor cursor) throws IOException {
         return calls.readPage(
                 listGateways(member, account), cursor, start -> new GatewayQuery.ListPositions(member, account, start));

@@ -10,7 +10,6 @@ import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GatewayActivity;
-import io.tidemark.protocol.admin.LedgerLimit;
 import io.tidemark.protocol.admin.LedgerProgress;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
@@ -19,7 +18,6 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -126,41 +124,12 @@ public final class RiskDesk extends MemberQueries {
     }
 
     /**
-     * Lists position limits by the fraction of the limit that is held, largest first.
+     * Lists position limits by the fraction of the limit that is held or working, largest first.
      *
      * @param id a member or a group of {@code scope}. If it is null, every shard scans its limits, page by page
      */
     public List<LimitUsage> listLimits(@Nullable Scope scope, @Nullable String id, int maxCount) throws IOException {
-        List<LedgerLimit> limits = calls.readPages(
-                        calls.getLayout().listGroups(Role.LEDGER),
-                        start -> new LedgerRequest.ListLimits(scope, id, maxCount, start))
-                .sorted(Comparator.comparingDouble(
-                        limit -> -LedgerLimit.computeHeldFraction(limit.held(), limit.limit())))
-                .limit(maxCount)
-                .toList();
-        var idleQuery = new AdminRequest.GetIdleLots(
-                limits.stream().map(LedgerLimit::resource).toList());
-        Collection<List<Long>> idleLots = calls.callReachable(calls.getLayout().listGroups(Role.GATEWAY), idleQuery)
-                .values();
-        return IntStream.range(0, limits.size())
-                .mapToObj(index -> {
-                    LedgerLimit limit = limits.get(index);
-                    long working = Math.max(
-                            0,
-                            limit.outstanding()
-                                    - idleLots.stream()
-                                            .mapToLong(lots -> lots.get(index))
-                                            .sum());
-                    return new LimitUsage(
-                            limit.scope(),
-                            limit.id(),
-                            limit.product(),
-                            limit.longSide(),
-                            limit.limit(),
-                            limit.held(),
-                            working);
-                })
-                .toList();
+        return new LimitRanking(calls, scope, id, maxCount).listLimits();
     }
 
     /** Lists the statements of a settled day by member name. A member that was added later has none. */

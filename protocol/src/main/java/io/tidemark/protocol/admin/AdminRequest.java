@@ -25,6 +25,7 @@ public sealed interface AdminRequest<R>
                 AdminRequest.GetHeldFunds,
                 AdminRequest.ListCreditChecks,
                 AdminRequest.GetIdleLots,
+                AdminRequest.ListWorkingLots,
                 AdminRequest.GetEngineProgress,
                 GatewayQuery,
                 LedgerRequest {
@@ -111,6 +112,19 @@ public sealed interface AdminRequest<R>
             return resources.stream()
                     .map(((GroupView.GatewayView) view)::getIdleLots)
                     .toList();
+        }
+    }
+
+    /** Reads a gateway's working lots. Each page sums one range of its orders, so a limit can be on several pages. */
+    record ListWorkingLots(Page.Cursor start) implements AdminRequest<Page<WorkingLots>> {
+        @Override
+        public boolean isServedBy(Role role) {
+            return role == Role.GATEWAY;
+        }
+
+        @Override
+        public Page<WorkingLots> readResult(GroupView view) {
+            return ((GroupView.GatewayView) view).listWorkingLots(start);
         }
     }
 

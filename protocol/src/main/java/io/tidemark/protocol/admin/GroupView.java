@@ -24,6 +24,8 @@ public interface GroupView {
         /** Returns the idle amount of an escrow resource. The id comes from a client and may be invalid. */
         long getIdleLots(long resource);
 
+        Page<WorkingLots> listWorkingLots(Page.Cursor start);
+
         List<CreditChecks> listCreditChecks();
 
         Page<GatewayQuery.OpenOrder> listOrders(GatewayQuery.ListOrders query);

@@ -15,8 +15,8 @@ public record LedgerLimit(
         long limit,
         long held,
         long outstanding) {
-    /** Returns the key by which limits are ranked. It is infinite for lots held under a limit of 0. */
-    public static double computeHeldFraction(long held, long limit) {
-        return held == 0 ? 0 : (double) held / limit;
+    /** Returns the key by which limits are ranked. It is infinite for lots used under a limit of 0. */
+    public static double computeUsedFraction(long usedLots, long limit) {
+        return usedLots == 0 ? 0 : (double) usedLots / limit;
     }
 }

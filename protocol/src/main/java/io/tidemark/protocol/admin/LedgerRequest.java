@@ -97,11 +97,22 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
     /**
      * Lists the position limits whose held lots are the largest fraction of the limit. Null selects any. Without an
      * {@code id}, each page has the first {@code maxCount} of one range of members or groups, and the caller merges them.
+     *
+     * @param resources if not null, only the limits with these escrow ids are listed, also if no lots are held
      */
-    record ListLimits(@Nullable Scope scope, @Nullable String id, int maxCount, Page.Cursor start)
-            implements LedgerRequest<Page<LedgerLimit>> {
+    record ListLimits(
+            @Nullable Scope scope,
+            @Nullable String id,
+            int maxCount,
+            Page.Cursor start,
+            @Nullable List<Long> resources) implements LedgerRequest<Page<LedgerLimit>> {
         public ListLimits {
             Page.checkRowCount("max_count", maxCount);
+            Page.checkRowCount("resources", resources == null ? 0 : resources.size());
+        }
+
+        public ListLimits(@Nullable Scope scope, @Nullable String id, int maxCount, Page.Cursor start) {
+            this(scope, id, maxCount, start, null);
         }
 
         @Override

@@ -88,6 +88,13 @@ record ApiCall(Request request, UserSession session) {
         return Decimals.parse(text, 0);
     }
 
+    static boolean parseBoolean(String text) {
+        if (!text.equals("true") && !text.equals("false")) {
+            throw new InvalidInputException(Decimals.quote(text) + " must be true or false");
+        }
+        return text.equals("true");
+    }
+
     static Scope parseScope(String text) {
         return Stream.of(Scope.values())
                 .filter(scope -> Codes.getCode(scope).equals(text))

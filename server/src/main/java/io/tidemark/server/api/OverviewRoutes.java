@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster-wide queries that a display polls. They are separate, so that each works while another's groups are down. */
 record OverviewRoutes(Topology topology) {
-    record NodeRow(String node, String group, String state, boolean leader, long term, long appliedIndex) {}
+    record NodeRow(String node, String group, String state, boolean leader, long term, long appliedIndex, String url) {}
 
     record GatewayRow(
             String gateway,
@@ -61,11 +61,12 @@ record OverviewRoutes(Topology topology) {
 
     private NodeRow describeNode(NodeConfig node, @Nullable NodeStatus status) {
         String group = topology.layout().getGroupName(node.getGroup());
+        String url = (topology.tlsDirectory() == null ? "http://" : "https://") + node.httpAddress() + "/";
         if (status == null) {
-            return new NodeRow(node.name(), group, "unreachable", false, 0, 0);
+            return new NodeRow(node.name(), group, "unreachable", false, 0, 0, url);
         }
         String state = status.isReady() ? "ready" : "not_ready";
-        return new NodeRow(node.name(), group, state, status.isLeader(), status.term(), status.appliedIndex());
+        return new NodeRow(node.name(), group, state, status.isLeader(), status.term(), status.appliedIndex(), url);
     }
 
     private static Response createResponse(List<?> rows) {

@@ -4,6 +4,7 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import io.tidemark.client.desk.ClusterPage;
+import io.tidemark.client.desk.PartialPage;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.margin.csv.StatementWriter;
 import io.tidemark.protocol.Decimals;
@@ -68,17 +69,24 @@ final class QueryRoutes {
     }
 
     private static Response listOrders(ApiCall call) throws IOException {
-        call.checkParameters("account", "cursor");
         ClusterPage.Cursor cursor = call.getCursor();
-        return createJson(requireFound(
-                call, desk -> desk.readOrderPage(call.getMember(), call.findParameter("account"), cursor)));
+        return readGatewayPage(
+                call, desk -> desk.readPartialOrderPage(call.getMember(), call.findParameter("account"), cursor));
     }
 
     private static Response listPositions(ApiCall call) throws IOException {
-        call.checkParameters("account", "cursor");
         ClusterPage.Cursor cursor = call.getCursor();
-        return createJson(requireFound(
-                call, desk -> desk.readPositionPage(call.getMember(), call.findParameter("account"), cursor)));
+        return readGatewayPage(
+                call, desk -> desk.readPartialPositionPage(call.getMember(), call.findParameter("account"), cursor));
+    }
+
+    /** A caller that does not know {@code unreachable_groups} would take a partial list for the whole, so it must ask. */
+    private static Response readGatewayPage(ApiCall call, Lookup<PartialPage<?>> lookup) throws IOException {
+        call.checkParameters("account", "cursor", "partial");
+        boolean allowsPartial =
+                call.parseParameter("partial", ApiCall::parseBoolean).orElse(false);
+        PartialPage<?> page = requireFound(call, lookup);
+        return createJson(allowsPartial ? page : page.requireComplete());
     }
 
     private static Response getStatement(ApiCall call) throws IOException {
