@@ -11,7 +11,7 @@ const getBucketCounts = (gateway) =>
 
 export function startActivityPanels() {
   let previous = null;
-  startPolling('gateways', () => getJson('overview/gateways'), (current) => {
+  startPolling('gateways', (call) => getJson('overview/gateways', call), (current) => {
     if (previous && current.time_us > previous.time_us) renderActivity(previous, current);
     previous = current;
   });

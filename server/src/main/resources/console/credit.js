@@ -10,14 +10,22 @@ const HOLDING_LABELS = { frozen: 'Frozen', idle: 'Idle', in_transit: 'In transit
 const HOLDING_PARTS = Object.keys(HOLDING_LABELS);
 
 export function startCreditPanel() {
-  const loadCredit = () => selectedMember.value && getJson(`members/${encodeURIComponent(selectedMember.value)}`);
+  const loadCredit = (call) => selectedMember.value && getJson(`members/${encodeURIComponent(selectedMember.value)}`, call);
+  selectedMember.addListener(resetPanel);
+  resetPanel();
   selectedMember.addListener(startPolling('credit', loadCredit, (credit) => {
     if (!credit) return;
-    setText('#credit-member', credit.figures.member);
     renderFigures(credit.figures);
     renderParts(credit);
-    renderHoldings(credit.holdings);
+    renderHoldings(credit.holdings, 'No gateway or engine holds credit of this member');
   }));
+}
+
+/** Shows the selected member's name at once, and never above the figures of the previous member. */
+function resetPanel() {
+  setText('#credit-member', selectedMember.value ?? '');
+  ['#credit-figures', '#credit-bar', '#credit-parts'].forEach((selector) => findElement(selector).replaceChildren());
+  renderHoldings([], 'Loading…');
 }
 
 function createFigure(label, amount, { labelClass, isAlarm } = {}) {
@@ -48,7 +56,7 @@ function renderParts({ figures, pool, holdings }) {
     ...parts.map(([part, label, amount]) => createFigure(label, amount, { labelClass: `legend ${part}` })));
 }
 
-function renderHoldings(holdings) {
+function renderHoldings(holdings, emptyText) {
   const largestLoan = Math.max(...holdings.map((holding) => computeSum(HOLDING_PARTS, (part) => holding[part])));
   const columns = [
     ['Holder', '', (holding) => holding.holder],
@@ -57,5 +65,5 @@ function renderHoldings(holdings) {
     ...HOLDING_PARTS.map((part) => [HOLDING_LABELS[part], 'number', (holding) => abbreviateMoney(holding[part])]),
   ];
   const rows = holdings.toSorted((first, second) => second.in_doubt - first.in_doubt);
-  renderTable('#credit', columns, rows, { emptyText: 'No gateway or engine holds credit of this member' });
+  renderTable('#credit', columns, rows, { emptyText });
 }

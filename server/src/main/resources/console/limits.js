@@ -2,20 +2,20 @@
 
 import { getJson } from './api.js';
 import { createBar, createElement, findElement, renderTable } from './dom.js';
-import { computeRatio, formatCount, formatPercent, getSeverity } from './numbers.js';
+import { computeRatio, formatCount, formatUsage, getSeverity } from './numbers.js';
 import { startPolling } from './polling.js';
 import { selectedMember } from './state.js';
 
 const ROW_COUNT = 20;
-const INTERVAL_MS = 20_000;
+const POLLING_OPTIONS = { intervalMs: 20_000, staleTimeoutMs: 5000 };
 
 const getUsage = (row) => computeRatio(row.held + row.working, row.limit);
 
 const COLUMNS = [
-  ['Owner', '', (row) => (row.scope === 'group' ? `${row.id} (group)` : row.id)],
-  ['Product', '', (row) => `${row.product} ${row.long_side ? 'long' : 'short'}`],
+  ['Owner', 'name', (row) => (row.scope === 'group' ? `${row.id} (group)` : row.id)],
+  ['Product', 'name', (row) => `${row.product} ${row.long_side ? 'long' : 'short'}`],
   ['Usage', 'chart', (row) => createBar(['held', 'working'].map((part) => [part, computeRatio(row[part], row.limit)]))],
-  ['', 'number', (row) => createElement('span', getSeverity(getUsage(row)), formatPercent(getUsage(row)))],
+  ['', 'number', (row) => createElement('span', getSeverity(getUsage(row)), formatUsage(getUsage(row)))],
   ['Held', 'number', (row) => formatCount(row.held)],
   ['Working', 'number', (row) => formatCount(row.working)],
   ['Limit', 'number', (row) => formatCount(row.limit)],
@@ -23,16 +23,15 @@ const COLUMNS = [
 
 export function startLimitPanel() {
   const filter = findElement('#limit-filter');
-  const loadLimits = () => {
+  const loadLimits = (call) => {
     const owner = filter.checked && selectedMember.value ? { scope: 'member', id: selectedMember.value } : {};
-    return getJson(`limits?${new URLSearchParams({ limit: ROW_COUNT, ...owner })}`);
+    return getJson(`limits?${new URLSearchParams({ limit: ROW_COUNT, ...owner })}`, call);
   };
-  const refreshLimits = startPolling('limits', loadLimits, renderLimits, INTERVAL_MS);
+  const refreshLimits = startPolling('limits', loadLimits, renderLimits, POLLING_OPTIONS);
   filter.addEventListener('change', refreshLimits);
   selectedMember.addListener(() => filter.checked && refreshLimits());
 }
 
 function renderLimits({ rows }) {
-  rows.sort((first, second) => getUsage(second) - getUsage(first));
-  renderTable('#limits', COLUMNS, rows, { emptyText: 'No positions are held' });
+  renderTable('#limits', COLUMNS, rows, { emptyText: 'No lots are held or working' });
 }

@@ -35,7 +35,7 @@ function showConsole(user) {
   startNodePanel();
   startControlPanels();
   const renderTradingDay = (exchange) => setText('#trading-day', `Trading day ${exchange.trading_day}`);
-  startPolling('exchange', () => getJson('exchange'), renderTradingDay, TRADING_DAY_INTERVAL_MS);
+  startPolling('exchange', (call) => getJson('exchange', call), renderTradingDay, { intervalMs: TRADING_DAY_INTERVAL_MS });
 }
 
 findElement('#sign-in').addEventListener('submit', (event) => {

@@ -2,7 +2,7 @@
 
 import { getJson } from './api.js';
 import { createBar, createElement, findElement, renderTable, setText } from './dom.js';
-import { abbreviateMoney, computeRatio, computeSum, formatPercent, getSeverity } from './numbers.js';
+import { abbreviateMoney, computeRatio, computeSum, formatUsage, getSeverity } from './numbers.js';
 import { startPolling } from './polling.js';
 import { blockedMembers, selectedMember } from './state.js';
 
@@ -11,11 +11,11 @@ const hasMarginCall = (member) => Number(member.margin_call) > 0;
 const getUtilization = (member) => computeRatio(getCommitted(member), member.recorded_equity);
 
 const COLUMNS = [
-  ['Member', '', createName],
+  ['Member', 'name', createName],
   ['Utilization', 'chart', createUtilizationBar],
   ['', 'number', createUtilizationText],
-  ['Equity', 'number', (member) => abbreviateMoney(member.recorded_equity)],
-  ['Frozen', 'number', (member) => abbreviateMoney(member.frozen)],
+  ['Equity', 'number optional', (member) => abbreviateMoney(member.recorded_equity)],
+  ['Frozen', 'number optional', (member) => abbreviateMoney(member.frozen)],
   ['Available', 'number', (member) => abbreviateMoney(member.available)],
   ['Margin call', 'number', (member) =>
     createElement('span', hasMarginCall(member) ? 'critical' : '', abbreviateMoney(member.margin_call))],
@@ -26,15 +26,15 @@ let members = [];
 export function startMemberPanel() {
   findElement('#members .title').addEventListener('input', renderMembers);
   findElement('#members table').addEventListener('click', (event) => {
-    const name = event.target.closest('tr')?.querySelector('button')?.textContent;
+    const name = event.target.closest('tbody tr')?.dataset.key;
     if (name) selectedMember.value = name;
   });
   selectedMember.addListener(renderMembers);
   blockedMembers.addListener(renderMembers);
-  startPolling('members', () => getJson('overview/members'), ({ rows }) => {
+  startPolling('members', (call) => getJson('overview/members', call), ({ rows }) => {
     members = rows.sort((first, second) =>
       second.margin_call - first.margin_call || getUtilization(second) - getUtilization(first));
-    selectedMember.value ??= members.toSorted((first, second) => second.frozen - first.frozen)[0]?.member;
+    selectedMember.value ??= members.toSorted((first, second) => second.frozen - first.frozen)[0]?.member ?? null;
     renderMembers();
     renderTotals();
   });
@@ -53,7 +53,7 @@ function createUtilizationBar(member) {
 
 function createUtilizationText(member) {
   if (hasMarginCall(member)) return createElement('span', 'critical', 'Call');
-  return createElement('span', getSeverity(getUtilization(member)), formatPercent(getUtilization(member)));
+  return createElement('span', getSeverity(getUtilization(member)), formatUsage(getUtilization(member)));
 }
 
 function renderMembers() {
@@ -62,6 +62,7 @@ function renderMembers() {
   const rows = members.filter((row) => row.member.toLowerCase().includes(searchText) && (showsAll || hasMarginCall(row)));
   renderTable('#members', COLUMNS, rows, {
     emptyText: members.length === 0 ? 'Loading…' : 'No member matches',
+    getKey: (row) => row.member,
     getRowClass: (row) => (row.member === selectedMember.value ? 'selected' : ''),
   });
 }

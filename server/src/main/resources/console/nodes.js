@@ -4,13 +4,18 @@ import { getJson } from './api.js';
 import { createElement, findElement, setText } from './dom.js';
 import { formatCount } from './numbers.js';
 import { startPolling } from './polling.js';
+import { clusterNodes } from './state.js';
 
 const ROLE_HEADINGS = { gateway: 'Gateways', engine: 'Engines', ledger: 'Ledger shards' };
+
+/** The node waits 1 s for a replica that is paused. */
+const POLLING_OPTIONS = { intervalMs: 1000, staleTimeoutMs: 2000 };
 
 const describeNode = (node) => `${node.node} is ${node.state.replace('_', ' ')}`;
 
 export function startNodePanel() {
-  startPolling('nodes', () => getJson('overview/nodes'), ({ rows: nodes }) => {
+  startPolling('nodes', (call) => getJson('overview/nodes', call), ({ rows: nodes }) => {
+    clusterNodes.value = nodes;
     const faultyNodes = nodes.filter((node) => node.state !== 'ready');
     const severity = faultyNodes.length > 0 ? 'warning' : '';
     setText('#ready-count', `${nodes.length - faultyNodes.length} / ${nodes.length}`, severity);
@@ -18,7 +23,7 @@ export function startNodePanel() {
       ...Object.keys(ROLE_HEADINGS).flatMap((role) => createRole(role, nodes)),
       createElement('p', 'warning', faultyNodes.map(describeNode).join(', ')),
     );
-  });
+  }, POLLING_OPTIONS);
 }
 
 function createRole(role, nodes) {

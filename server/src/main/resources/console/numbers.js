@@ -7,6 +7,8 @@ export const formatPercent = createFormatter({ style: 'percent', minimumFraction
 const formatCompact = createFormatter({ notation: 'compact', minimumFractionDigits: 2, maximumFractionDigits: 2 });
 const formatSignificant = createFormatter({ maximumSignificantDigits: 2 });
 
+/** Any use of a limit or of funds of 0 has no percentage. */
+export const formatUsage = (fraction) => (Number.isFinite(fraction) ? formatPercent(fraction) : 'Over');
 export const formatMoney = (decimalText) => decimalText.replace(/\B(?=(\d{3})+\.)/g, ',');
 export const abbreviateMoney = (amount) => (Number(amount) === 0 ? '–' : formatCompact(amount));
 export const formatLatency = (microseconds) => `${formatSignificant(microseconds / 1000)} ms`;

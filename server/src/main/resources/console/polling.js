@@ -1,46 +1,37 @@
-// Refreshes each data source separately, and marks the panels of a source that is late or failing as stale.
+// Refreshes each data source separately, and reports a source that is late or failing.
 
-import { setText } from './dom.js';
-
-const STALE_TIMEOUT_MS = 5000;
-const errorsBySource = new Map();
+import { reportSourceStatus } from './status.js';
 
 /**
- * Calls `loadData` and then `renderData` every `intervalMs` while the tab is visible. Returns a function that refreshes
- * at once, and discards the result of a call that is still in flight.
+ * Calls `loadData` with an abort controller, and then `renderData`, every `intervalMs` while the tab is visible. The
+ * source is stale once a call has taken `staleTimeoutMs`. Returns a function that refreshes at once, and aborts the
+ * call that is still in flight.
  */
-export function startPolling(source, loadData, renderData, intervalMs = 2000) {
+export function startPolling(source, loadData, renderData, { intervalMs = 2000, staleTimeoutMs = 1500 } = {}) {
   let timer;
-  let latestCall = 0;
+  let latestCall;
   async function refreshData() {
-    const call = ++latestCall;
+    latestCall?.abort();
+    const call = latestCall = new AbortController();
     clearTimeout(timer);
-    if (document.hidden) return;
-    timer = setTimeout(() => reportStatus(source, 'waiting for an answer'), STALE_TIMEOUT_MS);
-    let errorMessage = null;
+    if (document.hidden) {
+      reportSourceStatus(source, new Error('the tab was hidden'));
+      return;
+    }
+    timer = setTimeout(() => reportSourceStatus(source, new Error('waiting for a response')), staleTimeoutMs);
+    let failure = null;
     try {
-      const data = await loadData();
+      const data = await loadData(call);
       if (call === latestCall) renderData(data);
     } catch (error) {
-      errorMessage = error.message;
+      failure = error;
     }
     if (call !== latestCall) return;
-    reportStatus(source, errorMessage);
+    reportSourceStatus(source, failure);
     clearTimeout(timer);
-    timer = setTimeout(refreshData, intervalMs);
+    timer = setTimeout(refreshData, failure ? Math.min(intervalMs, 2000) : intervalMs);
   }
   document.addEventListener('visibilitychange', refreshData);
   refreshData();
   return refreshData;
-}
-
-function reportStatus(source, errorMessage) {
-  if (errorMessage === null) errorsBySource.delete(source);
-  else errorsBySource.set(source, errorMessage);
-  for (const panel of document.querySelectorAll(`[data-source="${source}"]`)) {
-    panel.classList.toggle('stale', errorMessage !== null);
-  }
-  const [firstError] = errorsBySource.values();
-  if (firstError) setText('#connection', `Dimmed panels are stale: ${firstError}`, 'critical');
-  else setText('#connection', '● Live', 'good');
 }

@@ -23,5 +23,14 @@ class ObservableValue {
   }
 }
 
-export const selectedMember = new ObservableValue(null);
+const readMemberFromUrl = () => new URLSearchParams(location.hash.slice(1)).get('member') || null;
+
+/** Kept in the URL's fragment, so that a reload or a link opens the same member. */
+export const selectedMember = new ObservableValue(readMemberFromUrl());
+selectedMember.addListener(() =>
+  history.replaceState(null, '', `#${new URLSearchParams({ member: selectedMember.value ?? '' })}`));
+window.addEventListener('hashchange', () => { selectedMember.value = readMemberFromUrl(); });
+
+export const clusterNodes = new ObservableValue([]);
+export const recentChanges = new ObservableValue([]);
 export const blockedMembers = new ObservableValue(new Set());

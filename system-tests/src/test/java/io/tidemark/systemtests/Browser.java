@@ -1,17 +1,14 @@
 package io.tidemark.systemtests;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import io.tidemark.protocol.GroupLayout;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.logging.Level;
-import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -19,6 +16,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -27,10 +25,10 @@ final class Browser implements AutoCloseable {
     private final ChromeDriver driver;
 
     Browser(Path profileDirectory) throws IOException {
-        File browserFile = findExecutable("chromium", "chromium-browser", "google-chrome");
+        File browserFile = Executables.findExecutable("chromium", "chromium", "chromium-browser", "google-chrome");
         // Selenium would choose an ephemeral port, which an outgoing connection can take before the driver binds it.
         var service = new ChromeDriverService.Builder()
-                .usingDriverExecutable(findExecutable("chromedriver"))
+                .usingDriverExecutable(Executables.findExecutable("chromium-driver", "chromedriver"))
                 .usingPort(ForkPorts.findFreeRange(new GroupLayout(1, 1, 1)))
                 .build();
         var options = new ChromeOptions()
@@ -38,6 +36,8 @@ final class Browser implements AutoCloseable {
                 .addArguments(
                         "--headless",
                         "--disable-gpu",
+                        // Without this, a machine with no mouse reports that its pointer cannot hover.
+                        "--blink-settings=primaryHoverType=2,availableHoverTypes=2",
                         "--disable-quic",
                         "--no-first-run",
                         "--disable-background-networking",
@@ -55,6 +55,50 @@ final class Browser implements AutoCloseable {
 
     void openPage(String url) {
         driver.get(url);
+    }
+
+    void reloadPage() {
+        driver.navigate().refresh();
+    }
+
+    /** Sets the viewport, which can be narrower than the smallest window. */
+    void setViewport(int width, int height) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    /** Makes the page's requests whose URL matches one of the wildcard {@code patterns} fail. */
+    void blockRequests(String... patterns) {
+        driver.executeCdpCommand("Network.enable", Map.of());
+        driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(patterns)));
+    }
+
+    void movePointer(String selector) {
+        new Actions(driver)
+                .moveToElement(driver.findElement(By.cssSelector(selector)))
+                .perform();
+    }
+
+    /** Clicks whatever is under the pointer. */
+    void clickPointer() {
+        new Actions(driver).click().perform();
+    }
+
+    /** Sends {@code keys} to the element that has the focus. */
+    void pressKeys(CharSequence... keys) {
+        new Actions(driver).sendKeys(keys).perform();
+    }
+
+    /** Returns whether the content of the first match of {@code selector} is wider than the element. */
+    boolean overflowsHorizontally(String selector) {
+        return (Boolean) driver.executeScript(
+                "const element = document.querySelector(arguments[0]); return element.scrollWidth > element.clientWidth",
+                selector);
+    }
+
+    int countElements(String selector) {
+        return driver.findElements(By.cssSelector(selector)).size();
     }
 
     void clickElement(String selector) throws Exception {
@@ -112,16 +156,5 @@ final class Browser implements AutoCloseable {
                 return false;
             }
         });
-    }
-
-    private static File findExecutable(String... names) {
-        Optional<File> file = Stream.of(names)
-                .flatMap(name -> Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                        .map(directory -> new File(directory, name)))
-                .filter(File::canExecute)
-                .findFirst();
-        String message = names[0] + " is not on PATH; install the packages chromium and chromium-driver";
-        assumeTrue(file.isPresent() || Boolean.parseBoolean(System.getenv("CI")), message);
-        return file.orElseThrow(() -> new AssertionError(message));
     }
 }

@@ -119,7 +119,7 @@ class ConsoleTest {
         cluster.killNode(leader);
         browser.waitForText("#nodes", leader.node() + " is unreachable");
         cluster.runCommand("cluster", "stop").assertSuccess();
-        browser.waitForText("#connection", "stale");
+        browser.waitForText("#connection", "All panels are stale");
     }
 
     private void confirmDialog() throws Exception {

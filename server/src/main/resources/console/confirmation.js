@@ -1,0 +1,65 @@
+// The dialog that confirms a kill switch, sends it, and shows its progress.
+
+import { ApiError, putJson } from './api.js';
+import { findElement, setText } from './dom.js';
+import { recentChanges } from './state.js';
+
+/** The outcome is reported as unknown if the change is not seen as committed within this time. */
+const COMMIT_TIMEOUT_MS = 10_000;
+/** Exceeds the 30 s for which a node waits for a committed change to be in force. */
+const RESPONSE_TIMEOUT_MS = 45_000;
+const PROGRESS_INTERVAL_MS = 250;
+
+/** The request that the dialog shows. Its idempotency key makes a retry safe. */
+let shownRequest;
+
+/** Calls `onResult` after each request. */
+export function startConfirmationDialog(onResult) {
+  findElement('#cancel').addEventListener('click', () => findElement('dialog').close());
+  findElement('#confirm').addEventListener('click', () => submitKillSwitch(shownRequest).then(onResult));
+}
+
+export function showConfirmation({ scope, id, engaged }) {
+  shownRequest = { scope, id, engaged, key: crypto.getRandomValues(new Uint32Array(4)).join('-') };
+  setText('#confirmation-title', `${engaged ? 'Block' : 'Release'} ${scope} ${id}?`);
+  setText('#confirmation-text', engaged
+    ? 'All of its live orders will be cancelled, and its new orders rejected until the kill switch is released.'
+    : 'Its new orders will be accepted again. Cancelled orders are not restored.');
+  setText('#confirmation-progress', '');
+  setText('#confirmation-error', '');
+  setText('#confirm', engaged ? 'Block and cancel orders' : 'Release', engaged ? 'danger' : 'primary');
+  findElement('#confirm').disabled = false;
+  findElement('dialog').showModal();
+}
+
+async function submitKillSwitch(request) {
+  const { scope, id, engaged, key } = request;
+  const controller = new AbortController();
+  const startTimeMs = performance.now();
+  const updateProgress = () => {
+    const elapsedMs = performance.now() - startTimeMs;
+    const change = recentChanges.value.find((row) => row.key === key);
+    if (elapsedMs > (change ? RESPONSE_TIMEOUT_MS : COMMIT_TIMEOUT_MS)) controller.abort();
+    const stage = change?.status === 'in_progress' ? `Committed, ${change.detail}` : 'Sending';
+    if (request === shownRequest) setText('#confirmation-progress', `${stage}… ${Math.floor(elapsedMs / 1000)} s`, 'warning');
+  };
+  findElement('#confirm').disabled = true;
+  setText('#confirmation-error', '');
+  updateProgress();
+  const timer = setInterval(updateProgress, PROGRESS_INTERVAL_MS);
+  const problem = await putJson(`kill-switches/${scope}/${encodeURIComponent(id)}`, { engaged }, key, controller.signal)
+    .then((change) => (change.status === 'completed' ? '' : `Committed, but still ${change.detail}`), describeFailure);
+  clearInterval(timer);
+  if (request !== shownRequest) return;
+  findElement('#confirm').disabled = false;
+  setText('#confirmation-progress', '');
+  setText('#confirmation-error', problem, 'critical');
+  if (!problem) findElement('dialog').close();
+  // A user who closed the dialog while it was sending must still learn of the failure.
+  else if (!findElement('dialog').open) findElement('dialog').showModal();
+}
+
+function describeFailure(error) {
+  if (error instanceof ApiError && error.status < 500) return error.message;
+  return `The outcome is unknown, and it is safe to confirm again (${error.message})`;
+}

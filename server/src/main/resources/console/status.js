@@ -1,0 +1,74 @@
+// The header's status, and which panels are dimmed as stale.
+
+import { ApiError } from './api.js';
+import { createElement, findElement, setText } from './dom.js';
+import { clusterNodes, selectedMember } from './state.js';
+
+/** The sources whose figures are old or incomplete while a group of the role is down. */
+const SOURCES_BY_ROLE = {
+  gateway: ['gateways', 'limits'],
+  engine: ['members', 'credit'],
+  ledger: ['members', 'credit', 'limits', 'changes', 'kill-switches'],
+};
+const MAX_LINK_COUNT = 3;
+
+const errorsBySource = new Map();
+
+clusterNodes.addListener(renderStatus);
+selectedMember.addListener(() => errorsBySource.size > 0 && renderStatus());
+
+/** `error` is null if the latest call of `source` succeeded. */
+export function reportSourceStatus(source, error) {
+  if (error === null) errorsBySource.delete(source);
+  else errorsBySource.set(source, error);
+  renderStatus();
+}
+
+function renderStatus() {
+  // The list of nodes needs no other group, so only the console's own node can fail to send it.
+  const isNodeLost = errorsBySource.has('nodes') && !(errorsBySource.get('nodes') instanceof ApiError);
+  const downGroups = listDownGroups();
+  const staleSources = new Set([
+    ...errorsBySource.keys(),
+    ...downGroups.flatMap((group) => SOURCES_BY_ROLE[group.split('-')[0]]),
+  ]);
+  for (const panel of document.querySelectorAll('[data-source]')) {
+    panel.classList.toggle('stale', isNodeLost || staleSources.has(panel.dataset.source));
+  }
+  if (errorsBySource.has('nodes')) setText('#ready-count', '–');
+  renderOtherNodes(isNodeLost);
+
+  const [firstError] = errorsBySource.values();
+  if (isNodeLost) {
+    setText('#connection', `This node (${location.host}) does not respond. All panels are stale.`, 'critical');
+  } else if (downGroups.length > 0) {
+    setText('#connection', `Down: ${downGroups.join(', ')}. Dimmed panels are stale or incomplete.`, 'critical');
+  } else if (firstError) {
+    setText('#connection', `Dimmed panels are stale: ${firstError.message}`, 'critical');
+  } else if (clusterNodes.value.length > 0) {
+    setText('#connection', '● Live', 'good');
+  }
+}
+
+/** A group is down unless it has a ready leader, and a second replica with which that can commit. */
+function listDownGroups() {
+  return [...Map.groupBy(clusterNodes.value, (node) => node.group)]
+    .filter(([, replicas]) => !replicas.some((node) => node.leader && node.state === 'ready')
+      || replicas.filter((node) => node.state !== 'unreachable').length < 2)
+    .map(([group]) => group);
+}
+
+/** Links to nodes that were ready at the latest reading: those of other hosts first, and of those the ledger's. */
+function renderOtherNodes(isShown) {
+  const isOnThisHost = (node) => new URL(node.url).hostname === location.hostname;
+  const links = clusterNodes.value
+    .filter((node) => isShown && node.state === 'ready' && new URL(node.url).host !== location.host)
+    .toReversed()
+    .toSorted((first, second) => isOnThisHost(first) - isOnThisHost(second))
+    .slice(0, MAX_LINK_COUNT)
+    .map((node) => Object.assign(createElement('a', '', node.node), { href: node.url + location.hash }));
+  const current = findElement('#other-nodes');
+  const next = Object.assign(createElement('nav', '', 'Continue on', ...links), { id: current.id });
+  next.hidden = links.length === 0;
+  if (!current.isEqualNode(next)) current.replaceWith(next);
+}

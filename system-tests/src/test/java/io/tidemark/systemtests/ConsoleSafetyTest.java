@@ -1,0 +1,252 @@
+package io.tidemark.systemtests;
+
+import static io.tidemark.client.Order.createLimit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.client.MemberClient;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.LimitScope;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.UserRole;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.Keys;
+
+/**
+ * The console in a real browser: it acts on the chosen member, and hides neither a risk nor an outage. The tests share
+ * one cluster, so those that stop nodes run last. They leave screenshots in {@code target}.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsoleSafetyTest {
+    private static final String LONG_NAME = "WWWW_CLEARING_MEMBER_NAME_OF_32W";
+    private static final int HOLDER_COUNT = 25;
+    private static final int AFTER_OTHER_TESTS = Order.DEFAULT + 1;
+
+    private static TestCluster cluster;
+    private static Browser browser;
+    private static NodeReport consoleNode;
+    private static long lastOrderId;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        browser = new Browser(directory.resolve("profile"));
+        cluster = TestCluster.start(directory, createExchange(), "--shards", "1", TestCluster.MAX_PARK_TIMEOUT_OPTION);
+        consoleNode = cluster.listNodes().stream()
+                .filter(node -> node.group().equals("ledger-0") && !node.leader())
+                .findFirst()
+                .orElseThrow();
+        for (int index = 0; index < HOLDER_COUNT; index++) {
+            placeOrder("M" + index, Side.BUY, 2, 100);
+        }
+        placeOrder("MAKER", Side.SELL, 2 * HOLDER_COUNT, 100);
+        browser.openPage("http://" + consoleNode.httpAddress());
+        signIn();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        CloseHelper.closeAll(browser, cluster);
+    }
+
+    @BeforeEach
+    void reloadConsole() throws Exception {
+        browser.blockRequests();
+        browser.setViewport(1600, 1100);
+        browser.reloadPage();
+        browser.movePointer("h1");
+        browser.waitForText("#members", "MAKER");
+    }
+
+    @Test
+    void killSwitchActsOnTheClickedMemberBeforeItsFiguresArrive() throws Exception {
+        selectMember("MAKER");
+        browser.waitForText("#credit-figures", "Recorded equity");
+        browser.blockRequests("*/members/M9");
+
+        selectMember("M9");
+        assertThat(browser.getText("#credit-figures")).isEmpty();
+        browser.clickElement("#member-kill-switch");
+        assertThat(browser.getText("#confirmation-title")).isEqualTo("Block member M9?");
+        confirmDialog();
+
+        assertThat(cluster.runCommand("desk", "kill-switches").assertSuccess())
+                .contains("M9")
+                .doesNotContain("MAKER");
+        browser.waitForText("#credit .title", "BLOCKED");
+        browser.clickElement("#member-release");
+        assertThat(browser.getText("#confirmation-title")).isEqualTo("Release member M9?");
+        confirmDialog();
+        assertThat(cluster.runCommand("desk", "kill-switches").assertSuccess()).doesNotContain("M9");
+    }
+
+    @Test
+    void reloadKeepsTheSelectedMember() throws Exception {
+        selectMember("M7");
+        browser.reloadPage();
+        browser.waitForText("#credit-figures", "Recorded equity");
+        assertThat(browser.getText("#credit-member")).isEqualTo("M7");
+    }
+
+    @Test
+    void pointerStaysOnItsMemberWhileTheRankingChanges() throws Exception {
+        browser.movePointer(getMemberRow("M3"));
+        raiseUtilization("M20", 60, "62.0%");
+        browser.clickPointer();
+        assertThat(browser.getText("#credit-member")).isEqualTo("M3");
+
+        browser.movePointer("h1");
+        TestCluster.waitUntil("the rows are sorted again", () -> {
+            String table = browser.getText("#members tbody");
+            return table.indexOf("M20") < table.indexOf("M3");
+        });
+    }
+
+    @Test
+    void keyboardFocusStaysOnItsMemberWhileTheRankingChanges() throws Exception {
+        browser.clickElement("#member-filter");
+        browser.pressKeys(Keys.TAB);
+        String focusedMember = browser.getText("#members tbody :focus");
+        raiseUtilization("M21", 90, "92.0%");
+        browser.pressKeys(Keys.ENTER);
+        assertThat(browser.getText("#credit-member")).isEqualTo(focusedMember).isNotEqualTo("M21");
+    }
+
+    @Test
+    void limitThatOnlyWorkingOrdersUseIsRankedAndALimitOfZeroHasNoPercentage() throws Exception {
+        placeOrder("QUOTER", Side.BUY, 99, 60);
+        cluster.runCommand("desk", "position-limit", "X", 0, "--for", "M24").assertSuccess();
+        browser.reloadPage();
+
+        browser.waitForText("#limits tbody tr:nth-child(1)", "M24");
+        assertThat(browser.getText("#limits tbody tr:nth-child(1)")).contains("Over");
+        assertThat(browser.getText("#limits tbody tr:nth-child(2)")).contains("QUOTER", "99.0%");
+        assertThat(cluster.runCommand("desk", "limits", "--for", "QUOTER", "--count", 1)
+                        .assertSuccess())
+                .containsPattern("long +0 +99 +100");
+        assertThat(cluster.runCommand("desk", "limits", "--scope", "group", "--count", 1)
+                        .assertSuccess())
+                .containsPattern("QUOTERS +X +long +0 +99 +1,000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"390, 844", "1366, 768"})
+    void longestNameHidesNothing(int width, int height) throws Exception {
+        cluster.runCommand("desk", "kill-switch", "member", LONG_NAME).assertSuccess();
+        browser.setViewport(width, height);
+        selectMember(LONG_NAME);
+        browser.waitForText("#credit-figures", "123,456,789,012.00");
+        browser.waitForText("#kill-switches", LONG_NAME);
+        browser.waitForText("#changes", LONG_NAME);
+        browser.saveScreenshot(Path.of("target", "console-" + width + ".png"));
+
+        assertThat(List.of("html", "#members .content", "#credit", "#kill-switches .content", "#changes .content"))
+                .noneMatch(browser::overflowsHorizontally);
+        browser.clickElement("#member-kill-switch");
+        browser.saveScreenshot(Path.of("target", "console-dialog-" + width + ".png"));
+        assertThat(browser.overflowsHorizontally("dialog")).isFalse();
+    }
+
+    @Test
+    @Order(AFTER_OTHER_TESTS)
+    void lostGatewayIsNamedAndAKillSwitchShowsItsProgress() throws Exception {
+        browser.waitForText("#connection", "Live");
+        selectMember("M5");
+        for (NodeReport node : cluster.listNodes()) {
+            if (node.group().equals("gateway-1")) {
+                cluster.killNode(node);
+            }
+        }
+        browser.clickElement("#member-kill-switch");
+        browser.clickElement("#confirm");
+        browser.waitForText("#confirmation-progress", " s");
+
+        browser.waitForText("#connection", "Down: gateway-1.");
+        assertThat(browser.countElements("#rejects.stale")).isOne();
+        browser.waitForText("#credit .title", "BLOCKED");
+        browser.saveScreenshot(Path.of("target", "console-outage.png"));
+    }
+
+    @Test
+    @Order(AFTER_OTHER_TESTS + 1)
+    void pausedNodeDimsEverythingTimesTheDialogOutAndOffersAnotherNode() throws Exception {
+        selectMember("M6");
+        browser.waitForText("#ready-count", "/ 12");
+        cluster.pauseNode(consoleNode);
+        browser.clickElement("#member-kill-switch");
+        browser.clickElement("#confirm");
+
+        browser.waitForText("#connection", "does not respond");
+        assertThat(browser.countElements("[data-source]:not(.stale)")).isZero();
+        assertThat(browser.getText("#ready-count")).isEqualTo("–");
+        browser.waitForText("#confirmation-error", "The outcome is unknown");
+        browser.saveScreenshot(Path.of("target", "console-node-lost.png"));
+
+        browser.clickElement("#cancel");
+        browser.clickElement("#other-nodes a");
+        signIn();
+        browser.waitForText("#credit-member", "M6");
+    }
+
+    private static void signIn() throws Exception {
+        browser.typeText("#token", cluster.getDirectory().readCredentials().getFirstToken(UserRole.OPERATOR) + "\n");
+        browser.waitForText("#members", "MAKER");
+    }
+
+    private static String getMemberRow(String member) {
+        return "#members tr[data-key='" + member + "']";
+    }
+
+    private static void selectMember(String member) throws Exception {
+        browser.clickElement(getMemberRow(member) + " button");
+    }
+
+    private static void confirmDialog() throws Exception {
+        browser.clickElement("#confirm");
+        TestCluster.waitUntil("the dialog has closed", () -> !browser.isDisplayed("dialog"));
+    }
+
+    private static void raiseUtilization(String member, long quantity, String expectedText) throws Exception {
+        placeOrder(member, Side.BUY, quantity, 60);
+        browser.waitForText(getMemberRow(member), expectedText);
+    }
+
+    private static void placeOrder(String member, Side side, long quantity, long price) throws Exception {
+        try (var client = MemberClient.connect(cluster.createMemberConfig(member), event -> {})) {
+            var order = createLimit(member, ++lastOrderId, "X1", side, quantity, BigDecimal.valueOf(price));
+            assertThat(client.placeOrder(order).get().reason()).isEqualTo(Reason.NONE);
+        }
+    }
+
+    /** A lot needs a margin of 10 at any price. Each member has one account of the same name. */
+    private static Exchange createExchange() {
+        ReferenceDataBuilder builder = ReferenceData.builder()
+                .addProduct("X", "0.01", "0", 1_000, 1_000)
+                .addContract("X1", "X", 0, "1", "1", "100", "50", "150", "10", 1)
+                .addMember("MAKER", "1000")
+                .addAccount("MAKER", "MAKER", 0, "")
+                .addMember("QUOTER", "100000")
+                .addAccount("QUOTER", "QUOTER", 1, "QUOTERS")
+                .setLimit(LimitScope.MEMBER, "QUOTER", "X", 100)
+                .addMember(LONG_NAME, "123456789012");
+        for (int index = 0; index < HOLDER_COUNT; index++) {
+            builder.addMember("M" + index, "1000").addAccount("M" + index, "M" + index, 0, "");
+        }
+        return new Exchange(builder.build());
+    }
+}
