@@ -187,12 +187,12 @@ class RiskDeskApiTest {
         TestCluster.waitUntil(
                 "the trade is applied",
                 () -> operator.readJson("/members/LARGE/positions").get("rows").size() == 2
-                        && operator.readJson("/limits")
-                                        .get("rows")
-                                        .valueStream()
-                                        .filter(row -> row.get("held").asLong() > 0)
-                                        .count()
-                                == 3);
+                        && operator.readJson("/limits?scope=member")
+                                .findValuesAsString("held")
+                                .equals(List.of("9", "9"))
+                        && operator.readJson("/limits").at("/rows/0/held").asLong() == 9);
+        assertThat(operator.readJson("/limits?scope=member").findValuesAsString("working"))
+                .containsExactly(Integer.toString(orderCount), "0");
 
         assertThat(readPages("/members/LARGE/orders?", "account"))
                 .hasSize(orderCount)
