@@ -21,7 +21,10 @@ final class NumberParser {
             Pattern.compile("(?=.*\\d)(\\d*|[1-9]\\d{0,2}([,\\h]\\d{3})+)(\\.\\d*)?");
     private static final Pattern WITH_DECIMAL_COMMA = Pattern.compile("(\\d+|[1-9]\\d{0,2}([.\\h]\\d{3})+)(,\\d+)?");
 
-    private final boolean pointMayGroupDigits;
+    /** Scientific notation does not group digits, so this separator is the decimal one. */
+private static final Pattern MANTISSA = Pattern.compile("\\d[.,]\\d+");
+
+private final boolean pointMayGroupDigits;
     private char decimalSeparator = UNKNOWN;
 
     NumberParser(char fieldSeparator) {
@@ -58,7 +61,9 @@ final class NumberParser {
             throw new InvalidInputException(Decimals.quote(text) + " is not a number");
         }
         int exponent = parts.group("exponent") == null ? 0 : Integer.parseInt(parts.group("exponent"));
-        BigDecimal magnitude = parseDigits(text, parts.group("digits"))
+        String digits = parts.group("digits");
+boolean isScientific = parts.group("exponent") != null && MANTISSA.matcher(digits).matches();
+BigDecimal magnitude = (isScientific ? new BigDecimal(digits.replace(',', '.')) : parseDigits(text, digits))
                 .scaleByPowerOfTen(parts.group("percent") == null ? exponent : exponent - 2);
         return Decimals.parse(parts.group("sign").replace('\u2212', '-') + magnitude.toPlainString(), scale);
     }
