@@ -289,6 +289,24 @@
     <field name="exempt" id="2" type="Flag"/>
   </sbe:message>
 
+  <!-- Shard 0 to every other shard, ahead of a settlement's probe. Consecutive messages cover all contracts in order. -->
+  <sbe:message name="SettlementProposal" id="170">
+    <data name="prices" id="1" type="Bytes" description="Big-endian int64; the null price forbids open positions"/>
+  </sbe:message>
+
+  <!-- The response to a complete SettlementProposal. -->
+  <sbe:message name="SettlementVerdict" id="171">
+    <data name="objection" id="1" type="Text" description="Empty if the shard can settle"/>
+  </sbe:message>
+
+  <!-- In a ledger's log only: a range of the bytes of a LoggedCommand that is too long for one log command. -->
+  <sbe:message name="LoggedCommandPart" id="172">
+    <field name="digest" id="1" type="int64" description="Of the whole LoggedCommand"/>
+    <field name="start" id="2" type="int32"/>
+    <field name="totalLength" id="3" type="int32"/>
+    <data name="content" id="4" type="Bytes"/>
+  </sbe:message>
+
   <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
   <sbe:message name="PeerHello" id="200">
     <field name="protocolVersion" id="1" type="int32"/>

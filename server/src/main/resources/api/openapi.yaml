@@ -692,6 +692,7 @@ components:
         settlement_price: { $ref: '#/components/schemas/Decimal' }
         lower_limit: { $ref: '#/components/schemas/Decimal' }
         upper_limit: { $ref: '#/components/schemas/Decimal' }
+        min_margin: { $ref: '#/components/schemas/Decimal' }
     MemberPage:
       type: object
       additionalProperties: false
@@ -747,13 +748,14 @@ components:
       additionalProperties: false
       required: [accounts]
       properties:
-        accounts: { type: array, items: { $ref: '#/components/schemas/NewAccount' } }
+        accounts: { type: array, maxItems: 100000, items: { $ref: '#/components/schemas/NewAccount' } }
     Mark:
       type: object
       additionalProperties: false
       required: [price]
       properties:
         price: { $ref: '#/components/schemas/Decimal' }
+        allow_outside_limits: { type: boolean, default: false, description: Accept a price outside the daily limits }
     MarginRate:
       type: object
       additionalProperties: false
@@ -802,13 +804,15 @@ components:
       properties:
         engaged: { type: boolean }
     Settlement:
-      description: "`trading_day` must be the current day. A contract without prices settles at its mark."
+      description: "`trading_day` must be the current day. A contract without prices and without open positions settles at its mark."
       type: object
       additionalProperties: false
       required: [trading_day]
       properties:
         trading_day: { type: integer, format: int64 }
-        prices: { type: array, items: { $ref: '#/components/schemas/ContractPrices' } }
+        prices: { type: array, maxItems: 30000, items: { $ref: '#/components/schemas/ContractPrices' } }
+        allow_outside_limits: { type: boolean, default: false, description: Accept prices outside the limits of the day that ends }
+        allow_missing_prices: { type: boolean, default: false, description: Settle open positions without a price at their marks }
     ChangePage:
       type: object
       additionalProperties: false

@@ -55,7 +55,7 @@ final class ChangeAuthority {
         if (shard.index != LedgerRequest.AUTHORITY_SHARD || changeLog.findCommand(request.key()) != null) {
             return;
         }
-        String description = CommandDescriptions.describeCommand(request.command());
+        String description = planner.describeCommand(request.command());
         changeLog.addCommand(actor, request, description);
         ChangePlan plan = planOrReject(request.key(), request.command());
         if (plan != null && plan.kind() == ChangePlan.Kind.SETTLEMENT) {

@@ -178,7 +178,7 @@ final class ChangeLog {
         var command = new Command.SetMark(
                 shard.getReferenceData().getContract(mark.contract()).name(), mark.price());
         return new Change(
-                timeUs, mark.actor(), "", CommandDescriptions.describeCommand(command), Change.Status.COMPLETED, "");
+                timeUs, mark.actor(), "", CommandDescriptions.describeMark(command), Change.Status.COMPLETED, "");
     }
 
     /** Returns the entries before {@code timeUs}, newest first. */

@@ -99,7 +99,7 @@ final class ChangeReceiver {
     }
 
     private void onReferenceUpdate(ReferenceUpdate update) {
-        if (update instanceof ReferenceUpdate.SetMarginRate) {
+        if (update instanceof ReferenceUpdate.SetMarginRate || update instanceof ReferenceUpdate.SetMinMargin) {
             corrector.onMarginRateChange();
         } else if (update instanceof ReferenceUpdate.SetDefaultLimit defaultLimit) {
             changedResources.addAll(limits.applyDefault(defaultLimit));

@@ -3,20 +3,32 @@ package io.tidemark.ledger;
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
 import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
 /** Describes commands for the change log. A rejected command is described too, so names may be any text. */
 final class CommandDescriptions {
     private static final int MAX_LISTED_ACCOUNTS = 3;
+    private static final String ALLOWS_OUTSIDE_LIMITS = ", allowing prices outside the limits";
+
+    /** Keeps a description within a string of a snapshot. It has room for about 1,000 prices. */
+    private static final int MAX_PRICE_LIST_LENGTH = 20_000;
 
     private CommandDescriptions() {}
 
-    static String describeCommand(Command command) {
+    static String describeMark(Command.SetMark mark) {
+        return "Set the mark of " + formatName(mark.contract()) + " to " + Prices.format(mark.price())
+                + (mark.allowOutsideLimits() == null ? "" : ALLOWS_OUTSIDE_LIMITS);
+    }
+
+    static String describeCommand(Command command, int currentDay) {
         if (command instanceof Command.SetMark mark) {
-            return "Set the mark of " + formatName(mark.contract()) + " to " + Prices.format(mark.price());
+            return describeMark(mark);
         } else if (command instanceof Command.SetMarginRate rate) {
             return "Set the margin rate of " + formatName(rate.product()) + " to "
                     + Decimals.format(rate.marginRate(), Bounds.RATE_SCALE);
@@ -41,20 +53,40 @@ final class CommandDescriptions {
             return (killSwitch.engaged() ? "Engage" : "Release") + " the kill switch of "
                     + Codes.getCode(killSwitch.scope()) + " " + formatName(killSwitch.id());
         }
-        return "Settle the trading day, with prices given for "
-                + ((Command.Settle) command).prices().size() + " contracts";
+        return describeSettlement((Command.Settle) command, currentDay);
+    }
+
+    private static String describeSettlement(Command.Settle command, int currentDay) {
+        StringJoiner prices = new StringJoiner(", ", ", at ", "").setEmptyValue(", at the marks");
+        int listedCount = 0;
+        for (; listedCount < command.prices().size() && prices.length() < MAX_PRICE_LIST_LENGTH; listedCount++) {
+            Command.ContractPrices row = command.prices().get(listedCount);
+            prices.add(formatName(row.contract()) + " " + Prices.format(row.settlementPrice())
+                    + (row.minMargin() == null ? "" : " (min_margin " + Money.format(row.minMargin()) + ")"));
+        }
+        return "Settle trading day " + Objects.requireNonNullElse(command.tradingDay(), currentDay)
+                + (command.allowOutsideLimits() == null ? "" : ALLOWS_OUTSIDE_LIMITS)
+                + (command.allowMissingPrices() == null ? "" : ", allowing missing prices")
+                + prices + describeUnlisted(command.prices().size() - listedCount);
+    }
+
+    private static String describeUnlisted(int count) {
+        return count > 0 ? " and " + count + " more" : "";
     }
 
     private static String describeAccounts(List<Command.NewAccount> accounts) {
         String listed = accounts.stream()
                 .limit(MAX_LISTED_ACCOUNTS)
                 .map(account -> formatName(account.account()) + " of member " + formatName(account.member())
-                        + " on gateway " + account.gateway())
+                        + " on gateway " + account.gateway()
+                        + (account.group() == null || account.group().isEmpty()
+                                ? ""
+                                : " in group " + formatName(account.group())))
                 .collect(Collectors.joining(", "));
-        int unlistedCount = accounts.size() - MAX_LISTED_ACCOUNTS;
+
         return (accounts.size() == 1 ? "Add account " : "Add accounts ")
                 + listed
-                + (unlistedCount > 0 ? " and " + unlistedCount + " more" : "");
+                + describeUnlisted(accounts.size() - MAX_LISTED_ACCOUNTS);
     }
 
     private static String formatName(String name) {

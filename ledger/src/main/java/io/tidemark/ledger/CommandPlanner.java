@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.GroupSpellings;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
@@ -69,6 +70,10 @@ final class CommandPlanner {
         return planSettlement((Command.Settle) command);
     }
 
+    String describeCommand(Command command) {
+        return CommandDescriptions.describeCommand(command, settlement.getTradingDay());
+    }
+
     ChangePlan createProbe() {
         return new ChangePlan(ChangePlan.Kind.PROBE, List.of(), List.of(selectGroups(Role.ENGINE, Role.LEDGER)));
     }
@@ -81,6 +86,9 @@ final class CommandPlanner {
                     + " must be a multiple of tick_size " + Prices.format(contract.tickSize()) + " and at most "
                     + Bounds.MAX_MARK_FACTOR + " times the daily limit");
         }
+        if (command.allowOutsideLimits() == null) {
+            SettlementPrices.checkWithinLimits("price", contract, command.price());
+        }
         byte[] message = Messages.encode(
                 new SetMarkEncoder(), mark -> mark.price(command.price()).contract(index));
         BitSet engine = new BitSet();
@@ -92,6 +100,8 @@ final class CommandPlanner {
         if (accounts.isEmpty()) {
             throw new InvalidInputException("accounts must not be empty");
         }
+        var spellings = new GroupSpellings(shard.getReferenceData());
+        accounts.forEach(account -> spellings.addGroup(Objects.requireNonNullElse(account.group(), "")));
         return planUpdates(accounts.stream()
                 .map(account -> new ReferenceUpdate.AddAccount(
                         account.account(),
@@ -127,43 +137,16 @@ final class CommandPlanner {
     }
 
     private ChangePlan planSettlement(Command.Settle command) {
-        if (command.tradingDay() != null && command.tradingDay() != settlement.getTradingDay()) {
-            throw new InvalidInputException("trading_day is " + command.tradingDay() + ", but the current day is "
-                    + settlement.getTradingDay());
-        }
-        List<ReferenceUpdate.DailyPrices> prices = completePrices(command.prices());
-        shard.getReferenceData().apply(new ReferenceUpdate.SetDailyPrices(prices));
+        SettlementPrices prices =
+                new SettlementPrices(command, settlement.getTradingDay(), shard.getReferenceData(), marks);
         List<byte[]> messages = new ArrayList<>();
-        for (List<ReferenceUpdate.DailyPrices> rows : splitRows(prices)) {
+        splitRows(prices.listMinMargins()).forEach(rows -> messages.add(ExchangeSettings.encodeReferenceChange(rows)));
+        for (List<ReferenceUpdate.DailyPrices> rows : splitRows(prices.listRows())) {
             messages.add(ExchangeSettings.encodeReferenceChange(List.of(new ReferenceUpdate.SetDailyPrices(rows))));
         }
         messages.add(
                 Messages.encode(new CloseDayEncoder(), closeDay -> closeDay.tradingDay(settlement.getTradingDay())));
         return new ChangePlan(ChangePlan.Kind.SETTLEMENT, messages, listOrderedStages());
-    }
-
-    /** Adds the contracts that {@code givenPrices} omits, at their marks. */
-    private List<ReferenceUpdate.DailyPrices> completePrices(List<Command.ContractPrices> givenPrices) {
-        ReferenceData referenceData = shard.getReferenceData();
-        List<ReferenceUpdate.DailyPrices> prices = new ArrayList<>();
-        BitSet givenContracts = new BitSet();
-        for (Command.ContractPrices row : givenPrices) {
-            givenContracts.set(referenceData.requireContract(row.contract()));
-            prices.add(new ReferenceUpdate.DailyPrices(
-                    row.contract(), row.settlementPrice(), row.lowerLimit(), row.upperLimit()));
-        }
-        for (int index = givenContracts.nextClearBit(0);
-                index < referenceData.getContractCount();
-                index = givenContracts.nextClearBit(index + 1)) {
-            Contract contract = referenceData.getContract(index);
-            long move = marks.getPrice(index) - contract.settlementPrice();
-            prices.add(new ReferenceUpdate.DailyPrices(
-                    contract.name(),
-                    marks.getPrice(index),
-                    contract.lowerLimit() + move,
-                    contract.upperLimit() + move));
-        }
-        return prices;
     }
 
     private ChangePlan planUpdates(List<? extends ReferenceUpdate> updates, byte[]... trailingMessages) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
@@ -141,11 +142,15 @@ final class Members {
 
     /** Adds to {@code sum} what the member's positions gain when the marks move from {@code from} to {@code to}. */
     void addGain(MemberState member, Valuation from, Valuation to, WideSum sum) {
+        addGain(member, contract -> to.getLotValue(contract) - from.getLotValue(contract), sum);
+    }
+
+    /** Adds to {@code sum} the member's net lots in each contract that it holds, times that contract's gain per long lot. */
+    void addGain(MemberState member, IntToLongFunction gainPerLot, WideSum sum) {
         for (int entry = 0; entry < memberPositions.getEntryCount(member.index); entry++) {
-            int contract = memberPositions.getEntryContract(member.index, entry);
             long netLots = memberPositions.getEntryLongLots(member.index, entry)
                     - memberPositions.getEntryShortLots(member.index, entry);
-            sum.addProduct(netLots, to.getLotValue(contract) - from.getLotValue(contract));
+            sum.addProduct(netLots, gainPerLot.applyAsLong(memberPositions.getEntryContract(member.index, entry)));
         }
     }
 

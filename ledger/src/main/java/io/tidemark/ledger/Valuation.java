@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.margin.Contract;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.Product;
@@ -19,6 +20,7 @@ final class Valuation {
     final long version;
     private final long[] marks;
     private final long[] marginRates;
+    private final long[] minMargins;
     private final PortfolioCalculator calculator;
 
     Valuation(long version, ReferenceData referenceData, long[] marks) {
@@ -27,10 +29,17 @@ final class Valuation {
         marginRates = referenceData.getProducts().stream()
                 .mapToLong(Product::marginRate)
                 .toArray();
+        minMargins = referenceData.getContracts().stream()
+                .mapToLong(Contract::minMarginCents)
+                .toArray();
         calculator = new PortfolioCalculator(referenceData);
         for (int contract = 0; contract < marks.length; contract++) {
             calculator.setMark(contract, marks[contract]);
         }
+    }
+
+    long getMark(int contract) {
+        return marks[contract];
     }
 
     long getLotMargin(int contract) {
@@ -51,6 +60,7 @@ final class Valuation {
         if (writtenVersions.add(version)) {
             Snapshots.writeLongs(output, marks);
             Snapshots.writeLongs(output, marginRates);
+            Snapshots.writeLongs(output, minMargins);
         }
     }
 
@@ -61,14 +71,22 @@ final class Valuation {
         if (valuation == null) {
             long[] marks = new long[current.getContractCount()];
             Snapshots.readLongs(input, marks);
-            List<ReferenceUpdate> olderRates = new ArrayList<>();
+            List<ReferenceUpdate> olderTerms = new ArrayList<>();
             for (Product product : current.getProducts()) {
                 long marginRate = input.readLong();
                 if (marginRate != product.marginRate()) {
-                    olderRates.add(new ReferenceUpdate.SetMarginRate(product.name(), marginRate));
+                    olderTerms.add(new ReferenceUpdate.SetMarginRate(product.name(), marginRate));
                 }
             }
-            valuation = new Valuation(version, olderRates.isEmpty() ? current : current.applyAll(olderRates), marks);
+            if (Snapshots.getVersion(input) >= 2) {
+                for (Contract contract : current.getContracts()) {
+                    long minMargin = input.readLong();
+                    if (minMargin != contract.minMarginCents()) {
+                        olderTerms.add(new ReferenceUpdate.SetMinMargin(contract.name(), minMargin));
+                    }
+                }
+            }
+            valuation = new Valuation(version, olderTerms.isEmpty() ? current : current.applyAll(olderTerms), marks);
             readVersions.put(version, valuation);
         }
         return valuation;

@@ -113,7 +113,7 @@ class LedgerPropertyTest {
                 new Command.AddAccounts(List.of(new Command.NewAccount(
                         newName, member, random.nextInt(3), random.nextBoolean() ? newName : "G")));
             case 5 -> new Command.SetKillSwitch(Scope.ACCOUNT, account, random.nextInt(3) == 0);
-            default -> new Command.Settle(List.of());
+            default -> Command.Settle.createAtMarks();
         };
     }
 

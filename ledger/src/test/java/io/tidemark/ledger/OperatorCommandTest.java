@@ -218,7 +218,7 @@ class OperatorCommandTest {
                 new Command.AddAccounts(List.of(validAccount, new Command.NewAccount("B", "SMALL", 3, null))),
                         "gateway",
                 new Command.SetKillSwitch(Scope.GROUP, "H", true), "unknown group",
-                new Command.Settle(List.of(new Command.ContractPrices("X1", 0, Prices.ONE, Prices.ONE))),
+                new Command.Settle(List.of(new Command.ContractPrices("X1", 100 * Prices.ONE, Prices.ONE, Prices.ONE))),
                         "lower_limit");
 
         expectedCauses.forEach((command, expectedCause) -> {

@@ -75,12 +75,18 @@ public record Contract(
     public void checkMarginFloor() {
         long nearestPrice = Math.max(0, Math.max(lowerLimit, -upperLimit));
         if (minMarginCents == 0 && nearestPrice <= (Math.abs(getMarketFreezePrice()) - 1) / Bounds.MAX_LIMIT_RATIO) {
-            throw new InvalidInputException("lower_limit " + Prices.format(lowerLimit) + " and upper_limit "
-                    + Prices.format(upperLimit)
-                    + " allow prices near zero, where the margin vanishes because min_margin is 0:"
-                    + " set a min_margin, or limits of one sign that differ by a factor of at most "
-                    + Bounds.MAX_LIMIT_RATIO);
+            throw new InvalidInputException(
+                    "contract '" + name + "': lower_limit " + Prices.format(lowerLimit) + " and upper_limit "
+                            + Prices.format(upperLimit)
+                            + " allow prices near zero, where the margin vanishes because min_margin is 0:"
+                            + " set a min_margin, or limits of one sign that differ by a factor of at most "
+                            + Bounds.MAX_LIMIT_RATIO);
         }
+    }
+
+    Contract withMinMargin(long cents) {
+        return new Contract(
+                name, product, engine, multiplier, tickSize, settlementPrice, lowerLimit, upperLimit, cents, weight);
     }
 
     Contract withPrices(long settlement, long lower, long upper) {

@@ -49,6 +49,15 @@ public sealed interface ReferenceUpdate {
         }
     }
 
+    /** Sets the least margin of one lot of a contract. */
+    record SetMinMargin(String contract, long cents) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            int index = builder.contractNames.requireIndex(contract);
+            builder.contracts.set(index, builder.contracts.get(index).withMinMargin(cents));
+        }
+    }
+
     /** Sets the position limit of every member or group that has no override for the product. */
     record SetDefaultLimit(LimitScope scope, String product, long limit) implements ReferenceUpdate {
         @Override

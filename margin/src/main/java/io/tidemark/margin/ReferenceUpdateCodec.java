@@ -8,6 +8,7 @@ import io.tidemark.margin.ReferenceUpdate.SetDefaultLimit;
 import io.tidemark.margin.ReferenceUpdate.SetLimitOverride;
 import io.tidemark.margin.ReferenceUpdate.SetMarginRate;
 import io.tidemark.margin.ReferenceUpdate.SetMaxOrderQuantity;
+import io.tidemark.margin.ReferenceUpdate.SetMinMargin;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -26,6 +27,7 @@ final class ReferenceUpdateCodec {
     private static final int SET_LIMIT_OVERRIDE = 5;
     private static final int SET_MAX_ORDER_QUANTITY = 6;
     private static final int SET_DAILY_PRICES = 7;
+    private static final int SET_MIN_MARGIN = 8;
 
     private ReferenceUpdateCodec() {}
 
@@ -60,6 +62,10 @@ final class ReferenceUpdateCodec {
             output.writeByte(SET_MAX_ORDER_QUANTITY);
             output.writeUTF(update.product());
             output.writeLong(update.quantity());
+        } else if (source instanceof SetMinMargin update) {
+            output.writeByte(SET_MIN_MARGIN);
+            output.writeUTF(update.contract());
+            output.writeLong(update.cents());
         } else {
             output.writeByte(SET_DAILY_PRICES);
             writePrices(((SetDailyPrices) source).prices(), output);
@@ -79,6 +85,7 @@ final class ReferenceUpdateCodec {
                 new SetLimitOverride(
                         ReferenceDataCodec.readScope(input), input.readUTF(), input.readUTF(), input.readLong());
             case SET_MAX_ORDER_QUANTITY -> new SetMaxOrderQuantity(input.readUTF(), input.readLong());
+            case SET_MIN_MARGIN -> new SetMinMargin(input.readUTF(), input.readLong());
             case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
             default -> throw new IOException("unknown reference update type " + type);
         };

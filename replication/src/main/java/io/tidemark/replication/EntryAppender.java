@@ -11,6 +11,9 @@ import java.util.Queue;
 final class EntryAppender {
     private static final int MAX_READ_BARRIER_COUNT = 4096;
 
+    /** Waits for an entry that includes the records before {@code recordPosition}, which may fill several. */
+    private record UnappendedBarrier(long recordPosition, ReadBarrier barrier) {}
+
     private record PendingBarrier(long entryCount, ReadBarrier barrier) {}
 
     private final ReplicatedLog log;
@@ -19,6 +22,7 @@ final class EntryAppender {
     private final long startNs;
     private final PendingRecords records = new PendingRecords();
     private final HeapBuffer entry = new HeapBuffer(new byte[ReplicatedLog.MAX_ENTRY_LENGTH]);
+    private final Queue<UnappendedBarrier> unappendedBarriers = new ArrayDeque<>();
     private final Queue<PendingBarrier> barriers = new ArrayDeque<>();
     private long appendedCount;
     private long appliedCount;
@@ -43,10 +47,10 @@ final class EntryAppender {
     }
 
     boolean addReadBarrier(ReadBarrier barrier) {
-        if (barriers.size() == MAX_READ_BARRIER_COUNT) {
+        if (unappendedBarriers.size() + barriers.size() == MAX_READ_BARRIER_COUNT) {
             return false;
         }
-        barriers.add(new PendingBarrier(appendedCount + 1, barrier));
+        unappendedBarriers.add(new UnappendedBarrier(records.getStartPosition() + records.getByteCount(), barrier));
         isEntryRequested = true;
         return true;
     }
@@ -60,6 +64,11 @@ final class EntryAppender {
         long wallTimeUs = environment.wallClock().microTime();
         log.append(entry, 0, records.buildEntry(entry, appendedCount == 0, nowNs - startNs, wallTimeUs));
         appendedCount++;
+        while (!unappendedBarriers.isEmpty()
+                && unappendedBarriers.element().recordPosition() <= records.getStartPosition()) {
+            barriers.add(new PendingBarrier(
+                    appendedCount, unappendedBarriers.remove().barrier()));
+        }
         isEntryRequested = false;
         lastAppendNs = nowNs;
         return true;
@@ -92,6 +101,9 @@ final class EntryAppender {
     void failReadBarriers() {
         while (!barriers.isEmpty()) {
             barriers.remove().barrier().onComplete(false);
+        }
+        while (!unappendedBarriers.isEmpty()) {
+            unappendedBarriers.remove().barrier().onComplete(false);
         }
     }
 

@@ -87,6 +87,20 @@ class ReplicaTest {
     }
 
     @Test
+    void readBarrierFollowsCommandsThatFillSeveralEntries() {
+        Replica<SequenceMachine> leader = cluster.waitForLeader(0).getReplica();
+        List<Long> reads = new ArrayList<>();
+
+        for (int i = 0; i < 50_000; i++) {
+            cluster.sendMessages(0, 1, 1, 8);
+        }
+        leader.addReadBarrier(isCurrent -> reads.add(leader.getStateMachine().sentCounts[1]));
+        cluster.runForMs(1000);
+
+        assertThat(reads).containsExactly(50_000L);
+    }
+
+    @Test
     void isolatedLeaderFailsReadBarrierAndReportsLossOfLeadership() {
         var leader = cluster.waitForLeader(0);
         List<String> events = new ArrayList<>();

@@ -18,8 +18,8 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.workload.history.HistoryType;
 import java.time.Duration;
-import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -116,11 +116,24 @@ class BoundaryValueTest {
         String name = EXCHANGE.referenceData().getContract(contract).name();
         String product = "P" + random.nextInt(2);
         return switch (random.nextInt(6)) {
-            case 0 -> new Command.Settle(List.of());
+            case 0 ->
+                new Command.Settle(
+                        null,
+                        IntStream.range(0, EXCHANGE.referenceData().getContractCount())
+                                .mapToObj(index -> createPrices(index, -1))
+                                .filter(row -> !row.contract().equals(name))
+                                .toList(),
+                        true,
+                        true);
             case 1 ->
-                new Command.Settle(List.of(new Command.ContractPrices(
-                        name, drawPrice(contract), drawPrice(contract), drawPrice(contract))));
-            case 2 -> new Command.SetMark(name, drawPrice(contract));
+                new Command.Settle(
+                        null,
+                        IntStream.range(0, EXCHANGE.referenceData().getContractCount())
+                                .mapToObj(index -> createPrices(index, contract))
+                                .toList(),
+                        true,
+                        true);
+            case 2 -> new Command.SetMark(name, drawPrice(contract), true);
             case 3 -> new Command.SetMarginRate(product, drawAmount(Bounds.RATE_ONE));
             case 4 -> new Command.SetMaxOrderQuantity(product, drawAmount(Bounds.MAX_ORDER_QUANTITY));
             default ->
@@ -148,5 +161,20 @@ class BoundaryValueTest {
 
     private long drawElement(long... values) {
         return values[random.nextInt(values.length)];
+    }
+
+    /** Draws the prices of {@code drawnContract}. Limits around zero need a minimum margin, so every contract gets one. */
+    private Command.ContractPrices createPrices(int contract, int drawnContract) {
+        Contract current = EXCHANGE.referenceData().getContract(contract);
+        long minMargin = Math.max(1, current.minMarginCents());
+        return contract == drawnContract
+                ? new Command.ContractPrices(
+                        current.name(), drawPrice(contract), drawPrice(contract), drawPrice(contract), minMargin)
+                : new Command.ContractPrices(
+                        current.name(),
+                        current.settlementPrice(),
+                        current.lowerLimit(),
+                        current.upperLimit(),
+                        minMargin);
     }
 }

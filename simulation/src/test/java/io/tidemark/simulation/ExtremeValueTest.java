@@ -71,9 +71,14 @@ class ExtremeValueTest {
                         Money.MAX_CENTS);
             case 3 -> createCommand(new Command.SetMarginRate("P", random.nextBoolean() ? 0 : Bounds.RATE_ONE));
             case 4 ->
-                createCommand(new Command.Settle(IntStream.range(0, CONTRACT_COUNT)
-                        .mapToObj(index -> new Command.ContractPrices("C" + index, price, -MAX_PRICE, MAX_PRICE))
-                        .toList()));
+                createCommand(new Command.Settle(
+                        null,
+                        IntStream.range(0, CONTRACT_COUNT)
+                                .mapToObj(index ->
+                                        new Command.ContractPrices("C" + index, price, -MAX_PRICE, MAX_PRICE, 1L))
+                                .toList(),
+                        true,
+                        true));
             default ->
                 new Request.NewOrder(
                         random.nextInt(2 * MEMBER_COUNT),

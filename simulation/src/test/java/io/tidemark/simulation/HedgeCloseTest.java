@@ -6,7 +6,6 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Closes that raise the requirement, because they remove one leg of a hedge. */
@@ -149,7 +148,8 @@ class HedgeCloseTest extends ScriptedTest {
         assertAnswer(createClosingBuy(0, 20), Reason.INSUFFICIENT_FUNDS);
 
         assertSucceeds(
-                createCommand(new Command.SetCloseExemption("M0", true)), createCommand(new Command.Settle(List.of())));
+                createCommand(new Command.SetCloseExemption("M0", true)),
+                createCommand(Command.Settle.createAtMarks()));
         assertAnswer(createClosingBuy(0, 20), Reason.INSUFFICIENT_FUNDS);
     }
 

@@ -188,7 +188,7 @@ class LostGroupTest extends ScriptedTest {
     }
 
     private static Command createSettlement() {
-        return new Command.Settle(List.of());
+        return Command.Settle.createAtMarks();
     }
 
     private void assertCompletesAtOnce(Command command) {

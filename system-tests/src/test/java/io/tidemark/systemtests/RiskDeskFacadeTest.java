@@ -27,7 +27,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -71,7 +70,7 @@ class RiskDeskFacadeTest {
                             new LimitUsage(Scope.MEMBER, "SELLER", "X", false, 50, 2, 0));
             checkMemberSeesOnlyItself(buyer.getQueries());
 
-            Command settle = new Command.Settle(List.of());
+            Command settle = Command.Settle.createAtMarks();
             desk.submitCommand("day-1", settle);
             cluster.killNode(cluster.awaitLeader("ledger-0"));
             assertThat(desk.executeCommand("day-1", settle).status()).isEqualTo(Change.Status.COMPLETED);

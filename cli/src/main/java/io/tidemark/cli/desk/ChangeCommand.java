@@ -9,6 +9,8 @@ import tools.jackson.databind.JsonNode;
 
 /** A command that makes one recorded change. It fails unless the change is in force everywhere when it returns. */
 abstract class ChangeCommand extends ApiCommand {
+    private static final int MAX_DESCRIPTION_LENGTH = 240;
+
     @Option(
             names = "--key",
             paramLabel = "KEY",
@@ -26,12 +28,20 @@ abstract class ChangeCommand extends ApiCommand {
         String status = change.get("status").asString();
         String detail = change.get("detail").asString();
         printResult(
-                change,
-                change.get("description").asString() + ": " + status + (detail.isEmpty() ? "" : " (" + detail + ")"));
+                change, abbreviateDescription(change) + ": " + status + (detail.isEmpty() ? "" : " (" + detail + ")"));
         if (!status.equals("completed")) {
             throw new IOException(
                     "the change is committed but not yet in force everywhere; to wait again, repeat the command with --key "
                             + key);
         }
+    }
+
+    /** A settlement's description lists its prices, and may be longer than a screen. */
+    static String abbreviateDescription(JsonNode change) {
+        String description = change.get("description").asString();
+        int end = description.lastIndexOf(", ", MAX_DESCRIPTION_LENGTH);
+        return description.length() <= MAX_DESCRIPTION_LENGTH || end < 0
+                ? description
+                : description.substring(0, end) + ", ... ('history --json' has the rest)";
     }
 }

@@ -23,12 +23,19 @@ final class ControlCommands {
         @Parameters(index = "0", paramLabel = "CONTRACT", description = "The contract's name.")
         String contract;
 
-        @Parameters(index = "1", paramLabel = "PRICE", description = "On the contract's tick.")
+        @Parameters(
+                index = "1",
+                paramLabel = "PRICE",
+                description = "On the contract's tick, and within its daily limits.")
         String price;
+
+        @Option(names = "--allow-outside-limits", description = "Accept a price outside the daily limits.")
+        boolean allowsOutsideLimits;
 
         @Override
         void runCommand(ApiClient client) throws IOException {
-            var body = new ChangeRoutes.MarkBody(Arguments.parseDecimal("PRICE", price, Prices.SCALE));
+            var body = new ChangeRoutes.MarkBody(
+                    Arguments.parseDecimal("PRICE", price, Prices.SCALE), allowsOutsideLimits);
             sendChange(client, "PUT", formatPath("contracts", contract, "mark"), body);
         }
     }

@@ -23,7 +23,10 @@ final class DeskFiles {
                         csv.getColumn("contract").getString(),
                         csv.getColumn("settlement_price").getPrice(),
                         csv.getColumn("lower_limit").getPrice(),
-                        csv.getColumn("upper_limit").getPrice()));
+                        csv.getColumn("upper_limit").getPrice(),
+                        csv.getColumn("min_margin").isEmpty()
+                                ? null
+                                : csv.getColumn("min_margin").getMoney()));
     }
 
     static List<Command.NewAccount> readAccounts(Path file) {
@@ -49,6 +52,7 @@ final class DeskFiles {
                     if (rowsByName.put(name, rowParser.apply(csv)) != null) {
                         throw new InvalidInputException("duplicate " + keyColumn + " " + Decimals.quote(name));
                     }
+                    Bounds.checkRange("the row count", rowsByName.size(), 1, Command.MAX_ROW_COUNT);
                 }));
         if (rowsByName.isEmpty()) {
             throw new InvalidInputException(file + ": the file has no data row");

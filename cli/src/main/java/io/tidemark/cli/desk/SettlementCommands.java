@@ -32,7 +32,7 @@ final class SettlementCommands {
                 names = "--prices",
                 paramLabel = "FILE",
                 description =
-                        "CSV with contract, settlement_price, lower_limit and upper_limit. Other contracts settle at their marks.")
+                        "CSV with contract, settlement_price, lower_limit, upper_limit and optionally min_margin. It must list every contract with open positions.")
         @Nullable
         Path pricesFile;
 
@@ -40,10 +40,21 @@ final class SettlementCommands {
         @Nullable
         Path statementsFile;
 
+        @Option(names = "--allow-outside-limits", description = "Accept settlement prices outside today's limits.")
+        boolean allowsOutsideLimits;
+
+        @Option(
+                names = "--allow-missing-prices",
+                description = "Settle open positions in contracts without a price at their marks.")
+        boolean allowsMissingPrices;
+
         @Override
         void runCommand(ApiClient client) throws IOException {
-            var body =
-                    new ChangeRoutes.SettlementBody(day, pricesFile == null ? null : DeskFiles.readPrices(pricesFile));
+            var body = new ChangeRoutes.SettlementBody(
+                    day,
+                    pricesFile == null ? null : DeskFiles.readPrices(pricesFile),
+                    allowsOutsideLimits,
+                    allowsMissingPrices);
             OutputFiles.prepareFiles(pricesFile == null ? List.of() : List.of(pricesFile), statementsFile);
             sendChange(client, "POST", "/settlements", body);
             if (statementsFile != null) {

@@ -22,9 +22,9 @@ final class NumberParser {
     private static final Pattern WITH_DECIMAL_COMMA = Pattern.compile("(\\d+|[1-9]\\d{0,2}([.\\h]\\d{3})+)(,\\d+)?");
 
     /** Scientific notation does not group digits, so this separator is the decimal one. */
-private static final Pattern MANTISSA = Pattern.compile("\\d[.,]\\d+");
+    private static final Pattern MANTISSA = Pattern.compile("\\d[.,]\\d+");
 
-private final boolean pointMayGroupDigits;
+    private final boolean pointMayGroupDigits;
     private char decimalSeparator = UNKNOWN;
 
     NumberParser(char fieldSeparator) {
@@ -62,8 +62,9 @@ private final boolean pointMayGroupDigits;
         }
         int exponent = parts.group("exponent") == null ? 0 : Integer.parseInt(parts.group("exponent"));
         String digits = parts.group("digits");
-boolean isScientific = parts.group("exponent") != null && MANTISSA.matcher(digits).matches();
-BigDecimal magnitude = (isScientific ? new BigDecimal(digits.replace(',', '.')) : parseDigits(text, digits))
+        boolean isScientific =
+                parts.group("exponent") != null && MANTISSA.matcher(digits).matches();
+        BigDecimal magnitude = (isScientific ? new BigDecimal(digits.replace(',', '.')) : parseDigits(text, digits))
                 .scaleByPowerOfTen(parts.group("percent") == null ? exponent : exponent - 2);
         return Decimals.parse(parts.group("sign").replace('\u2212', '-') + magnitude.toPlainString(), scale);
     }

@@ -49,12 +49,12 @@ class CsvReaderTest {
     }
 
     @Test
-void mantissaWithThreeDecimalsIsNotAmbiguous() throws IOException {
-assertThat(readRows("name;value\nx;4.000E+03\ny;1,500E+03")).containsExactly("x=4000", "y=1500");
-}
+    void mantissaWithThreeDecimalsIsNotAmbiguous() throws IOException {
+        assertThat(readRows("name;value\nx;4.000E+03\ny;1,500E+03")).containsExactly("x=4000", "y=1500");
+    }
 
-@Test
-void earlierNumbersResolveAnAmbiguousOne() throws IOException {
+    @Test
+    void earlierNumbersResolveAnAmbiguousOne() throws IOException {
         assertThat(readRows("name;value\nx;0,5\ny;1.234")).containsExactly("x=0.5", "y=1234");
         assertThat(readRows("name;value\nx;0.5\ny;1.234")).containsExactly("x=0.5", "y=1.234");
     }

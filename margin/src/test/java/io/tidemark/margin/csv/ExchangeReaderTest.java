@@ -94,8 +94,8 @@ class ExchangeReaderTest {
             products  | Q,       | P,        | products.csv:3: duplicate product 'P'
             products  | ,100,    | ,29,      | positions.csv:3: member 'M' is long 30 weighted lots
             contracts | C,P      | C,X       | contracts.csv:2: unknown product 'X'
-            contracts | ,100,120 | ,-40,120  | contracts.csv:2: lower_limit -40 and upper_limit 120 allow prices near zero
-            contracts | ,100,120 | ,11,120   | contracts.csv:2: lower_limit 11 and upper_limit 120 allow prices near zero
+            contracts | ,100,120 | ,-40,120  | contracts.csv:2: contract 'C': lower_limit -40 and upper_limit 120 allow prices near zero
+            contracts | ,100,120 | ,11,120   | contracts.csv:2: contract 'C': lower_limit 11 and upper_limit 120 allow prices near zero
             contracts | ,110,    | ,110'165, | contracts.csv:2: settlement_price '110'165' has an apostrophe
             accounts  | B,M,0,   | B,M,0,g   | accounts.csv:3: group 'g' differs from group 'G' only in letter case
             contracts | ,1000,   | ,1e9,     | contracts.csv:2: settlement_price 110 * multiplier 1000000000 exceeds

@@ -1,15 +1,37 @@
 package io.tidemark.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.protocol.admin.FixedPoint.Cents;
 import io.tidemark.protocol.admin.FixedPoint.Price;
 import io.tidemark.protocol.admin.FixedPoint.Rate;
+import io.tidemark.protocol.base.InvalidInputException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An operator's change to the running exchange. */
+/**
+ * An operator's change to the running exchange. An optional flag is null unless it is true, and JSON omits it then, so that
+ * equal commands have equal JSON in every release.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface Command {
-    record SetMark(String contract, @Price long price) implements Command {}
+    /** The most accounts or prices of one command. */
+    int MAX_ROW_COUNT = 100_000;
+
+    /** {@code price} must be within the contract's daily limits, unless {@code allowOutsideLimits} is true. */
+    record SetMark(
+            String contract,
+            @Price long price,
+            @JsonInclude(Include.NON_NULL) @Nullable Boolean allowOutsideLimits) implements Command {
+        public SetMark {
+            allowOutsideLimits = normalizeFlag(allowOutsideLimits);
+        }
+
+        public SetMark(String contract, long price) {
+            this(contract, price, null);
+        }
+    }
 
     record SetMarginRate(String product, @Rate long marginRate) implements Command {}
 
@@ -30,7 +52,11 @@ public sealed interface Command {
     record SetMemberToken(String member, String tokenHash) implements Command {}
 
     /** Adds all of {@code accounts}, or none. */
-    record AddAccounts(List<NewAccount> accounts) implements Command {}
+    record AddAccounts(List<NewAccount> accounts) implements Command {
+        public AddAccounts {
+            checkRowCount("accounts", accounts);
+        }
+    }
 
     /** While engaged, the party's new orders and replaces are rejected, and its live orders are cancelled. */
     record SetKillSwitch(Scope scope, String id, boolean engaged) implements Command {}
@@ -43,25 +69,64 @@ public sealed interface Command {
      * limits move by as much as its settlement price.
      *
      * @param tradingDay unless null, the command is rejected on any other day, so that two operators settle it once
+     * @param allowOutsideLimits accepts a settlement price outside the limits of the day that ends
+     * @param allowMissingPrices accepts that {@code prices} omits a contract with open positions
      */
-    record Settle(@Nullable Integer tradingDay, List<ContractPrices> prices) implements Command {
+    record Settle(
+            @Nullable Integer tradingDay,
+            List<ContractPrices> prices,
+            @JsonInclude(Include.NON_NULL) @Nullable Boolean allowOutsideLimits,
+            @JsonInclude(Include.NON_NULL) @Nullable Boolean allowMissingPrices)
+            implements Command {
+        public Settle {
+            checkRowCount("prices", prices);
+            allowOutsideLimits = normalizeFlag(allowOutsideLimits);
+            allowMissingPrices = normalizeFlag(allowMissingPrices);
+        }
+
+        public Settle(@Nullable Integer tradingDay, List<ContractPrices> prices) {
+            this(tradingDay, prices, null, null);
+        }
+
         /** Settles whichever day is current. */
         public Settle(List<ContractPrices> prices) {
             this(null, prices);
         }
+
+        /** Returns a command that settles every contract of the current day at its mark. */
+        public static Settle createAtMarks() {
+            return new Settle(null, List.of(), null, true);
+        }
     }
 
-    /** {@code group} is null or empty for none. A new group name creates the group. */
+    /** {@code group} is null or empty for none. A new group name creates the group, unless it differs from another only in letter case. */
     record NewAccount(
             String account,
             String member,
             int gateway,
             @Nullable String group) {}
 
-    /** A contract's settlement price and the next day's price limits. */
+    /** A contract's settlement price, the next day's price limits and, unless null, its new minimum margin. */
     record ContractPrices(
             String contract,
             @Price long settlementPrice,
             @Price long lowerLimit,
-            @Price long upperLimit) {}
+            @Price long upperLimit,
+            @JsonInclude(Include.NON_NULL) @Cents @Nullable Long minMargin) {
+        public ContractPrices(String contract, long settlementPrice, long lowerLimit, long upperLimit) {
+            this(contract, settlementPrice, lowerLimit, upperLimit, null);
+        }
+    }
+
+    private static @Nullable Boolean normalizeFlag(@Nullable Boolean flag) {
+        return Boolean.TRUE.equals(flag) ? flag : null;
+    }
+
+    /** {@code rows} is null if the JSON omits it, which {@link AdminJson#read} reports. */
+    private static void checkRowCount(String field, @Nullable List<?> rows) {
+        if (rows != null && rows.size() > MAX_ROW_COUNT) {
+            throw new InvalidInputException(
+                    field + " has " + rows.size() + " rows, and the maximum is " + MAX_ROW_COUNT);
+        }
+    }
 }

@@ -6,6 +6,7 @@ import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -91,6 +92,12 @@ public final class FixedPoint {
         @Override
         public Long deserialize(JsonParser parser, DeserializationContext context) {
             return Decimals.parse(parser.getString(), scale);
+        }
+
+        /** Only an optional field gets here: an absent primitive has already been refused. */
+        @Override
+        public @Nullable Object getAbsentValue(DeserializationContext context) {
+            return null;
         }
 
         @Override

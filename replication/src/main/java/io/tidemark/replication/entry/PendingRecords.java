@@ -23,6 +23,11 @@ public final class PendingRecords implements ChannelInput {
         return records.getLength();
     }
 
+    /** Returns the number of bytes that have moved into entries. */
+    public long getStartPosition() {
+        return records.getStartPosition();
+    }
+
     public int getCommandByteCount() {
         return commandByteCount;
     }

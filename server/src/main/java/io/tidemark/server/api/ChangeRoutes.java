@@ -33,7 +33,7 @@ public final class ChangeRoutes {
     /** {@code transferId} is the idempotency key, in the same space as the ids of the binary protocol. */
     public record TransferBody(long transferId, @Cents long amount) {}
 
-    public record MarkBody(@Price long price) {}
+    public record MarkBody(@Price long price, @Nullable Boolean allowOutsideLimits) {}
 
     public record MarginRateBody(@Rate long marginRate) {}
 
@@ -51,7 +51,16 @@ public final class ChangeRoutes {
 
     public record CloseExemptionBody(boolean exempt) {}
 
-    public record SettlementBody(int tradingDay, @Nullable List<Command.ContractPrices> prices) {}
+    public record SettlementBody(
+            int tradingDay,
+            @Nullable List<Command.ContractPrices> prices,
+            @Nullable Boolean allowOutsideLimits,
+            @Nullable Boolean allowMissingPrices) {
+        Command.Settle toCommand() {
+            return new Command.Settle(
+                    tradingDay, Objects.requireNonNullElse(prices, List.of()), allowOutsideLimits, allowMissingPrices);
+        }
+    }
 
     private ChangeRoutes() {}
 
@@ -78,7 +87,8 @@ public final class ChangeRoutes {
 
     private static Response setMark(ApiCall call) throws IOException {
         MarkBody body = call.readBody(MarkBody.class);
-        return executeCommand(call, new Command.SetMark(call.getPathParameter("contract"), body.price()));
+        return executeCommand(
+                call, new Command.SetMark(call.getPathParameter("contract"), body.price(), body.allowOutsideLimits()));
     }
 
     private static Response setMarginRate(ApiCall call) throws IOException {
@@ -118,9 +128,7 @@ public final class ChangeRoutes {
     }
 
     private static Response settleDay(ApiCall call) throws IOException {
-        SettlementBody body = call.readBody(SettlementBody.class);
-        return executeCommand(
-                call, new Command.Settle(body.tradingDay(), Objects.requireNonNullElse(body.prices(), List.of())));
+        return executeCommand(call, call.readBody(SettlementBody.class).toCommand());
     }
 
     private static Response transferFunds(ApiCall call, TransferType type) throws IOException {

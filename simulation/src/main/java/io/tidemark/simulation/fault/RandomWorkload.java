@@ -171,7 +171,7 @@ final class RandomWorkload {
         String member = data.getMember(data.getAccountMember(account)).name();
         String owner = scope == Scope.GROUP ? data.getGroupName(group) : member;
         return switch (random.nextInt(9)) {
-            case 0 -> new Command.Settle(List.of());
+            case 0 -> Command.Settle.createAtMarks();
             case 1, 2 -> new Command.SetKillSwitch(scope, owner, random.nextInt(4) == 0);
             case 3, 4 -> new Command.SetMarginRate(product, random.nextInt(500, 4000));
             case 5 ->

@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,7 +76,7 @@ class FixtureRecorder {
                         cluster.createMemberConfig("SELLER"), SessionOptions.CANCEL_ON_DISCONNECT, event -> {});
                 var fixSeller = FixClient.logOn(cluster, 0, "SELLER", "RECORDED")) {
             RiskDesk desk = new RiskDesk(operator);
-            executeCommand(desk, "day-1", new Command.Settle(List.of()));
+            executeCommand(desk, "day-1", Command.Settle.createAtMarks());
             executeCommand(desk, "limit", new Command.SetPositionLimit(Scope.GROUP, "GROUP", "X", 20));
             assertThat(desk.transferFunds(TransferType.DEPOSIT, "BUYER", 1, 500_00))
                     .isEqualTo(Reason.NONE);

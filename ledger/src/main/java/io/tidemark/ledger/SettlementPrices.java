@@ -1,0 +1,93 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.margin.ReferenceUpdate.DailyPrices;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.base.InvalidInputException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** The validated prices of a {@code Settle} command, completed for every contract. */
+final class SettlementPrices {
+    private final DailyPrices[] rows;
+    private final List<ReferenceUpdate> minMargins = new ArrayList<>();
+    private final BitSet forbiddenContracts = new BitSet();
+
+    /** Throws an {@link InvalidInputException} that names the contract and the cause. Changes no state. */
+    SettlementPrices(Command.Settle command, int tradingDay, ReferenceData referenceData, Marks marks) {
+        if (command.tradingDay() != null && command.tradingDay() != tradingDay) {
+            throw new InvalidInputException(
+                    "trading_day is " + command.tradingDay() + ", but the current day is " + tradingDay);
+        }
+        rows = new DailyPrices[referenceData.getContractCount()];
+        for (Command.ContractPrices row : command.prices()) {
+            int index = referenceData.requireContract(row.contract());
+            if (rows[index] != null) {
+                throw new InvalidInputException("duplicate contract '" + row.contract() + "'");
+            }
+            if (command.allowOutsideLimits() == null) {
+                checkWithinLimits("settlement_price", referenceData.getContract(index), row.settlementPrice());
+            }
+            rows[index] = new DailyPrices(row.contract(), row.settlementPrice(), row.lowerLimit(), row.upperLimit());
+            if (row.minMargin() != null
+                    && row.minMargin() != referenceData.getContract(index).minMarginCents()) {
+                minMargins.add(new ReferenceUpdate.SetMinMargin(row.contract(), row.minMargin()));
+            }
+        }
+        for (int index = 0; index < rows.length; index++) {
+            if (rows[index] == null) {
+                rows[index] = moveToMark(referenceData.getContract(index), marks.getPrice(index));
+                forbiddenContracts.set(index, command.allowMissingPrices() == null);
+            }
+        }
+        List<ReferenceUpdate> updates = new ArrayList<>(minMargins);
+        updates.add(new ReferenceUpdate.SetDailyPrices(listRows()));
+        referenceData.applyAll(updates).getContracts().forEach(Contract::checkMarginFloor);
+    }
+
+    /** Refuses an operator's {@code price} outside the daily limits, which is more often a typing error than intended. */
+    static void checkWithinLimits(String field, Contract contract, long price) {
+        if (!contract.isWithinDailyLimits(price)) {
+            throw new InvalidInputException("contract '" + contract.name() + "': " + field + " " + Prices.format(price)
+                    + " is outside today's limits of " + Prices.format(contract.lowerLimit()) + " to "
+                    + Prices.format(contract.upperLimit())
+                    + "; if it is right, repeat with --allow-outside-limits (allow_outside_limits)");
+        }
+    }
+
+    List<ReferenceUpdate> listMinMargins() {
+        return minMargins;
+    }
+
+    /** Returns one row per contract, in index order. */
+    List<DailyPrices> listRows() {
+        return List.of(rows);
+    }
+
+    /** Returns the settlement prices by contract, with {@code NO_PRICE} where the contract must have no open position. */
+    long[] toProposal() {
+        long[] prices = new long[rows.length];
+        Arrays.setAll(
+                prices, index -> forbiddenContracts.get(index) ? Messages.NO_PRICE : rows[index].settlementPrice());
+        return prices;
+    }
+
+    /** The limits move by whole ticks, because the mark or the last settlement price may lie between two. */
+    private static DailyPrices moveToMark(Contract contract, long mark) {
+        long tickSize = contract.tickSize();
+        long markFloor = mark - Math.floorMod(mark, tickSize);
+        long move = markFloor - (contract.settlementPrice() - Math.floorMod(contract.settlementPrice(), tickSize));
+        long upperLimit = contract.upperLimit() + move;
+        return new DailyPrices(
+                contract.name(),
+                mark,
+                contract.lowerLimit() + move,
+                upperLimit < mark ? upperLimit + tickSize : upperLimit);
+    }
+}
