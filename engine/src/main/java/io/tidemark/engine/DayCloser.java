@@ -33,6 +33,7 @@ final class DayCloser {
     /** Expires all orders and marks the contracts at their settlement prices, which are already in the reference data. */
     void closeDay(int tradingDay) {
         closedDay = tradingDay;
+        marks.setClosedDay(closedDay);
         matcher.cancelOrders(orders.selectOrders(order -> true), Reason.EXPIRED);
         List<Contract> contracts = matcher.getReferenceData().getContracts();
         for (int contract = 0; contract < contracts.size(); contract++) {
@@ -62,6 +63,7 @@ final class DayCloser {
 
     void readSnapshot(DataInput input) throws IOException {
         closedDay = input.readInt();
+        marks.setClosedDay(closedDay);
         for (int gateway = 0; gateway < closedDaysByGateway.length; gateway++) {
             closedDaysByGateway[gateway] = input.readInt();
         }

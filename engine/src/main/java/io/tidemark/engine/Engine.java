@@ -26,8 +26,11 @@ import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.FeedProbeDecoder;
 import io.tidemark.protocol.wire.FenceDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
+import io.tidemark.protocol.wire.MarkAnchorDecoder;
+import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
@@ -96,7 +99,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         var books = new Books(pool, exchange.referenceData().getContractCount());
         prefetcher = new OrderPrefetcher(pool, orders, books, settings);
         reporter = new Reporter(layout, outbox);
-        marks = new MarkPublisher(layout, exchange.referenceData().getContractCount(), outbox, writer);
+        marks = new MarkPublisher(index, layout, settings::getReferenceData, outbox, writer);
         this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
         matcher = new Matcher(
                 index, exchange.referenceData(), orders, books, new WaitingOrders(pool), holder, reporter, marks);
@@ -159,6 +162,9 @@ public final class Engine implements StateMachine, GroupView.EngineView {
             case AmendOrderDecoder.TEMPLATE_ID ->
                 onAmend(sourceGroup, Messages.wrapDecoder(amendDecoder, buffer, offset));
             case FenceDecoder.TEMPLATE_ID -> onFence(Messages.wrapDecoder(fenceDecoder, buffer, offset));
+            case MarkTradeDecoder.TEMPLATE_ID -> marks.onRemoteTrade(buffer, offset);
+            case MarkAnchorDecoder.TEMPLATE_ID -> marks.onRemoteAnchor(buffer, offset);
+            case FeedProbeDecoder.TEMPLATE_ID -> marks.onProbe(sourceGroup);
             case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
             case PeerProbeDecoder.TEMPLATE_ID -> uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);
             default -> onChangeMessage(sourceGroup, buffer, offset);
@@ -245,8 +251,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     @Override
     public List<FeedPosition> listFeedPositions() {
         return IntStream.range(0, layout.shardCount())
-                .mapToObj(shard -> new FeedPosition(
-                        reporter.getFillCount(shard), marks.countSentAndDue(layout.getShardGroup(shard))))
+                .mapToObj(shard -> new FeedPosition(reporter.getFillCount(shard), marks.getMarkCount()))
                 .toList();
     }
 

@@ -1,141 +1,247 @@
 package io.tidemark.engine;
 
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.MarkCalculator;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkEncoder;
+import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
 
 /**
- * Sends the marks of this engine's contracts to every gateway and shard. A group that is not responsive is skipped, which
- * bounds its channel, and receives all marks when it returns.
+ * Computes the marks of this engine's contracts and sends them to every gateway, and decides when the {@link MarkFeed} is
+ * sent. A gateway that is not responsive is skipped, which bounds its channel, and receives all marks when it returns.
  */
 final class MarkPublisher {
     /** Leaves time for two commits within the 250 ms in which a mark must reach the gateways. */
-    private static final long TRADE_MARK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PUBLICATION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /**
+     * Until a trade is in the feed, its fills are a loss to one side. It is therefore sent at once if it is this fraction
+     * of the lot margin away from the published mark, or large enough to set another mark by itself.
+     */
+    private static final int LARGE_MOVE_DIVISOR = 8;
 
     private final GroupLayout layout;
+    private final Supplier<ReferenceData> referenceData;
     private final Outbox outbox;
     private final MessageWriter writer;
+    private final MarkCalculator calculator;
+    private final MarkFeed feed;
     private final MarkEncoder encoder = new MarkEncoder();
-    private final long[] marks;
-    private final long[] sentCountsByGroup;
-    private final BitSet markedContracts = new BitSet();
-    private final BitSet changedContracts = new BitSet();
-    private final BitSet skippedGroups = new BitSet();
-    private boolean hasOperatorMark;
-    private long nextPublicationNs;
-    private long wallTimeUs;
+    private final MarkTradeDecoder tradeDecoder = new MarkTradeDecoder();
+    private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
 
-    MarkPublisher(GroupLayout layout, int contractCount, Outbox outbox, MessageWriter writer) {
+    /** As last published. */
+    private final long[] marks;
+
+    private final BitSet changedProducts = new BitSet();
+    private final BitSet skippedGateways = new BitSet();
+    private long nextPublicationNs;
+
+    /** Restored by the {@link DayCloser}. */
+    private int closedDay;
+
+    // Of the current entry.
+    private long wallTimeUs;
+    private boolean hasOperatorMark;
+    private boolean hasLargeMove;
+
+    MarkPublisher(
+            int engine,
+            GroupLayout layout,
+            Supplier<ReferenceData> referenceData,
+            Outbox outbox,
+            MessageWriter writer) {
         this.layout = layout;
+        this.referenceData = referenceData;
         this.outbox = outbox;
         this.writer = writer;
-        this.marks = new long[contractCount];
-        this.sentCountsByGroup = new long[layout.getGroupCount()];
+        calculator = new MarkCalculator(referenceData.get());
+        feed = new MarkFeed(engine, layout, referenceData.get(), calculator, outbox, writer);
+        marks = new long[referenceData.get().getContractCount()];
+        Arrays.setAll(marks, calculator::getAnchorPrice);
     }
 
     void beginEntry(long entryWallTimeUs) {
         wallTimeUs = entryWallTimeUs;
+        feed.beginEntry(entryWallTimeUs);
     }
 
-    void recordTrade(int contract, long price) {
-        if (marks[contract] != price || !markedContracts.get(contract)) {
-            marks[contract] = price;
-            markedContracts.set(contract);
-            changedContracts.set(contract);
+    /** Orders all further trades and anchors behind every engine's trades of {@code tradingDay}. */
+    void setClosedDay(int tradingDay) {
+        closedDay = tradingDay;
+    }
+
+    /** {@code lotMargin} is the margin of one lot at {@code price}. */
+    void recordTrade(int contract, long price, int quantity, long lotMargin, int makerAccount, int takerAccount) {
+        ReferenceData data = referenceData.get();
+        if (!MarkCalculator.areIndependent(data, makerAccount, takerAccount)) {
+            return;
         }
+        calculator.addTrade(contract, closedDay, feed.registerEvent(contract), price, quantity);
+        changedProducts.set(calculator.getProduct(contract));
+        long move = data.computeLotValue(contract, price) - data.computeLotValue(contract, marks[contract]);
+        hasLargeMove |= MarginMath.roundDownToCents(Math.abs(move)) > lotMargin / LARGE_MOVE_DIVISOR
+                || (move != 0 && quantity >= MarkCalculator.MIN_VOLUME_LOTS);
     }
 
     void recordOperatorMark(int contract, long price) {
-        recordTrade(contract, price);
+        calculator.setAnchor(contract, closedDay, feed.registerEvent(contract), price);
+        changedProducts.set(calculator.getProduct(contract));
         hasOperatorMark = true;
     }
 
-    /** Sends every mark to every shard at once, also to one that is not responsive. */
-    void sendAllToShards() {
-        layout.listGroups(Role.LEDGER).forEach(group -> sendMarks(group, markedContracts));
+    /** Applies a {@code MarkTrade} of another engine. */
+    void onRemoteTrade(DirectBuffer buffer, int offset) {
+        MarkTradeDecoder trade = Messages.wrapDecoder(tradeDecoder, buffer, offset);
+        calculator.addTrade(trade.contract(), trade.closedDay(), trade.stamp(), trade.price(), trade.quantity());
+        changedProducts.set(calculator.getProduct(trade.contract()));
     }
 
-    /** Returns how many marks {@code group} must have received in all to know the current ones. */
-    long countSentAndDue(int group) {
-        return sentCountsByGroup[group] + (skippedGroups.get(group) ? markedContracts : changedContracts).cardinality();
+    /** Applies a {@code MarkAnchor} of another engine, so that this engine's later trades are ordered behind it. */
+    void onRemoteAnchor(DirectBuffer buffer, int offset) {
+        MarkAnchorDecoder anchor = Messages.wrapDecoder(anchorDecoder, buffer, offset);
+        calculator.setAnchor(anchor.contract(), anchor.closedDay(), anchor.stamp(), anchor.price());
+    }
+
+    void onProbe(int shardGroup) {
+        feed.updateGroup(shardGroup, /* isProbeResponse= */ true);
+    }
+
+    /** Sends every shard what it lacks at once, also one that is not responsive. */
+    void sendAllToShards() {
+        layout.listGroups(Role.LEDGER).forEach(group -> feed.updateGroup(group, /* isProbeResponse= */ false));
+    }
+
+    /** Returns the {@code markCount} of the {@code FeedProgress} with which a shard knows the current marks. */
+    long getMarkCount() {
+        return feed.getMarkCount();
     }
 
     void endEntry(long nowNs) {
-        for (int group = skippedGroups.nextSetBit(0); group >= 0; group = skippedGroups.nextSetBit(group + 1)) {
-            if (outbox.isResponsive(group)) {
-                skippedGroups.clear(group);
-                sendMarks(group, markedContracts);
-            }
+        boolean isDue = !changedProducts.isEmpty() && (hasOperatorMark || nowNs >= nextPublicationNs);
+        if (isDue || hasLargeMove) {
+            feed.sendUnsentEvents();
         }
-        if (!changedContracts.isEmpty() && (hasOperatorMark || nowNs >= nextPublicationNs)) {
+        feed.resumeSkippedGroups();
+        if (isDue) {
             publishChanges();
-            nextPublicationNs = nowNs + TRADE_MARK_INTERVAL_NS;
+            nextPublicationNs = nowNs + PUBLICATION_INTERVAL_NS;
         }
+        resumeSkippedGateways();
         hasOperatorMark = false;
+        hasLargeMove = false;
     }
 
     long getNextDeadlineNs() {
-        return changedContracts.isEmpty() ? StateMachine.NO_DEADLINE : nextPublicationNs;
+        return changedProducts.isEmpty() ? StateMachine.NO_DEADLINE : nextPublicationNs;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(nextPublicationNs);
-        for (int contract = 0; contract < marks.length; contract++) {
-            output.writeLong(marks[contract]);
-            output.writeBoolean(markedContracts.get(contract));
-            output.writeBoolean(changedContracts.get(contract));
-        }
-        for (int group = 0; group < layout.getGroupCount(); group++) {
-            output.writeBoolean(skippedGroups.get(group));
-            output.writeLong(sentCountsByGroup[group]);
-        }
+        Snapshots.writeLongs(output, marks);
+        Snapshots.writeBits(output, changedProducts);
+        Snapshots.writeBits(output, skippedGateways);
+        calculator.writeSnapshot(output);
+        feed.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         nextPublicationNs = input.readLong();
+        if (Snapshots.getVersion(input) < 2) {
+            readVersion1Marks(input);
+            return;
+        }
+        Snapshots.readLongs(input, marks);
+        Snapshots.readBits(input, changedProducts);
+        Snapshots.readBits(input, skippedGateways);
+        calculator.readSnapshot(input);
+        feed.readSnapshot(input);
+    }
+
+    /** The last prices of version 1 become anchors, which every gateway and shard receives again. */
+    private void readVersion1Marks(DataInput input) throws IOException {
         for (int contract = 0; contract < marks.length; contract++) {
-            marks[contract] = input.readLong();
-            markedContracts.set(contract, input.readBoolean());
-            changedContracts.set(contract, input.readBoolean());
+            long price = input.readLong();
+            boolean isMarked = input.readBoolean();
+            input.readBoolean();
+            if (isMarked) {
+                marks[contract] = price;
+                calculator.setAnchor(contract, /* closedDay= */ 0, /* stamp= */ 0, price);
+                changedProducts.set(calculator.getProduct(contract));
+            }
         }
         for (int group = 0; group < layout.getGroupCount(); group++) {
-            skippedGroups.set(group, input.readBoolean());
-            sentCountsByGroup[group] = input.readLong();
+            input.readBoolean();
+            input.readLong();
         }
+        skippedGateways.set(0, layout.gatewayCount());
+        feed.restartFeed();
     }
 
     private void publishChanges() {
-        for (int group = 0; group < layout.getGroupCount(); group++) {
-            if (layout.getRole(group) == Role.ENGINE) {
-                continue;
-            }
-            if (outbox.isResponsive(group)) {
-                sendMarks(group, changedContracts);
-            } else {
-                skippedGroups.set(group);
+        for (int product = changedProducts.nextSetBit(0);
+                product >= 0;
+                product = changedProducts.nextSetBit(product + 1)) {
+            for (int contract : calculator.getContracts(product)) {
+                if (feed.isOwnContract(contract)) {
+                    publishMark(contract, calculator.computeMark(referenceData.get(), contract));
+                }
             }
         }
-        changedContracts.clear();
+        changedProducts.clear();
     }
 
-    private void sendMarks(int group, BitSet contracts) {
-        for (int contract = contracts.nextSetBit(0); contract >= 0; contract = contracts.nextSetBit(contract + 1)) {
-            writer.begin(encoder)
-                    .price(marks[contract])
-                    .contract(contract)
-                    .fromOperator(Messages.toFlag(hasOperatorMark))
-                    .wallTimeUs(wallTimeUs);
-            writer.send(group, encoder);
-            sentCountsByGroup[group]++;
+    private void publishMark(int contract, long price) {
+        if (marks[contract] == price) {
+            return;
         }
+        marks[contract] = price;
+        for (int gateway = 0; gateway < layout.gatewayCount(); gateway++) {
+            if (outbox.isResponsive(gateway)) {
+                sendMark(gateway, contract);
+            } else {
+                skippedGateways.set(gateway);
+            }
+        }
+    }
+
+    private void resumeSkippedGateways() {
+        for (int gateway = skippedGateways.nextSetBit(0);
+                gateway >= 0;
+                gateway = skippedGateways.nextSetBit(gateway + 1)) {
+            if (outbox.isResponsive(gateway)) {
+                skippedGateways.clear(gateway);
+                for (int contract = 0; contract < marks.length; contract++) {
+                    if (feed.isOwnContract(contract)) {
+                        sendMark(gateway, contract);
+                    }
+                }
+            }
+        }
+    }
+
+    private void sendMark(int gateway, int contract) {
+        writer.begin(encoder)
+                .price(marks[contract])
+                .contract(contract)
+                .fromOperator(Messages.toFlag(hasOperatorMark))
+                .wallTimeUs(wallTimeUs);
+        writer.send(gateway, encoder);
     }
 }

@@ -286,7 +286,8 @@ final class Matcher {
         taker.setFilledQuantity(taker.getFilledQuantity() + quantity);
         reporter.reportFill(referenceData, maker, tradeId, maker.getPrice(), quantity, lotMargin);
         reporter.reportFill(referenceData, taker, tradeId, maker.getPrice(), quantity, lotMargin);
-        marks.recordTrade(maker.getContract(), maker.getPrice());
+        marks.recordTrade(
+                maker.getContract(), maker.getPrice(), quantity, lotMargin, maker.getAccount(), taker.getAccount());
         if (maker.getOpenQuantity() == 0) {
             books.removeOrder(maker);
             orders.removeOrder(maker);

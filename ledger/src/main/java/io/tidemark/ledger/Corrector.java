@@ -86,25 +86,32 @@ final class Corrector {
         passValuation = marks.getValuation();
     }
 
-    void onTradePrice(int contract, long price) {
-        if (marks.setPrice(contract, price)) {
-            long move = shard.getReferenceData().computeLotValue(contract, price) - passValuation.getLotValue(contract);
-            hasLargeMove |= MarginMath.roundDownToCents(Math.abs(move))
-                    >= passValuation.getLotMargin(contract) / LARGE_MOVE_DIVISOR;
+    /** Recomputes the marks of a product that has new trades. */
+    void onTrades(int product) {
+        for (int contract : marks.getContracts(product)) {
+            if (marks.updatePrice(contract)) {
+                long move = shard.getReferenceData().computeLotValue(contract, marks.getPrice(contract))
+                        - passValuation.getLotValue(contract);
+                hasLargeMove |= MarginMath.roundDownToCents(Math.abs(move))
+                        >= passValuation.getLotMargin(contract) / LARGE_MOVE_DIVISOR;
+            }
         }
     }
 
-    void onOperatorMark(int contract, long price, long wallTimeUs) {
-        if (marks.setPrice(contract, price)) {
-            hasOperatorChange = true;
-            if (noticeVersion == NO_NOTICE) {
-                noticeWallTimeUs = wallTimeUs;
-                noticeArrivalNs = shard.getNowNs();
-            }
-            // A notice covers a burst of marks. A continuous stream would postpone it forever.
-            if (wallTimeUs - noticeWallTimeUs < TimeUnit.NANOSECONDS.toMicros(MAX_PERIODIC_DURATION_NS)) {
-                noticeVersion = marks.getVersion();
-            }
+    /** Applies an operator's mark or a settlement price, unless it is a repetition. */
+    void onAnchor(int contract, int closedDay, long stamp, long price, long wallTimeUs) {
+        if (!marks.isNewAnchor(contract, stamp, price)) {
+            return;
+        }
+        marks.setAnchor(contract, closedDay, stamp, price);
+        hasOperatorChange = true;
+        if (noticeVersion == NO_NOTICE) {
+            noticeWallTimeUs = wallTimeUs;
+            noticeArrivalNs = shard.getNowNs();
+        }
+        // A notice covers a burst of marks. A continuous stream would postpone it forever.
+        if (wallTimeUs - noticeWallTimeUs < TimeUnit.NANOSECONDS.toMicros(MAX_PERIODIC_DURATION_NS)) {
+            noticeVersion = marks.getVersion();
         }
     }
 

@@ -4,12 +4,16 @@ import io.tidemark.escrow.Pool;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.protocol.wire.MarkTradeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +21,8 @@ import java.util.stream.IntStream;
 /** Applies the fills and marks that the engines report, and counts them per engine. */
 final class EngineFeeds {
     private final Shard shard;
+    private final Marks marks;
+    private final FeedMonitor feedMonitor;
     private final Members members;
     private final Corrector corrector;
     private final FundsMonitor monitor;
@@ -25,8 +31,20 @@ final class EngineFeeds {
     private final long[] markCounts;
     private final BitSet filledMembers = new BitSet();
 
-    EngineFeeds(Shard shard, Members members, Corrector corrector, FundsMonitor monitor, PositionLimits limits) {
+    /** The products with trades that their marks do not reflect yet. */
+    private final BitSet tradedProducts = new BitSet();
+
+    EngineFeeds(
+            Shard shard,
+            Marks marks,
+            FeedMonitor feedMonitor,
+            Members members,
+            Corrector corrector,
+            FundsMonitor monitor,
+            PositionLimits limits) {
         this.shard = shard;
+        this.marks = marks;
+        this.feedMonitor = feedMonitor;
         this.members = members;
         this.corrector = corrector;
         this.monitor = monitor;
@@ -38,8 +56,6 @@ final class EngineFeeds {
     void onFill(int engineGroup, FillReportDecoder fill) {
         fillCounts[shard.layout.getIndexInRole(engineGroup)]++;
         shard.getCounter(LedgerCounter.FILL_REPORTS_TOTAL).increment();
-        // The engine's Mark follows up to 100 ms later. Until then the fill would look like a loss to one side.
-        corrector.onTradePrice(fill.contract(), fill.price());
         limits.applyFill(fill);
         ReferenceData referenceData = shard.getReferenceData();
         MemberState member = members.findMember(referenceData.getAccountMember(fill.account()));
@@ -62,13 +78,31 @@ final class EngineFeeds {
         filledMembers.clear();
     }
 
-    void onMark(int engineGroup, MarkDecoder mark) {
-        markCounts[shard.layout.getIndexInRole(engineGroup)]++;
-        if (mark.fromOperator() == Flag.TRUE) {
-            corrector.onOperatorMark(mark.contract(), mark.price(), mark.wallTimeUs());
-        } else {
-            corrector.onTradePrice(mark.contract(), mark.price());
+    /** Applies a {@code Mark}, which only an engine of release 0.1.0 sent to shards. */
+    void onMark(MarkDecoder mark) {
+        corrector.onAnchor(mark.contract(), /* closedDay= */ 0, /* stamp= */ 0, mark.price(), mark.wallTimeUs());
+    }
+
+    void onAnchor(MarkAnchorDecoder anchor) {
+        corrector.onAnchor(anchor.contract(), anchor.closedDay(), anchor.stamp(), anchor.price(), anchor.wallTimeUs());
+    }
+
+    void onTrade(MarkTradeDecoder trade) {
+        marks.addTrade(trade);
+        tradedProducts.set(marks.getProduct(trade.contract()));
+    }
+
+    /** Ends one publication of an engine, so all contracts of a product move in one step. */
+    void onProgress(int engineGroup, FeedProgressDecoder progress) {
+        for (int product = tradedProducts.nextSetBit(0);
+                product >= 0;
+                product = tradedProducts.nextSetBit(product + 1)) {
+            corrector.onTrades(product);
         }
+        tradedProducts.clear();
+        int engine = shard.layout.getIndexInRole(engineGroup);
+        markCounts[engine] = progress.markCount();
+        feedMonitor.onProgress(engine, progress.probeResponse() == Flag.TRUE);
     }
 
     List<FeedPosition> listPositions() {
@@ -80,10 +114,18 @@ final class EngineFeeds {
     void writeSnapshot(DataOutput output) throws IOException {
         Snapshots.writeLongs(output, fillCounts);
         Snapshots.writeLongs(output, markCounts);
+        Snapshots.writeBits(output, tradedProducts);
+        feedMonitor.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readLongs(input, fillCounts);
         Snapshots.readLongs(input, markCounts);
+        if (Snapshots.getVersion(input) >= 2) {
+            Snapshots.readBits(input, tradedProducts);
+            feedMonitor.readSnapshot(input);
+        } else {
+            Arrays.fill(markCounts, 0);
+        }
     }
 }

@@ -1,10 +1,13 @@
 package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.MarginCallStatusEncoder;
-import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -12,13 +15,14 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Turns members' figures into pool targets, margin calls and shortfall cancels. */
+/** Turns members' figures into pool targets and holds, margin calls and shortfall cancels. */
 final class FundsMonitor {
     private final Shard shard;
     private final Marks marks;
     private final Members members;
     private final Corrector corrector;
     private final Leases leases;
+    private final FeedMonitor feeds;
 
     /** The members whose figures changed in this entry, and those in one of the two maps. */
     private final BitSet membersToReview = new BitSet();
@@ -30,18 +34,45 @@ final class FundsMonitor {
 
     private final Map<Integer, Shortfall> shortfalls = new TreeMap<>();
 
-    FundsMonitor(Shard shard, Marks marks, Members members, Corrector corrector, Leases leases) {
+    FundsMonitor(Shard shard, Marks marks, Members members, Corrector corrector, Leases leases, FeedMonitor feeds) {
         this.shard = shard;
         this.marks = marks;
         this.members = members;
         this.corrector = corrector;
         this.leases = leases;
+        this.feeds = feeds;
     }
 
     /** Must follow every change of the member's cash, profit or requirement. */
     void onFiguresChanged(MemberState member) {
         shard.lender.setTargets(shard.getFundsPool(member), member.getTargetEquity(), member.getRequirement());
+        updateHold(member);
         membersToReview.set(member.index);
+    }
+
+    void setWithdrawalHold(MemberState member, long amount) {
+        member.withdrawalHold = amount;
+        updateHold(member);
+    }
+
+    /** Probes the engines, and adjusts the holds if a feed has become stale or current. */
+    void reviewFeeds() {
+        if (feeds.reviewFeeds()) {
+            members.listMembers().forEach(this::updateHold);
+        }
+    }
+
+    boolean hasStaleFeed(MemberState member) {
+        return feeds.getStaleCount() > 0 && selectEngines(member).stream().anyMatch(feeds::isStale);
+    }
+
+    /** Returns whether the engines that affect the member are current as of {@code timeNs}, and probes the others. */
+    boolean requireCurrentFeeds(MemberState member, long timeNs) {
+        boolean areCurrent = true;
+        for (int engine : selectEngines(member).stream().toArray()) {
+            areCurrent &= feeds.requireCurrent(engine, timeNs);
+        }
+        return areCurrent;
     }
 
     void reviewMembers() {
@@ -58,7 +89,7 @@ final class FundsMonitor {
     }
 
     long getNextDeadlineNs() {
-        long deadlineNs = StateMachine.NO_DEADLINE;
+        long deadlineNs = feeds.getNextDeadlineNs();
         for (Shortfall shortfall : shortfalls.values()) {
             deadlineNs = Math.min(deadlineNs, shortfall.getNextDeadlineNs());
         }
@@ -85,6 +116,58 @@ final class FundsMonitor {
         Snapshots.readEach(
                 input,
                 () -> getOrAddShortfall(members.getMember(input.readInt())).readSnapshot(input));
+    }
+
+    /** A hold limits new credit and changes none of the member's figures, so it causes no margin call. */
+    private void updateHold(MemberState member) {
+        long staleHold = feeds.getStaleCount() == 0
+                ? 0
+                : member.getTargetEquity() - member.getTargetEquityAfter(computeStaleLoss(member));
+        shard.lender.setHold(shard.getFundsPool(member), member.withdrawalHold + staleHold);
+    }
+
+    /** Returns what the member would lose with each contract of a stale engine at its adverse daily limit. */
+    private long computeStaleLoss(MemberState member) {
+        ReferenceData referenceData = shard.getReferenceData();
+        PositionStore positions = members.getMemberPositions();
+        var gain = new WideSum();
+        for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
+            int index = positions.getEntryContract(member.index, entry);
+            Contract contract = referenceData.getContract(index);
+            long netLots =
+                    positions.getEntryLongLots(member.index, entry) - positions.getEntryShortLots(member.index, entry);
+            long move =
+                    referenceData.computeLotValue(index, netLots > 0 ? contract.lowerLimit() : contract.upperLimit())
+                            - member.valuation.getLotValue(index);
+            // An operator's mark may already be beyond the limit.
+            if (feeds.isStale(contract.engine()) && Long.signum(netLots) == -Long.signum(move)) {
+                gain.addProduct(netLots, move);
+            }
+        }
+        return -gain.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
+    }
+
+    /**
+     * Returns the engines of the products that the member holds. A shard sees no orders, so credit that is still lent out
+     * selects all engines.
+     */
+    private BitSet selectEngines(MemberState member) {
+        BitSet engines = new BitSet();
+        if (shard.getFundsPool(member).getOutstanding() > 0) {
+            engines.set(0, shard.layout.engineCount());
+            return engines;
+        }
+        PositionStore positions = members.getMemberPositions();
+        for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
+            if (positions.getEntryLongLots(member.index, entry) + positions.getEntryShortLots(member.index, entry)
+                    > 0) {
+                for (int contract :
+                        marks.getContracts(marks.getProduct(positions.getEntryContract(member.index, entry)))) {
+                    engines.set(shard.getReferenceData().getContract(contract).engine());
+                }
+            }
+        }
+        return engines;
     }
 
     /** A fill looks like a loss at marks that are older than it, so a margin call starts only at the latest marks. */

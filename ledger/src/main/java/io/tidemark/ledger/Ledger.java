@@ -29,12 +29,15 @@ import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.CreditRequestDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
+import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
+import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.replication.Outbox;
@@ -56,7 +59,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
-    private final MarkDecoder markDecoder = new MarkDecoder();
+    private final MarkTradeDecoder tradeDecoder = new MarkTradeDecoder();
+    private final FeedProgressDecoder progressDecoder = new FeedProgressDecoder();
     private final LeaseRequestDecoder leaseRequestDecoder = new LeaseRequestDecoder();
 
     private final Shard shard;
@@ -64,6 +68,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final Members members;
     private final Corrector corrector;
     private final Leases leases;
+    private final FeedMonitor feedMonitor;
     private final FundsMonitor monitor;
     private final PositionLimits limits;
     private final EngineFeeds feeds;
@@ -88,9 +93,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         members = new Members(shard, marks, exchange);
         corrector = new Corrector(shard, marks, members);
         leases = new Leases(shard);
-        monitor = new FundsMonitor(shard, marks, members, corrector, leases);
+        feedMonitor = new FeedMonitor(shard);
+        monitor = new FundsMonitor(shard, marks, members, corrector, leases, feedMonitor);
         limits = new PositionLimits(shard);
-        feeds = new EngineFeeds(shard, members, corrector, monitor, limits);
+        feeds = new EngineFeeds(shard, marks, feedMonitor, members, corrector, monitor, limits);
         changeLog = new ChangeLog(shard);
         transfers = new Transfers(shard, marks, members, corrector, monitor, changeLog, listener);
         settlement = new Settlement(shard, marks, members, corrector, monitor);
@@ -137,8 +143,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 feeds.onFill(sourceGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
                 recorder.addFill(fillDecoder);
             }
-            case MarkDecoder.TEMPLATE_ID ->
-                feeds.onMark(sourceGroup, Messages.wrapDecoder(markDecoder, buffer, offset));
+            case MarkTradeDecoder.TEMPLATE_ID -> feeds.onTrade(Messages.wrapDecoder(tradeDecoder, buffer, offset));
+            case FeedProgressDecoder.TEMPLATE_ID ->
+                feeds.onProgress(sourceGroup, Messages.wrapDecoder(progressDecoder, buffer, offset));
             case CreditRequestDecoder.TEMPLATE_ID -> {
                 shard.getCounter(LedgerCounter.CREDIT_REQUESTS_TOTAL).increment();
                 shard.lender.onMessage(sourceGroup, buffer, offset);
@@ -157,6 +164,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private void onRareMessage(int sourceGroup, DirectBuffer buffer, int offset) {
         feeds.publishFills();
         switch (Messages.getTemplateId(buffer, offset)) {
+            case MarkAnchorDecoder.TEMPLATE_ID ->
+                feeds.onAnchor(Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset));
+            case MarkDecoder.TEMPLATE_ID -> feeds.onMark(Messages.wrapDecoder(new MarkDecoder(), buffer, offset));
             case BarrierDecoder.TEMPLATE_ID ->
                 leases.onBarrier(
                         shard.layout.getIndexInRole(sourceGroup),
@@ -184,6 +194,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         corrector.runSlice(monitor::onFiguresChanged);
         settlement.settleIfReady();
         recorder.followSettlement();
+        monitor.reviewFeeds();
         transfers.advanceWithdrawals();
         monitor.reviewMembers();
         shard.lender.endEntry();
@@ -299,6 +310,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     public Counters getCounters() {
         Map<String, Long> metrics = reports.collectMetrics();
         metrics.put("members_in_margin_call", (long) monitor.getMarginCallCount());
+        metrics.put("stale_engines", (long) feedMonitor.getStaleCount());
         metrics.put("changes_in_progress", (long) authority.getRolloutCount());
         return new Counters(metrics, Map.of());
     }

@@ -1,17 +1,25 @@
 package io.tidemark.ledger;
 
 import io.tidemark.margin.Contract;
+import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.MarkTradeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** The latest mark of each contract, and a version that counts the changes of marks and margin rates. */
+/** The latest mark of each contract, and a version that counts the changes of marks, anchors and margin rates. */
 final class Marks {
     private final Shard shard;
     private final long[] prices;
+    private final MarkCalculator calculator;
+
+    /** The versions that the latest anchors started, by contract and by product. */
+    private final long[] anchorVersions;
+
+    private final long[] latestAnchorVersions;
     private long version;
 
     /** A cache, so it is not in snapshots. */
@@ -20,6 +28,9 @@ final class Marks {
     Marks(Shard shard) {
         this.shard = shard;
         prices = listSettlementPrices(shard.getReferenceData());
+        calculator = new MarkCalculator(shard.getReferenceData());
+        anchorVersions = new long[prices.length];
+        latestAnchorVersions = new long[shard.getReferenceData().getProductCount()];
     }
 
     static long[] listSettlementPrices(ReferenceData referenceData) {
@@ -32,8 +43,48 @@ final class Marks {
         return prices[contract];
     }
 
-    /** Returns whether the mark changed. */
-    boolean setPrice(int contract, long price) {
+    int getProduct(int contract) {
+        return calculator.getProduct(contract);
+    }
+
+    int[] getContracts(int product) {
+        return calculator.getContracts(product);
+    }
+
+    /** Changes no mark before {@link #updatePrice}. */
+    void addTrade(MarkTradeDecoder trade) {
+        calculator.addTrade(trade.contract(), trade.closedDay(), trade.stamp(), trade.price(), trade.quantity());
+    }
+
+    /** Returns whether the contract's anchor is another one than this, which an engine may have sent before. */
+    boolean isNewAnchor(int contract, long stamp, long price) {
+        return stamp != calculator.getAnchorStamp(contract) || price != calculator.getAnchorPrice(contract);
+    }
+
+    /** Starts a version also if the mark stays, because the anchor confirms members' gains. */
+    void setAnchor(int contract, int closedDay, long stamp, long price) {
+        calculator.setAnchor(contract, closedDay, stamp, price);
+        updatePrice(contract);
+        anchorVersions[contract] = ++version;
+        latestAnchorVersions[getProduct(contract)] = version;
+    }
+
+    long getAnchorVersion(int contract) {
+        return anchorVersions[contract];
+    }
+
+    long getLatestAnchorVersion(int product) {
+        return latestAnchorVersions[product];
+    }
+
+    /** Returns the value of one lot at the contract's anchor. */
+    long computeAnchorValue(int contract) {
+        return shard.getReferenceData().computeLotValue(contract, calculator.getAnchorPrice(contract));
+    }
+
+    /** Recomputes the mark, and returns whether it changed. */
+    boolean updatePrice(int contract) {
+        long price = calculator.computeMark(shard.getReferenceData(), contract);
         if (prices[contract] == price) {
             return false;
         }
@@ -60,10 +111,22 @@ final class Marks {
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(version);
         Snapshots.writeLongs(output, prices);
+        calculator.writeSnapshot(output);
+        Snapshots.writeLongs(output, anchorVersions);
+        Snapshots.writeLongs(output, latestAnchorVersions);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         version = input.readLong();
         Snapshots.readLongs(input, prices);
+        if (Snapshots.getVersion(input) >= 2) {
+            calculator.readSnapshot(input);
+            Snapshots.readLongs(input, anchorVersions);
+            Snapshots.readLongs(input, latestAnchorVersions);
+        } else {
+            for (int contract = 0; contract < prices.length; contract++) {
+                calculator.setAnchor(contract, /* closedDay= */ 0, /* stamp= */ 0, prices[contract]);
+            }
+        }
     }
 }

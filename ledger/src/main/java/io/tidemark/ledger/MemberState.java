@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -20,7 +21,11 @@ final class MemberState {
     final WideSum profit = new WideSum();
 
     final WideSum requirement = new WideSum();
+    final UnconfirmedGains unconfirmedGains = new UnconfirmedGains();
     Valuation valuation;
+
+    /** What the member's oldest withdrawal withholds from grants. */
+    long withdrawalHold;
 
     // Of the current trading day.
     long openingCash;
@@ -48,7 +53,17 @@ final class MemberState {
 
     /** Returns the recorded equity once no loss is pending: a net gain counts only after settlement. */
     long getTargetEquity() {
-        return Math.max(0, Math.min(getCash(), getMarkedEquity()));
+        return getTargetEquityAfter(0);
+    }
+
+    /** Returns what {@link #getTargetEquity} would be after a further {@code loss}. */
+    long getTargetEquityAfter(long loss) {
+        return Math.max(0, Math.min(getCash(), getMarkedEquity() - loss));
+    }
+
+    /** Returns the equity that counts toward a withdrawal. */
+    long getWithdrawableEquity() {
+        return getTargetEquityAfter(unconfirmedGains.computeTotal());
     }
 
     long getMarginCall() {
@@ -63,6 +78,8 @@ final class MemberState {
         output.writeLong(deposits);
         output.writeLong(withdrawals);
         output.writeLong(fillCount);
+        output.writeLong(withdrawalHold);
+        unconfirmedGains.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input, ReferenceData referenceData, Map<Long, Valuation> readVersions)
@@ -74,5 +91,9 @@ final class MemberState {
         deposits = input.readLong();
         withdrawals = input.readLong();
         fillCount = input.readLong();
+        if (Snapshots.getVersion(input) >= 2) {
+            withdrawalHold = input.readLong();
+            unconfirmedGains.readSnapshot(input);
+        }
     }
 }

@@ -121,6 +121,12 @@ final class Members {
         long gainPerLongLot = member.valuation.getLotValue(contract)
                 - shard.getReferenceData().computeLotValue(contract, fill.price());
         member.profit.addProduct(isLong ? lots : -lots, gainPerLongLot);
+        member.unconfirmedGains.addFill(
+                marks.getProduct(contract),
+                member.valuation.version,
+                fill.tradeId(),
+                isLong ? lots : -lots,
+                gainPerLongLot);
         member.fillCount++;
     }
 
@@ -152,6 +158,11 @@ final class Members {
                     - memberPositions.getEntryShortLots(member.index, entry);
             sum.addProduct(netLots, gainPerLot.applyAsLong(memberPositions.getEntryContract(member.index, entry)));
         }
+    }
+
+    /** Precedes the member's move to {@code target}. */
+    void updateUnconfirmedGains(MemberState member, Valuation target) {
+        member.unconfirmedGains.applyValuation(member, target, memberPositions, marks);
     }
 
     /** Returns whether {@code target} changes the lot margin of a contract that the member holds. */

@@ -109,7 +109,7 @@ final class Transfers {
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> getHistory(input.readInt()).readSnapshot(input));
         Snapshots.readEach(input, () -> {
-            Withdrawal withdrawal = Withdrawal.readSnapshot(input);
+            Withdrawal withdrawal = Withdrawal.readSnapshot(input, members);
             getQueue(withdrawal.request.member()).addLast(withdrawal);
         });
     }
@@ -150,7 +150,7 @@ final class Transfers {
 
     private boolean tryFinishWithdrawal(Withdrawal withdrawal) {
         MemberState member = members.getMember(withdrawal.request.member());
-        Reason outcome = withdrawal.decideOutcome(shard, marks, corrector, member);
+        Reason outcome = withdrawal.decideOutcome(shard, marks, corrector, monitor, member);
         if (outcome != null) {
             finishTransfer(member, withdrawal.request, withdrawal.actor, outcome);
         }
@@ -162,6 +162,10 @@ final class Transfers {
         if (reason != Reason.NONE) {
             shard.getCounter(LedgerCounter.REJECTED_TRANSFERS_TOTAL).increment();
         } else if (isDeposit) {
+            Withdrawal oldest = getQueue(member.index).peekFirst();
+            if (oldest != null) {
+                oldest.exemptDeposit(shard, member);
+            }
             member.deposits += request.amount();
             shard.getCounter(LedgerCounter.DEPOSITS_TOTAL).increment();
         } else {

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.escrow.HoldStatus;
 import io.tidemark.escrow.Pool;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -13,12 +14,16 @@ import org.jspecify.annotations.Nullable;
 final class Withdrawal {
     static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final long NO_LIMIT = Long.MAX_VALUE;
+
     private enum Phase {
         /** Waits for the member's earlier withdrawals, and for its figures at the marks of the arrival. */
         QUEUED,
         /** The amount is withheld from grants, and every slice is being recalled. */
         RECALLING,
-        /** The pool covered the amount. Waits for the figures at the marks that arrived during the recall. */
+        /** The pool covered the amount. Waits for the fills and marks that the engines had committed by then. */
+        PROBING,
+        /** Waits for the figures at those marks. */
         CONFIRMING
     }
 
@@ -27,6 +32,10 @@ final class Withdrawal {
     final long deadlineNs;
     private long requiredVersion;
     private Phase phase = Phase.QUEUED;
+    private long coveredTimeNs;
+
+    /** Keeps a later deposit out of the hold until the recall is complete. */
+    private long holdLimit = NO_LIMIT;
 
     Withdrawal(TransferRequest request, String actor, long deadlineNs, long requiredVersion) {
         this.request = request;
@@ -35,30 +44,31 @@ final class Withdrawal {
         this.requiredVersion = requiredVersion;
     }
 
+    /**
+     * Precedes a deposit of the member. What the pool lacks for this withdrawal is at holders that may be unreachable, and
+     * the deposit must not wait for them.
+     */
+    void exemptDeposit(Shard shard, MemberState member) {
+        Pool pool = shard.getFundsPool(member);
+        if (phase != Phase.QUEUED && pool.getFree() < member.withdrawalHold) {
+            holdLimit = pool.getFree();
+            if (pool.isRecallComplete()) {
+                shard.lender.startRecall(pool);
+            }
+        }
+    }
+
     /** Advances the member's oldest withdrawal. Returns its outcome, with the hold released, or null to keep waiting. */
     @Nullable
-    Reason decideOutcome(Shard shard, Marks marks, Corrector corrector, MemberState member) {
-        Pool pool = shard.getFundsPool(member);
-        HoldStatus status = HoldStatus.WAITING;
-        if (corrector.requireVersion(member, requiredVersion)) {
-            if (phase == Phase.QUEUED && request.amount() <= member.getTargetEquity() - member.getRequirement()) {
-                phase = Phase.RECALLING;
-                shard.lender.startHold(pool, request.amount());
-            }
-            status = phase == Phase.QUEUED ? HoldStatus.UNCOVERED : pool.getHoldStatus();
-        }
-        if (status == HoldStatus.COVERED && phase == Phase.RECALLING) {
-            phase = Phase.CONFIRMING;
-            requiredVersion = marks.getVersion();
-            return decideOutcome(shard, marks, corrector, member);
-        }
+    Reason decideOutcome(Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, MemberState member) {
+        HoldStatus status = advancePhase(shard, marks, corrector, monitor, member);
         Reason outcome = switch (status) {
             case COVERED -> Reason.NONE;
             case UNCOVERED -> member.getMarginCall() > 0 ? Reason.MARGIN_CALL : Reason.INSUFFICIENT_FUNDS;
             case WAITING -> shard.getNowNs() >= deadlineNs ? Reason.CREDIT_UNAVAILABLE : null;
         };
-        if (outcome != null && phase != Phase.QUEUED) {
-            shard.lender.endHold(pool);
+        if (outcome != null) {
+            monitor.setWithdrawalHold(member, 0);
         }
         return outcome;
     }
@@ -69,12 +79,62 @@ final class Withdrawal {
         output.writeLong(deadlineNs);
         output.writeLong(requiredVersion);
         output.writeUTF(phase.name());
+        output.writeLong(coveredTimeNs);
+        output.writeLong(holdLimit);
     }
 
-    static Withdrawal readSnapshot(DataInput input) throws IOException {
+    static Withdrawal readSnapshot(DataInput input, Members members) throws IOException {
         Withdrawal withdrawal = new Withdrawal(
                 TransferRequest.readSnapshot(input), input.readUTF(), input.readLong(), input.readLong());
         withdrawal.phase = Phase.valueOf(input.readUTF());
+        if (Snapshots.getVersion(input) >= 2) {
+            withdrawal.coveredTimeNs = input.readLong();
+            withdrawal.holdLimit = input.readLong();
+        } else if (withdrawal.phase != Phase.QUEUED) {
+            withdrawal.phase = Phase.RECALLING;
+            members.getMember(withdrawal.request.member()).withdrawalHold = withdrawal.request.amount();
+        }
         return withdrawal;
+    }
+
+    /** Returns {@code COVERED} only in the last phase. */
+    private HoldStatus advancePhase(
+            Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, MemberState member) {
+        if (!corrector.requireVersion(member, requiredVersion)) {
+            return HoldStatus.WAITING;
+        }
+        long withdrawableEquity = member.getWithdrawableEquity();
+        if (request.amount() > withdrawableEquity - member.getRequirement()) {
+            return HoldStatus.UNCOVERED;
+        }
+        Pool pool = shard.getFundsPool(member);
+        if (pool.isRecallComplete()) {
+            holdLimit = NO_LIMIT;
+        }
+        monitor.setWithdrawalHold(
+                member, Math.min(holdLimit, request.amount() + member.getTargetEquity() - withdrawableEquity));
+        if (phase == Phase.QUEUED) {
+            phase = Phase.RECALLING;
+            shard.lender.startRecall(pool);
+        }
+        // Without a limit on the hold and a stale feed, the pool's hold is exactly this withdrawal's.
+        HoldStatus status =
+                holdLimit != NO_LIMIT || monitor.hasStaleFeed(member) ? HoldStatus.WAITING : pool.getHoldStatus();
+        if (status != HoldStatus.COVERED) {
+            return status;
+        }
+        if (phase == Phase.RECALLING) {
+            phase = Phase.PROBING;
+            coveredTimeNs = shard.getNowNs();
+        }
+        if (phase == Phase.PROBING) {
+            if (!monitor.requireCurrentFeeds(member, coveredTimeNs)) {
+                return HoldStatus.WAITING;
+            }
+            phase = Phase.CONFIRMING;
+            requiredVersion = marks.getVersion();
+            return advancePhase(shard, marks, corrector, monitor, member);
+        }
+        return HoldStatus.COVERED;
     }
 }

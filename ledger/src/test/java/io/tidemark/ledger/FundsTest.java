@@ -146,7 +146,7 @@ class FundsTest {
     }
 
     @Test
-    void idleShardAppendsOnlyLeaseRenewalsAndRecomputesNothing() {
+    void idleShardAppendsOnlyLeaseRenewalsAndProbesAndRecomputesNothing() {
         exchange.executeTrade("S0", "X1", Side.BUY, 1, "101");
         cluster.runFor(Duration.ofSeconds(2));
         int entryCount = cluster.getEntryCount(cluster.layout.getShardGroup(0));
@@ -154,17 +154,18 @@ class FundsTest {
 
         cluster.runFor(Duration.ofSeconds(60));
 
-        assertThat(cluster.getEntryCount(cluster.layout.getShardGroup(0))).isEqualTo(entryCount + 30);
+        // Each second, one entry sends the probes and one applies the responses.
+        assertThat(cluster.getEntryCount(cluster.layout.getShardGroup(0))).isEqualTo(entryCount + 30 + 2 * 60);
         assertThat(exchange.getCounter(0, LedgerCounter.CORRECTION_PASSES_TOTAL))
                 .isEqualTo(passCount);
     }
 
     @Test
-    void progressShowsWhenAShardHasTheMarkOfAnotherShardsTrade() {
+    void progressShowsWhenAShardHasTheMarkOfATrade() {
         exchange.executeTrade("S0", "X1", Side.BUY, 1, "100");
         exchange.sendMark("X1", "101");
-        exchange.sendOrder("S0", "X1", Side.BUY, Effect.OPEN, 1, "102");
-        exchange.sendOrder("S1", "X1", Side.SELL, Effect.OPEN, 1, "102");
+        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 5, "102");
+        exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 5, "102");
         cluster.runFor(Duration.ofMillis(20));
         FeedPosition target = cluster.getEngine(0).listFeedPositions().get(1);
 
@@ -175,7 +176,7 @@ class FundsTest {
         LedgerProgress progress = cluster.getLedger(1).getProgress();
         assertThat(progress.feeds().get(0)).isEqualTo(target);
         assertThat(progress.correctedVersion()).isEqualTo(progress.latestVersion());
-        assertThat(exchange.getFunds("LARGE").markedEquity()).isEqualTo(999_980_00);
+        assertThat(exchange.getFunds("LARGE").markedEquity()).isEqualTo(1_000_025_00);
     }
 
     @Test

@@ -64,6 +64,12 @@ class LedgerPropertyTest {
 
         assertThat(exchange.transferOutcomes).hasSize(transferCount);
         assertThat(commandKeys).map(key -> exchange.getChange(key).status()).doesNotContain(Change.Status.IN_PROGRESS);
+        // An operator's mark at the same price makes the losses that trades have reversed withdrawable.
+        for (int contract = 0; contract < exchange.getReferenceData().getContractCount(); contract++) {
+            exchange.setMark(
+                    exchange.getReferenceData().getContract(contract).name(),
+                    Prices.format(cluster.getGateway(0).getView().getMark(contract)));
+        }
         IntStream.range(0, exchange.getReferenceData().getMemberCount()).forEach(this::checkMember);
     }
 

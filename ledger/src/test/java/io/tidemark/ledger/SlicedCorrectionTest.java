@@ -59,10 +59,11 @@ class SlicedCorrectionTest {
 
     @Test
     void fillAboveAStaleMarkCausesNoMarginCallAndTheNextPassFollowsWithinTheCycle() {
+        exchange.sendTransfer(0, 1, TransferType.DEPOSIT, 1_000_00);
         exchange.sendMark("X1", "99");
         cluster.runFor(Duration.ofMillis(10));
-        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 10, "100");
-        long orderId = exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 10, "100");
+        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 20, "100");
+        long orderId = exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 20, "100");
         cluster.runFor(Duration.ofMillis(30));
 
         assertThat(exchange.getStatus(orderId)).isEqualTo("filled");
@@ -79,12 +80,13 @@ class SlicedCorrectionTest {
     @Test
     void withdrawalIsDecidedAtATradePriceThatArrivedDuringItsRecall() {
         exchange.executeTrade("S1", "X2", Side.BUY, 2, "100");
+        exchange.sendTransfer(WIDE, 1, TransferType.DEPOSIT, 2_000_00);
         exchange.sendMark("X1", "99");
         cluster.runFor(Duration.ofMillis(20));
         cluster.cutChannel(1, cluster.layout.getShardGroup(0));
         exchange.sendTransfer(0, 1, TransferType.WITHDRAW, 800_00);
-        exchange.sendOrder("L", "X2", Side.SELL, Effect.OPEN, 1, "99.5");
-        exchange.sendOrder("W0", "X2", Side.BUY, Effect.OPEN, 1, "99.5");
+        exchange.sendOrder("L", "X2", Side.SELL, Effect.OPEN, 20, "99.5");
+        exchange.sendOrder("W0", "X2", Side.BUY, Effect.OPEN, 20, "99.5");
         cluster.runFor(Duration.ofMillis(20));
         assertThat(exchange.getFunds("SMALL").markedEquity())
                 .as("before the periodic pass")
@@ -95,7 +97,7 @@ class SlicedCorrectionTest {
 
         assertThat(exchange.transferOutcomes)
                 .extracting(TestExchange.TransferOutcome::reason)
-                .containsExactly(Reason.INSUFFICIENT_FUNDS);
+                .containsExactly(Reason.NONE, Reason.INSUFFICIENT_FUNDS);
     }
 
     /** The first half of the accounts is long one lot of X1, and the second half is short one. */

@@ -55,7 +55,7 @@ class OrderEndTest extends ScriptedTest {
 
     @Test
     void engineSliceCoversFillAboveFreeze() {
-        assertSucceeds(createBuy(COUNTERPARTY, 8, "120"), createSell(0, 8, "100"));
+        assertSucceeds(createBuy(COUNTERPARTY, 8, "120"), createSell(0, 8, "100"), createMark("120"));
 
         assertFunds("0", "960");
         assertWithdrawable("40");

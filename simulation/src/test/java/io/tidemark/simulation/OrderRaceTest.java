@@ -43,6 +43,7 @@ class OrderRaceTest extends ScriptedTest {
     void fillCrossingReplaceWithHigherQuantityAndLowerPriceIsCovered() {
         var order = createBuy(0, 4, "120");
         fillBeforeRequestArrives(order, createReplace(order, 6, "100"), 3);
+        assertSucceeds(createMark("120"));
 
         // The $660 in use exceeds the freeze of either version alone.
         assertThat(describeEvents(order)).containsExactly("accepted 4", "filled 3", "replaced 6");

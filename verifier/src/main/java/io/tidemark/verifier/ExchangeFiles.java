@@ -18,7 +18,11 @@ final class ExchangeFiles {
     record Contract(
             String name,
             Product product,
+            long engine,
             BigDecimal multiplier,
+            BigDecimal tickSize,
+            BigDecimal lowerLimit,
+            BigDecimal upperLimit,
             BigDecimal settlementPrice,
             BigDecimal marketOrderPrice,
             long minMargin,
@@ -99,7 +103,11 @@ final class ExchangeFiles {
                 new Contract(
                         name,
                         row.resolveName("product", products),
+                        row.getLong("engine"),
                         row.getDecimal("multiplier"),
+                        row.getDecimal("tick_size"),
+                        row.getDecimal("lower_limit"),
+                        row.getDecimal("upper_limit"),
                         row.getDecimal("settlement_price"),
                         row.getDecimal("lower_limit")
                                 .abs()

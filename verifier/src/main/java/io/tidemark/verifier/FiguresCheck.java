@@ -79,7 +79,7 @@ final class FiguresCheck {
             members.forEach(this::checkValuation);
         } else {
             findings.addNote(
-                    "profit and requirement are not checked, because a trade may have followed an operator's last mark");
+                    "profit and requirement are not checked, because the history does not order the last trades and marks");
         }
     }
 

@@ -1,29 +1,50 @@
 package io.tidemark.verifier;
 
+import io.tidemark.verifier.ExchangeFiles.Account;
 import io.tidemark.verifier.ExchangeFiles.Contract;
+import io.tidemark.verifier.ExchangeFiles.Product;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The fills by trade, and the prices that can have been a contract's mark. */
 final class Trades {
     private final Map<Long, List<Fill>> fillsByTrade = new HashMap<>();
-    private final Map<Contract, Fill> lastFills = new HashMap<>();
+    private final Map<Product, List<Contract>> contractsByProduct;
+    private final Map<Product, ProductTrades> tradesByProduct = new HashMap<>();
     private final Map<Contract, CsvRow> lastOperatorMarks = new HashMap<>();
-    private final Map<Contract, Long> minLotMargins = new HashMap<>();
+    private final Map<Contract, BigDecimal> lowestPrices = new HashMap<>();
+    private final Map<Contract, BigDecimal> highestPrices = new HashMap<>();
+
+    Trades(ExchangeFiles exchange) {
+        contractsByProduct = exchange.contracts.values().stream().collect(Collectors.groupingBy(Contract::product));
+    }
 
     void addFill(Fill fill) {
-        fillsByTrade
-                .computeIfAbsent(fill.tradeId(), tradeId -> new ArrayList<>(2))
-                .add(fill);
-        // An engine numbers its trades in increasing order.
-        lastFills.merge(
-                fill.position().contract(), fill, (last, next) -> next.tradeId() > last.tradeId() ? next : last);
-        addPrice(fill.position().contract(), fill.price());
+        List<Fill> sides = fillsByTrade.computeIfAbsent(fill.tradeId(), tradeId -> new ArrayList<>(2));
+        sides.add(fill);
+        Contract traded = fill.position().contract();
+        // A fill is collected at its own price, so the range includes the trades that move no mark.
+        for (Contract contract : listContracts(traded.product())) {
+            addPrice(contract, ProductTrades.computeImpliedPrice(contract, traded, fill.price()));
+        }
+        if (sides.size() == 2
+                && areIndependent(
+                        sides.get(0).position().account(), fill.position().account())) {
+            getTrades(traded.product())
+                    .addTrade(new ProductTrades.Trade(
+                            fill.tradeId(),
+                            traded,
+                            fill.price(),
+                            fill.lots(),
+                            getEarliestTradeUs(fill),
+                            Math.min(sides.get(0).receivedUs(), fill.receivedUs())));
+        }
     }
 
     void addOperatorMark(Contract contract, CsvRow request) {
@@ -45,17 +66,21 @@ final class Trades {
 
     /** Returns the least margin of one lot at any mark of the history. */
     long getMinLotMargin(Contract contract) {
-        return minLotMargins.computeIfAbsent(contract, key -> key.computeLotMargin(key.settlementPrice()));
+        BigDecimal lowest = lowestPrices.getOrDefault(contract, contract.settlementPrice());
+        BigDecimal highest = highestPrices.getOrDefault(contract, contract.settlementPrice());
+        return contract.computeLotMargin(BigDecimal.ZERO.max(lowest).min(highest));
     }
 
-    /** Returns nothing if a trade may have followed the last operator's mark, which has no answer that would order them. */
+    /**
+     * Returns nothing if the history does not order the events that decide the mark: the last trades of two engines, or a
+     * trade and the last operator's mark, which has no response.
+     */
     Optional<BigDecimal> findFinalMark(Contract contract) {
-        Fill fill = lastFills.get(contract);
+        ProductTrades trades = getTrades(contract.product());
         CsvRow mark = lastOperatorMarks.get(contract);
-        if (mark == null) {
-            return Optional.of(fill == null ? contract.settlementPrice() : fill.price());
-        }
-        return mark.findDecimal("price").filter(price -> fill == null || fill.receivedUs() < mark.getLong("time_us"));
+        return mark == null
+                ? trades.findMark(contract)
+                : mark.findDecimal("price").filter(price -> trades.areAllBefore(mark.getLong("time_us")));
     }
 
     void checkSides(Findings findings) {
@@ -81,6 +106,25 @@ final class Trades {
     }
 
     private void addPrice(Contract contract, BigDecimal price) {
-        minLotMargins.put(contract, Math.min(getMinLotMargin(contract), contract.computeLotMargin(price)));
+        lowestPrices.merge(contract, price.min(contract.settlementPrice()), BigDecimal::min);
+        highestPrices.merge(contract, price.max(contract.settlementPrice()), BigDecimal::max);
+    }
+
+    private static boolean areIndependent(Account first, Account second) {
+        return !first.member().equals(second.member())
+                && (first.group().isEmpty() || !first.group().equals(second.group()));
+    }
+
+    private List<Contract> listContracts(Product product) {
+        return contractsByProduct.getOrDefault(product, List.of());
+    }
+
+    private ProductTrades getTrades(Product product) {
+        return tradesByProduct.computeIfAbsent(
+                product,
+                key -> new ProductTrades(listContracts(product).stream()
+                        .mapToLong(Contract::weight)
+                        .max()
+                        .orElseThrow()));
     }
 }

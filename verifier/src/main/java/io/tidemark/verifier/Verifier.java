@@ -19,7 +19,7 @@ public final class Verifier {
     private record TransferKey(String member, long transferId) {}
 
     private final Findings findings = new Findings();
-    private final Trades trades = new Trades();
+    private final Trades trades;
     private final RequestCheck requests = new RequestCheck(findings);
     private final Map<TransferKey, Long> appliedTransfers = new HashMap<>();
     private final ExchangeFiles exchange;
@@ -31,6 +31,7 @@ public final class Verifier {
     /** {@code clockSkew} bounds the difference between the clocks of the clients that recorded the history. */
     public Verifier(Path exchangeDirectory, Duration clockSkew) throws IOException {
         exchange = new ExchangeFiles(exchangeDirectory);
+        trades = new Trades(exchange);
         credit = new CreditCheck(exchange, trades, TimeUnit.MICROSECONDS.convert(clockSkew));
         orders = new OrderCheck(exchange, trades, credit, findings);
         deposits = new DepositCheck(exchange);

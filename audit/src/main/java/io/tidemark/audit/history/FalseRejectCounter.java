@@ -288,7 +288,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
                 if (received.filledLots == received.quantity) {
                     endOrder(received, row.orderId());
                 }
-                return () -> ideal.applyFill(order, row.quantity(), row.price());
+                return () -> ideal.applyFill(order, row.tradeId(), row.quantity(), row.price());
             }
             case CANCELLED -> {
                 endOrder(received, row.orderId());

@@ -19,6 +19,7 @@ final class IdealExchange {
 
     private final ReferenceData referenceData;
     private final PortfolioCalculator calculator;
+    private final IdealMarks marks;
     private final PositionStore positions;
     private final IdealCloses closes;
     private final IdealFunds[] funds;
@@ -62,6 +63,7 @@ final class IdealExchange {
     IdealExchange(Exchange exchange) {
         referenceData = exchange.referenceData();
         calculator = new PortfolioCalculator(referenceData);
+        marks = new IdealMarks(referenceData, this::setMark);
         positions = exchange.createPositionStore(account -> true);
         closes = new IdealCloses(referenceData, calculator, positions);
         funds = referenceData.getMembers().stream()
@@ -86,7 +88,7 @@ final class IdealExchange {
     }
 
     void setOperatorMark(int contract, long price) {
-        setMark(contract, price);
+        marks.addOperatorMark(contract, price);
         Arrays.stream(funds).forEach(IdealFunds::expireValuation);
     }
 
@@ -154,7 +156,7 @@ final class IdealExchange {
         updateOrder(order, order.quantity, order.removedLots + lots, order.lotMarginCents);
     }
 
-    void applyFill(Order order, long lots, long price) {
+    void applyFill(Order order, long tradeId, long lots, long price) {
         boolean longSide = order.buy == order.opening;
         long addedLots = order.opening ? lots : -lots;
         removeLots(order, lots);
@@ -168,7 +170,7 @@ final class IdealExchange {
                 lots,
                 referenceData.computeLotValue(order.contract, price));
         closes.addLots(order.account, order.contract, longSide, 0);
-        setMark(order.contract, price);
+        marks.addFill(tradeId, order.account, order.contract, price, lots);
         getFunds(order.account).invalidateAccount(order.account);
         refreshIfWatched(getFunds(order.account));
     }

@@ -10,8 +10,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
-import io.tidemark.protocol.wire.Flag;
-import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.replication.Outbox;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongCounterMap;
@@ -28,7 +27,11 @@ final class EngineChecker extends GroupChecker {
     private final FillSequence fills;
     private final int[] firstUnfencedEpochs;
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
-    private final MarkDecoder markDecoder = new MarkDecoder();
+    private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
+
+    /** By contract. An engine may send an anchor again. */
+    private final Long2LongCounterMap lastAnchorStamps = new Long2LongCounterMap(0);
+
     private @Nullable Trade oneSidedTrade;
     private long operatorMarkCount;
 
@@ -73,11 +76,12 @@ final class EngineChecker extends GroupChecker {
                 firstUnfencedEpochs[barrier.gateway()] =
                         Math.max(firstUnfencedEpochs[barrier.gateway()], barrier.epoch() + 1);
             }
-            case MarkDecoder.TEMPLATE_ID -> {
-                boolean isFromOperator =
-                        Messages.wrapDecoder(markDecoder, buffer, offset).fromOperator() == Flag.TRUE;
-                operatorMarkCount +=
-                        isFromOperator && destinationGroup == cluster.layout().getShardGroup(0) ? 1 : 0;
+            case MarkAnchorDecoder.TEMPLATE_ID -> {
+                MarkAnchorDecoder anchor = Messages.wrapDecoder(anchorDecoder, buffer, offset);
+                if (anchor.stamp() > lastAnchorStamps.get(anchor.contract())) {
+                    lastAnchorStamps.put(anchor.contract(), anchor.stamp());
+                    operatorMarkCount++;
+                }
             }
             default -> balances.observeSent(buffer, offset);
         }

@@ -17,8 +17,7 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportEncoder;
-import io.tidemark.protocol.wire.Flag;
-import io.tidemark.protocol.wire.MarkEncoder;
+import io.tidemark.protocol.wire.MarkAnchorEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.Outbox;
 import java.util.SplittableRandom;
@@ -41,6 +40,7 @@ final class ShardDriver implements Outbox {
     private final int[] accounts;
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowNs;
+    private long anchorCount;
 
     ShardDriver(int shard, GroupLayout layout, Exchange exchange, OpeningAllocation opening, AllocationPolicy policy) {
         this.shard = shard;
@@ -119,10 +119,11 @@ final class ShardDriver implements Outbox {
             calculator.setMark(index, price);
             input.send(
                     layout.getEngineGroup(contract.engine()),
-                    input.begin(new MarkEncoder())
+                    input.begin(new MarkAnchorEncoder())
                             .price(price)
                             .contract(index)
-                            .fromOperator(Flag.TRUE)
+                            .closedDay(0)
+                            .stamp(++anchorCount)
                             .wallTimeUs(0));
         }
     }

@@ -58,6 +58,9 @@ final class RecoveryCheck {
         PositionStore positions = verifyPositions();
         for (int member = 0; member < exchange.getReferenceData().getMemberCount(); member++) {
             verifyFunds(member, positions);
+        }
+        confirmMarks();
+        for (int member = 0; member < exchange.getReferenceData().getMemberCount(); member++) {
             verifyWithdrawal(member);
         }
         verifyOrdersAreDecided();
@@ -160,6 +163,15 @@ final class RecoveryCheck {
                     transferFunds(TransferType.WITHDRAW, member, available),
                     Reason.NONE);
         }
+    }
+
+    /** Repeats every mark as an operator's, so that no loss that trades have reversed is withheld from a withdrawal. */
+    private void confirmMarks() {
+        for (int contract = 0; contract < exchange.getReferenceData().getContractCount(); contract++) {
+            var request = new Request.SetMark(contract, exchange.getLedger(0).getMark(contract));
+            checkEqual("response to " + request, exchange.executeRequest(request), Reason.NONE);
+        }
+        exchange.waitUntilQuiescent();
     }
 
     /** With ample funds, only a rule can reject an order. No lease, slice or channel may still be blocked. */

@@ -15,6 +15,7 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.simulation.Request;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -46,12 +47,13 @@ final class SingleBalanceModel {
     private final PortfolioCalculator calculator;
     private final long[] cash;
     private final Map<Long, Order> orderById = new HashMap<>();
-    private final Map<Integer, Long> lastTradeIdByContract = new HashMap<>();
+    private final PlainValuation valuation;
 
     SingleBalanceModel(Exchange exchange) {
         data = exchange.referenceData();
         positions = exchange.createPositionStore(account -> true);
         calculator = new PortfolioCalculator(data);
+        valuation = new PlainValuation(exchange, calculator);
         cash = data.getMembers().stream().mapToLong(Member::equityCents).toArray();
     }
 
@@ -63,20 +65,32 @@ final class SingleBalanceModel {
         } else if (request instanceof Request.Replace replace) {
             return predictReplace(replace, orderById.get(replace.orderId()));
         } else if (request instanceof Request.Transfer transfer && transfer.type() == TransferType.WITHDRAW) {
-            return checkFunds(transfer.member(), transfer.amountCents());
+            return checkFunds(transfer.member(), transfer.amountCents() + computeUnconfirmedFunds(transfer.member()));
         }
         return Reason.NONE;
     }
 
     void applySuccess(Request request) {
         if (request instanceof Request.SetMark mark) {
-            calculator.setMark(mark.contract(), mark.price());
+            valuation.setOperatorMark(mark.contract(), mark.price());
         } else if (request instanceof Request.Transfer transfer) {
             cash[transfer.member()] += transfer.getSignedAmountCents();
         }
     }
 
-    void applyEvent(OrderEvent event) {
+    /** Applies the events that one request caused. */
+    void applyEvents(List<OrderEvent> events) {
+        events.forEach(this::applyEvent);
+        valuation.applyTrades();
+    }
+
+    private long computeUnconfirmedFunds(int member) {
+        long markedEquity = computeMarkedEquity(member);
+        return Math.min(cash[member], markedEquity)
+                - Math.min(cash[member], markedEquity - valuation.computeUnconfirmedGain(member));
+    }
+
+    private void applyEvent(OrderEvent event) {
         Order order = orderById.get(event.orderId());
         switch (event.type()) {
             case ACCEPTED -> putOrder(event, event.quantity(), 0, getFreezePrice(event.contract(), event.price()));
@@ -92,10 +106,7 @@ final class SingleBalanceModel {
             case FILLED -> {
                 putOrder(event, order.quantity(), order.filledLots() + event.quantity(), order.freezePrice());
                 event.applyFill(positions, data);
-                // Fills from different gateways arrive in any order.
-                if (event.tradeId() == lastTradeIdByContract.merge(event.contract(), event.tradeId(), Math::max)) {
-                    calculator.setMark(event.contract(), event.price());
-                }
+                valuation.addFill(event);
             }
             case CANCELLED -> orderById.remove(event.orderId());
             default -> {}

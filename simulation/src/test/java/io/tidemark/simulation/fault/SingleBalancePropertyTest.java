@@ -45,7 +45,7 @@ class SingleBalancePropertyTest {
             if (answer == Reason.NONE) {
                 model.applySuccess(request);
             }
-            exchange.getEvents().stream().skip(eventCount).forEach(model::applyEvent);
+            model.applyEvents(exchange.getEvents().stream().skip(eventCount).toList());
             for (int member = 0; member < openingBooks.referenceData().getMemberCount(); member++) {
                 assertFundsEqual(exchange, model, member, context + ", member " + member);
             }

@@ -1,0 +1,196 @@
+package io.tidemark.engine;
+
+import io.tidemark.margin.MarkCalculator;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.TradeWindow;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.FeedProgressEncoder;
+import io.tidemark.protocol.wire.MarkAnchorEncoder;
+import io.tidemark.protocol.wire.MarkTradeEncoder;
+import io.tidemark.replication.Outbox;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Sends this engine's anchors and trades to the other groups that compute marks: every shard, and the other engines of
+ * each product. A group that is not responsive is skipped, which bounds its channel, and receives everything that still
+ * affects a mark when it returns.
+ */
+final class MarkFeed {
+    private final GroupLayout layout;
+    private final Outbox outbox;
+    private final MessageWriter writer;
+    private final MarkCalculator calculator;
+    private final MarkAnchorEncoder anchorEncoder = new MarkAnchorEncoder();
+    private final MarkTradeEncoder tradeEncoder = new MarkTradeEncoder();
+    private final FeedProgressEncoder progressEncoder = new FeedProgressEncoder();
+    private final BitSet ownContracts = new BitSet();
+
+    /** The groups that receive the feed, and by group the products of this engine that it needs. */
+    private final int[] subscribers;
+
+    private final BitSet[] productsByGroup;
+
+    /** By product, the stamp of this engine's oldest unsent event. Valid for {@link #unsentProducts}. */
+    private final long[] firstUnsentStamps;
+
+    private final BitSet unsentProducts = new BitSet();
+    private final BitSet skippedGroups = new BitSet();
+    private long markCount;
+    private long wallTimeUs;
+
+    MarkFeed(
+            int engine,
+            GroupLayout layout,
+            ReferenceData referenceData,
+            MarkCalculator calculator,
+            Outbox outbox,
+            MessageWriter writer) {
+        this.layout = layout;
+        this.outbox = outbox;
+        this.writer = writer;
+        this.calculator = calculator;
+        firstUnsentStamps = new long[referenceData.getProductCount()];
+        productsByGroup =
+                Stream.generate(BitSet::new).limit(layout.getGroupCount()).toArray(BitSet[]::new);
+        for (int contract = 0; contract < referenceData.getContractCount(); contract++) {
+            int owner = referenceData.getContract(contract).engine();
+            productsByGroup[layout.getEngineGroup(owner)].set(calculator.getProduct(contract));
+            ownContracts.set(contract, owner == engine);
+        }
+        int ownGroup = layout.getEngineGroup(engine);
+        layout.listGroups(Role.ENGINE).forEach(group -> productsByGroup[group].and(productsByGroup[ownGroup]));
+        layout.listGroups(Role.LEDGER).forEach(group -> productsByGroup[group].or(productsByGroup[ownGroup]));
+        subscribers = IntStream.range(0, layout.getGroupCount())
+                .filter(group -> group != ownGroup && !productsByGroup[group].isEmpty())
+                .toArray();
+    }
+
+    void beginEntry(long entryWallTimeUs) {
+        wallTimeUs = entryWallTimeUs;
+    }
+
+    boolean isOwnContract(int contract) {
+        return ownContracts.get(contract);
+    }
+
+    /** Returns the stamp of a new trade or anchor of this engine, which the caller adds to the calculator. */
+    long registerEvent(int contract) {
+        long stamp = calculator.getNextStamp(contract, wallTimeUs);
+        int product = calculator.getProduct(contract);
+        if (!unsentProducts.get(product)) {
+            unsentProducts.set(product);
+            firstUnsentStamps[product] = stamp;
+        }
+        markCount++;
+        return stamp;
+    }
+
+    /** Returns the number of this engine's trades and anchors, sent or not. */
+    long getMarkCount() {
+        return markCount;
+    }
+
+    boolean hasUnsentEvents() {
+        return !unsentProducts.isEmpty();
+    }
+
+    void sendUnsentEvents() {
+        if (!hasUnsentEvents()) {
+            return;
+        }
+        for (int group : subscribers) {
+            if (!outbox.isResponsive(group)) {
+                skippedGroups.set(group);
+            } else if (!skippedGroups.get(group)) {
+                sendEvents(group, /* includesSent= */ false, /* isProbeResponse= */ false);
+            }
+        }
+        unsentProducts.clear();
+    }
+
+    void resumeSkippedGroups() {
+        for (int group = skippedGroups.nextSetBit(0); group >= 0; group = skippedGroups.nextSetBit(group + 1)) {
+            if (outbox.isResponsive(group)) {
+                updateGroup(group, /* isProbeResponse= */ false);
+            }
+        }
+    }
+
+    /** Sends {@code group} all that it may lack, also if it is not responsive. */
+    void updateGroup(int group, boolean isProbeResponse) {
+        sendEvents(group, /* includesSent= */ skippedGroups.get(group), isProbeResponse);
+        skippedGroups.clear(group);
+    }
+
+    /** Makes every subscriber receive all anchors, because the engine's state came from a snapshot without a feed. */
+    void restartFeed() {
+        IntStream.of(subscribers).forEach(skippedGroups::set);
+        markCount++;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(markCount);
+        Snapshots.writeLongs(output, firstUnsentStamps);
+        Snapshots.writeBits(output, unsentProducts);
+        Snapshots.writeBits(output, skippedGroups);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        markCount = input.readLong();
+        Snapshots.readLongs(input, firstUnsentStamps);
+        Snapshots.readBits(input, unsentProducts);
+        Snapshots.readBits(input, skippedGroups);
+    }
+
+    private void sendEvents(int group, boolean includesSent, boolean isProbeResponse) {
+        BitSet products = includesSent ? productsByGroup[group] : unsentProducts;
+        for (int product = products.nextSetBit(0); product >= 0; product = products.nextSetBit(product + 1)) {
+            if (productsByGroup[group].get(product)) {
+                long firstStamp = includesSent ? 0 : firstUnsentStamps[product];
+                sendTrades(group, calculator.getWindow(product), firstStamp);
+                sendAnchors(group, calculator.getContracts(product), firstStamp);
+            }
+        }
+        if (layout.getRole(group) == Role.LEDGER) {
+            writer.begin(progressEncoder).markCount(markCount).probeResponse(Messages.toFlag(isProbeResponse));
+            writer.send(group, progressEncoder);
+        }
+    }
+
+    private void sendTrades(int group, TradeWindow window, long firstStamp) {
+        for (int index = 0; index < window.getTradeCount(); index++) {
+            if (window.getStamp(index) >= firstStamp && isOwnContract(window.getContract(index))) {
+                writer.begin(tradeEncoder)
+                        .price(window.getPrice(index))
+                        .stamp(window.getStamp(index))
+                        .closedDay(window.getClosedDay(index))
+                        .contract(window.getContract(index))
+                        .quantity(window.getQuantity(index));
+                writer.send(group, tradeEncoder);
+            }
+        }
+    }
+
+    private void sendAnchors(int group, int[] contracts, long firstStamp) {
+        for (int contract : contracts) {
+            if (calculator.getAnchorStamp(contract) >= firstStamp && isOwnContract(contract)) {
+                writer.begin(anchorEncoder)
+                        .price(calculator.getAnchorPrice(contract))
+                        .stamp(calculator.getAnchorStamp(contract))
+                        .wallTimeUs(wallTimeUs)
+                        .closedDay(calculator.getAnchorDay(contract))
+                        .contract(contract);
+                writer.send(group, anchorEncoder);
+            }
+        }
+    }
+}

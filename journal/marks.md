@@ -1,0 +1,63 @@
+# Marks that one lot cannot set
+
+## Problem
+
+In 0.1.0 a contract's mark was its last trade. On real processes:
+
+- A member with a loss of 1,000 traded one lot with itself at the old price, withdrew 900, and was left with a margin call of 800.
+- One lot in an idle month put an unrelated member in a margin call and cancelled its order.
+- A fall of the front month left the other months behind, so a calendar spread booked a loss that it did not have.
+- With one link between an engine and a shard cut, the shard trusted its last marks without bound, and paid a withdrawal that
+  left the member at -2,000.
+
+The alternatives below were compared on paper, by looking for a counterexample. Only the chosen ones were built.
+
+## The average
+
+| Option | Outcome |
+|---|---|
+| Exponential average, each trade with its share of the minimum volume | Twenty single lots cover only 64% of a move (1 - 0.95^20), so a real move binds late |
+| One level per product, and an offset per contract that an operator's mark sets | An operator marks one month at 93, trades return it to 100, and the level rises by 7: the other months end at 107. Marks and trades that cross in flight leave the offsets wrong all day |
+| **The latest 20 lots, as moves from the settlement price; an operator's mark fills the window of its contract** | Exact after the minimum volume, and no error outlives it. The cost: a basis that changes during the day is not learned |
+
+Moves are differences and not ratios, because prices may be zero or negative.
+
+## Across engines
+
+| Option | Outcome |
+|---|---|
+| One engine computes a product's marks | Its failure freezes the marks of contracts on healthy engines |
+| Each engine adds its own correction to a shared level | Two engines that see the same fall at once count it twice |
+| The engine with the most volume of the day leads | Independent of order and clocks, but wash trades buy the lead, and a real move on the other engine is then ignored |
+| **Every shard and engine keeps the latest trades of all engines, ordered by a hybrid logical clock** | The window is a function of the set of trades, so repeats and delays do not matter. A shard moves the whole product in one entry |
+
+A history does not order nearly simultaneous trades of two engines. The verifier computes a final mark only where that order
+cannot matter, and otherwise needs a closing operator's mark.
+
+## Withdrawals
+
+Valuing each position at the day's worst mark charges a member for moves that preceded its position, and charges both legs of a
+calendar spread. The shard instead keeps, per member and product, the distance of the profit from its lowest point.
+
+A draft on paper forgave the loss of a fill if the mark followed it within 500 ms. That lets a member buy 20 lots far above the
+market from a partner, move the mark with that very trade, and withdraw what secured the loss. So the loss of a fill counts. An
+honest seller in a falling market pays for it: that amount is withdrawable only after the next operator's mark or settlement.
+
+The first version of the confirmation required a new anchor in every held contract since the last confirmation. Marking two
+months in turn could then confirm at the first, using the second's old anchor, and ignore the second. `LedgerPropertyTest` and
+seed 13 of the simulator found it.
+
+## Stale feeds
+
+A heartbeat proves that a link works, not that its backlog is gone, and cannot tell a withdrawal that it has seen everything.
+A probe's response does both, for twice the messages: 128 a second at 16 engines and 4 shards.
+
+The adverse loss is a hold on the pool, not a lower equity. The member's figures, margin calls and the audit's recomputation
+therefore stay as they are, and the rejection is `credit_unavailable`, which is the truth.
+
+## What remains possible
+
+Two members of different groups who trade 20 lots move a mark anywhere within the daily limits, until the market trades again.
+Meanwhile orders at that price count as near the mark. If the daily limits are wider than the margin, one of them can take a
+loss beyond its funds, which the other collects at the settlement. `CollusionPropertyTest` lets members withdraw at such a mark,
+but restores it before their next order. Closing the gap needs a price from outside the exchange, or limits within the margin.

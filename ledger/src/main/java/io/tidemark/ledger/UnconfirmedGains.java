@@ -1,0 +1,150 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * By product, how far one member's profit is above its lowest point since an operator's marks or a settlement last
+ * confirmed it. Only trades vouch for that part, so it does not count toward a withdrawal.
+ */
+final class UnconfirmedGains {
+    private static final long NO_TRADE = -1;
+
+    private static final class ProductGain {
+        final int product;
+
+        /** In units of 10<sup>-4</sup>. Negative at a new low, until {@link #beginChange} starts from there. */
+        final WideSum gain = new WideSum();
+
+        /** The version of the marks at the latest confirmation, and that of the oldest anchor which it relied on. */
+        long confirmedVersion;
+
+        long oldestAnchorVersion;
+
+        /** Of the latest change. The two fills of a self-trade are one change. */
+        long tradeId = NO_TRADE;
+
+        ProductGain(int product, long version) {
+            this.product = product;
+            confirmedVersion = version;
+            oldestAnchorVersion = version;
+        }
+
+        void beginChange(long newTradeId) {
+            if ((newTradeId == NO_TRADE || newTradeId != tradeId) && gain.divideRoundingDown(1) < 0) {
+                gain.clear();
+            }
+            tradeId = newTradeId;
+        }
+    }
+
+    private final List<ProductGain> gains = new ArrayList<>();
+    private final Int2ObjectHashMap<ProductGain> gainsByProduct = new Int2ObjectHashMap<>();
+
+    /** Returns the sum over all products, in cents. */
+    long computeTotal() {
+        long totalCents = 0;
+        for (ProductGain entry : gains) {
+            long cents = entry.gain.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
+            totalCents = WideSum.clampResult(totalCents + Math.max(0, cents));
+        }
+        return totalCents;
+    }
+
+    /** Adds the gain of a fill against the marks of {@code version}. */
+    void addFill(int product, long version, long tradeId, long boughtLots, long gainPerLot) {
+        ProductGain entry = getOrAddGain(product, version);
+        entry.beginChange(tradeId);
+        entry.gain.addProduct(boughtLots, gainPerLot);
+    }
+
+    /** Moves from the valuation of {@code member} to {@code target}. {@code positions} has its sums over all accounts. */
+    void applyValuation(MemberState member, Valuation target, PositionStore positions, Marks marks) {
+        gains.forEach(entry -> entry.beginChange(NO_TRADE));
+        for (int index = 0; index < positions.getEntryCount(member.index); index++) {
+            int contract = positions.getEntryContract(member.index, index);
+            getOrAddGain(marks.getProduct(contract), member.valuation.version)
+                    .gain
+                    .addProduct(
+                            positions.getEntryLongLots(member.index, index)
+                                    - positions.getEntryShortLots(member.index, index),
+                            target.getLotValue(contract) - member.valuation.getLotValue(contract));
+        }
+        for (ProductGain entry : gains) {
+            if (isConfirmed(entry, member.index, target, positions, marks)) {
+                restartFromAnchors(entry, member.index, target, positions, marks);
+            }
+        }
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeEach(output, gains, entry -> {
+            output.writeInt(entry.product);
+            output.writeLong(entry.confirmedVersion);
+            output.writeLong(entry.oldestAnchorVersion);
+            output.writeLong(entry.tradeId);
+            entry.gain.writeSnapshot(output);
+        });
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        Snapshots.readEach(input, () -> {
+            ProductGain entry = getOrAddGain(input.readInt(), input.readLong());
+            entry.oldestAnchorVersion = input.readLong();
+            entry.tradeId = input.readLong();
+            entry.gain.readSnapshot(input);
+        });
+    }
+
+    /** Returns whether the product has a new anchor, and so has each of its contracts in which the member is not flat. */
+    private static boolean isConfirmed(
+            ProductGain entry, int member, Valuation target, PositionStore positions, Marks marks) {
+        if (marks.getLatestAnchorVersion(entry.product) <= entry.confirmedVersion) {
+            return false;
+        }
+        for (int contract : marks.getContracts(entry.product)) {
+            long version = marks.getAnchorVersion(contract);
+            if (version > target.version
+                    || (version <= entry.oldestAnchorVersion && getNetLots(positions, member, contract) != 0)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static void restartFromAnchors(
+            ProductGain entry, int member, Valuation target, PositionStore positions, Marks marks) {
+        entry.confirmedVersion = target.version;
+        entry.oldestAnchorVersion = target.version;
+        entry.gain.clear();
+        for (int contract : marks.getContracts(entry.product)) {
+            long netLots = getNetLots(positions, member, contract);
+            if (netLots != 0) {
+                entry.gain.addProduct(netLots, target.getLotValue(contract) - marks.computeAnchorValue(contract));
+                entry.oldestAnchorVersion = Math.min(entry.oldestAnchorVersion, marks.getAnchorVersion(contract));
+            }
+        }
+    }
+
+    private static long getNetLots(PositionStore positions, int member, int contract) {
+        return positions.getLots(member, contract, /* longSide= */ true)
+                - positions.getLots(member, contract, /* longSide= */ false);
+    }
+
+    private ProductGain getOrAddGain(int product, long version) {
+        ProductGain entry = gainsByProduct.get(product);
+        if (entry == null) {
+            entry = new ProductGain(product, version);
+            gainsByProduct.put(product, entry);
+            gains.add(entry);
+        }
+        return entry;
+    }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TransferType;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Engine 0 owns X1, whose lower limit is 500.00 a lot below its price. Member SMALL has 1,000.00 on shard 0. */
+class StaleFeedTest {
+    private static final int SMALL = 0;
+    private static final Duration STALE_TIMEOUT = Duration.ofNanos(FeedMonitor.STALE_TIMEOUT_NS);
+
+    private final TestExchange exchange = TestExchange.createDefault();
+    private final TestCluster cluster = exchange.cluster;
+
+    @Test
+    void contractsOfASilentEngineCountAtTheirAdverseLimitWithoutAMarginCall() {
+        exchange.executeTrade("S1", "X1", Side.BUY, 2, "100");
+        cutFeed();
+        cluster.runFor(STALE_TIMEOUT.plusMillis(10));
+        cluster.restoreSecondReplicas();
+
+        assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
+        assertThat(cluster.getLedger(0).getCounters().getValue("stale_engines")).isEqualTo(1);
+        assertThat(exchange.getCounter(0, LedgerCounter.MARGIN_CALLS_TOTAL)).isZero();
+        assertThat(exchange.getFunds("SMALL").markedEquity()).isEqualTo(1_000_00);
+
+        cluster.healChannels();
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        assertThat(cluster.getLedger(0).getCounters().getValue("stale_engines")).isZero();
+        assertThat(buyHealthyContract(8)).isEqualTo("accepted");
+    }
+
+    @Test
+    void memberThatCoversTheAdverseLimitTradesOnAndKeepsItsOrders() {
+        exchange.executeTrade("S1", "X1", Side.BUY, 1, "100");
+        long restingOrderId = exchange.placeBuyOrder("S0", 1, "99");
+        cutFeed();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        // 1,000.00, less 500.00 at the limit, 100.00 of margin, 100.00 frozen and the silent engine's slice.
+        assertThat(buyHealthyContract(2)).isEqualTo("accepted");
+        assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
+        assertThat(exchange.getStatus(restingOrderId)).isEqualTo("accepted");
+    }
+
+    @Test
+    void withdrawalWaitsForAnEngineThatHasNoCreditOfTheMember() {
+        exchange.executeTrade("S1", "X1", Side.BUY, 4, "100");
+        exchange.sendTransfer(SMALL, 1, TransferType.WITHDRAW, 600_00);
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        cutFeed();
+        exchange.sendMark("X1", "80");
+        exchange.sendTransfer(SMALL, 2, TransferType.DEPOSIT, 600_00);
+        exchange.sendTransfer(SMALL, 3, TransferType.WITHDRAW, 600_00);
+        cluster.runFor(Duration.ofSeconds(20));
+        cluster.restoreSecondReplicas();
+        assertThat(exchange.transferOutcomes).hasSize(2);
+
+        cluster.healChannels();
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+
+        assertThat(exchange.transferOutcomes)
+                .extracting(TestExchange.TransferOutcome::reason)
+                .containsExactly(Reason.NONE, Reason.NONE, Reason.MARGIN_CALL);
+    }
+
+    @Test
+    void depositBehindAWaitingWithdrawalIsUsableAtOnce() {
+        cluster.isolateGroup(cluster.layout.getEngineGroup(0));
+        exchange.sendTransfer(SMALL, 1, TransferType.WITHDRAW, 1_000_00);
+        cluster.runFor(Duration.ofSeconds(1));
+        exchange.sendTransfer(SMALL, 2, TransferType.DEPOSIT, 100_00);
+        cluster.restoreSecondReplicas();
+
+        assertThat(buyHealthyContract(1)).isEqualTo("accepted");
+        assertThat(buyHealthyContract(1)).as("the withdrawal keeps its amount").startsWith("rejected");
+
+        cluster.healChannels();
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        assertThat(exchange.transferOutcomes)
+                .extracting(TestExchange.TransferOutcome::reason)
+                .containsExactly(Reason.NONE, Reason.NONE);
+        assertThat(exchange.getFunds("SMALL").cash()).isEqualTo(100_00);
+    }
+
+    private void cutFeed() {
+        cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getShardGroup(0));
+    }
+
+    private String buyHealthyContract(long quantity) {
+        long orderId = exchange.sendOrder("S1", "X2", Side.BUY, Effect.OPEN, quantity, "100");
+        cluster.runFor(Duration.ofMillis(900));
+        return exchange.getStatus(orderId);
+    }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.margin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Prices;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MarkCalculatorTest {
+    private static final int FRONT = 0;
+    private static final int MINI = 1;
+    private static final int BACK = 2;
+    private static final ReferenceData DATA = ReferenceData.builder()
+            .addProduct("P", "0.1", "0", 1_000, 1_000)
+            .addContract("FRONT", "P", 0, "10", "0.01", "2", "-8", "12", "1", 10)
+            .addContract("MINI", "P", 1, "1", "0.01", "2", "-8", "12", "1", 1)
+            .addContract("BACK", "P", 0, "10", "0.25", "4", "-1", "9", "1", 10)
+            .addMember("M", "0")
+            .addAccount("A", "M", 0, "")
+            .build();
+
+    private final MarkCalculator calculator = new MarkCalculator(DATA);
+
+    @Test
+    void miniCountsByItsWeightAndEachMarkIsRoundedTowardItsAnchor() {
+        calculator.addTrade(MINI, 0, 1, Prices.parse("-2"), 20);
+
+        assertThat(listMarks(calculator)).containsExactly("1.6", "1.6", "3.75");
+    }
+
+    @Test
+    void impliedPriceStopsAtTheContractsOwnDailyLimit() {
+        calculator.addTrade(FRONT, 0, 1, Prices.parse("-8"), (int) Bounds.MAX_ORDER_QUANTITY);
+
+        assertThat(listMarks(calculator)).containsExactly("-8", "-8", "-1");
+    }
+
+    @Test
+    void tradeOfAClosedDayPrecedesTheSettlementWhateverItsStamp() {
+        calculator.setAnchor(BACK, 1, 5, Prices.parse("4"));
+        calculator.addTrade(MINI, 0, 1_000, Prices.parse("3"), 200);
+
+        assertThat(listMarks(calculator)).containsExactly("3", "3", "4");
+        assertThat(calculator.getNextStamp(FRONT, 7)).isEqualTo(1_001);
+    }
+
+    @Test
+    void marksDependNeitherOnTheOrderOfArrivalNorOnRepetitions() {
+        var random = new Random(1);
+        for (int round = 0; round < 200; round++) {
+            List<Consumer<MarkCalculator>> events = new ArrayList<>();
+            events.add(target -> target.setAnchor(BACK, 0, 25, Prices.parse("7")));
+            for (int index = 0; index < 60; index++) {
+                int contract = index % 2 == 0 ? FRONT : MINI;
+                long stamp = index / 2;
+                long price = random.nextInt(-8, 13) * Prices.ONE;
+                int quantity = random.nextInt(1, 5);
+                events.add(target -> target.addTrade(contract, 0, stamp, price, quantity));
+            }
+            var inOrder = new MarkCalculator(DATA);
+            events.forEach(event -> event.accept(inOrder));
+            events.addAll(List.copyOf(events));
+            Collections.shuffle(events, random);
+            var shuffled = new MarkCalculator(DATA);
+            events.forEach(event -> event.accept(shuffled));
+
+            assertThat(listMarks(shuffled)).isEqualTo(listMarks(inOrder));
+        }
+    }
+
+    private static List<String> listMarks(MarkCalculator calculator) {
+        return IntStream.range(0, DATA.getContractCount())
+                .mapToObj(contract -> Prices.format(calculator.computeMark(DATA, contract)))
+                .toList();
+    }
+}

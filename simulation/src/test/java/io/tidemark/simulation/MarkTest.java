@@ -1,0 +1,166 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** C0 and C1 are one product on two engines. Its minimum volume is 20 lots. */
+class MarkTest extends ScriptedTest {
+    private static final int THIRD_MEMBER_ACCOUNT = FIRST_GROUP_ACCOUNT + 1;
+
+    @Test
+    void tradeWithinOneMemberMovesNoMark() {
+        assertSucceeds(createBuy(COUNTERPARTY, 20, "93"), createSell(COUNTERPARTY_ON_GATEWAY_0, 20, "93"));
+
+        runForMs(250);
+        assertMarks("100", "100");
+    }
+
+    @Test
+    void tradeWithinOneGroupMovesNoMark() {
+        assertSucceeds(createBuy(FIRST_GROUP_ACCOUNT, 20, "93"), createSell(THIRD_MEMBER_ACCOUNT, 20, "93"));
+
+        runForMs(250);
+        assertMarks("100", "100");
+    }
+
+    @Test
+    void oneLotMovesAnIdleProductByItsShareOfTheMinimumVolume() {
+        executeMarketTrade(0, Side.BUY, 1, "90");
+
+        assertMarks("99.5", "99.5");
+    }
+
+    @Test
+    void minimumVolumeInSingleLotsMovesTheMarksAllTheWay() {
+        for (int lot = 0; lot < 20; lot++) {
+            executeMarketTrade(lot % 2, Side.BUY, 1, "93");
+        }
+
+        assertMarks("93", "93");
+    }
+
+    @Test
+    void fallOnOneEngineMovesTheWholeProductAndCostsACalendarSpreadNothing() {
+        buyLots(4);
+        assertSucceeds(
+                createOrder(COUNTERPARTY, 1, Side.BUY, Effect.OPEN, 4, "100"),
+                createOrder(0, 1, Side.SELL, Effect.OPEN, 4, "100"));
+
+        executeMarketTrade(0, Side.BUY, 20, "93");
+
+        assertMarks("93", "93");
+        assertWithdrawable("1000");
+    }
+
+    @Test
+    void fallOnTheMinimumVolumeBindsWithin250Milliseconds() {
+        buyLots(9);
+
+        executeMarketTrade(1, Side.BUY, 20, "93");
+
+        assertThat(exchange.getLedgerFunds(MEMBER).marginCall()).isEqualTo(Money.parse("467"));
+        assertAnswer(createBuy(1, 1, "93"), Reason.MARGIN_CALL);
+    }
+
+    @Test
+    void concurrentFallsOnTwoEnginesDoNotAddUp() {
+        assertSucceeds(
+                createOrder(COUNTERPARTY, 0, Side.BUY, Effect.OPEN, 20, "93"),
+                createOrder(COUNTERPARTY, 1, Side.SELL, Effect.OPEN, 20, "93"));
+
+        exchange.sendRequest(createOrder(THIRD_MEMBER_ACCOUNT, 0, Side.SELL, Effect.OPEN, 20, "93"));
+        exchange.sendRequest(createOrder(THIRD_MEMBER_ACCOUNT + 1, 1, Side.BUY, Effect.OPEN, 20, "93"));
+        runForMs(250);
+
+        assertMarks("93", "93");
+    }
+
+    @Test
+    void operatorsMarkSetsOneContractAndYieldsOnlyToVolume() {
+        assertSucceeds(createMark("90"));
+        assertMarks("90", "100");
+
+        executeMarketTrade(0, Side.BUY, 1, "100");
+        assertMarks("90.5", "100");
+
+        executeMarketTrade(0, Side.SELL, 19, "100");
+        assertMarks("100", "100");
+    }
+
+    @Test
+    void lossThatTradesReversedIsWithdrawableOnlyAfterAnOperatorsMark() {
+        buyLots(4);
+        executeMarketTrade(0, Side.BUY, 20, "90");
+        executeMarketTrade(0, Side.SELL, 20, "100");
+        assertThat(exchange.getAvailableFunds(MEMBER)).isEqualTo(Money.parse("600"));
+
+        assertWithdrawable("200");
+
+        assertSucceeds(new Request.SetMark(1, Prices.parse("100")));
+        assertAnswer(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
+        assertSucceeds(createMark("100"));
+        assertWithdrawable("400");
+    }
+
+    @Test
+    void lossAtAnOperatorsMarkThatTradesReversedIsWithdrawableOnlyAfterTheSettlement() {
+        buyLots(4);
+        assertSucceeds(createMark("90"));
+        executeMarketTrade(0, Side.BUY, 20, "100");
+
+        assertWithdrawable("200");
+
+        assertSucceeds(createCommand(new Command.Settle(List.of(createPrices("C0"), createPrices("C1")))));
+        assertWithdrawable("400");
+    }
+
+    @Test
+    void tradesOfTheClosedDayMoveNoMarkOfTheNext() {
+        executeMarketTrade(0, Side.BUY, 20, "93");
+        assertSucceeds(createCommand(new Command.Settle(List.of(createPrices("C0"), createPrices("C1")))));
+
+        executeMarketTrade(1, Side.SELL, 2, "110");
+
+        assertMarks("101", "101");
+    }
+
+    private static Command.ContractPrices createPrices(String contract) {
+        return new Command.ContractPrices(contract, Prices.parse("100"), Prices.parse("50"), Prices.parse("150"));
+    }
+
+    private void buyLots(long quantity) {
+        assertSucceeds(createSell(COUNTERPARTY, quantity, "100"), createBuy(0, quantity, "100"));
+    }
+
+    /** Trades between the two other members, and runs for 250 ms from the sending of the second order. */
+    private void executeMarketTrade(int contract, Side side, long quantity, String price) {
+        assertSucceeds(createOrder(COUNTERPARTY, contract, side, Effect.OPEN, quantity, price));
+        Side opposite = side == Side.BUY ? Side.SELL : Side.BUY;
+        exchange.sendRequest(createOrder(THIRD_MEMBER_ACCOUNT, contract, opposite, Effect.OPEN, quantity, price));
+        runForMs(250);
+    }
+
+    private void assertMarks(String... expectedMarks) {
+        for (int index = 0; index < expectedMarks.length; index++) {
+            int contract = index;
+            IntStream shards = IntStream.range(0, exchange.getLayout().shardCount());
+            IntStream gateways = IntStream.range(0, exchange.getLayout().gatewayCount());
+            assertThat(shards.mapToObj(shard -> exchange.getLedger(shard).getMark(contract)))
+                    .as("marks of contract %d at the shards", contract)
+                    .containsOnly(Prices.parse(expectedMarks[contract]));
+            assertThat(gateways.mapToObj(
+                            gateway -> exchange.getGateway(gateway).getView().getMark(contract)))
+                    .as("marks of contract %d at the gateways", contract)
+                    .containsOnly(Prices.parse(expectedMarks[contract]));
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.tidemark.simulation.fault;
+
+import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.Side;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a model's marks, and each member's lowest profit per product since an operator's marks. It suits requests that are
+ * sent one at a time: all fills of one request are valued before the marks follow them.
+ */
+final class PlainValuation {
+    private final ReferenceData data;
+    private final PortfolioCalculator calculator;
+    private final PlainMarks marks;
+    private final Map<Long, List<OrderEvent>> unappliedFillsByTrade = new TreeMap<>();
+    private final long[] anchorNumbers;
+    private long anchorCount;
+
+    /** By member and product. */
+    private final Book[][] books;
+
+    private final class Book {
+        final long[] netLots = new long[data.getContractCount()];
+        long cost;
+        long lowestProfit;
+
+        /** Anchors up to this number confirm nothing. */
+        long anchorNumber;
+
+        long computeProfit() {
+            return IntStream.range(0, netLots.length)
+                            .mapToLong(contract -> netLots[contract] * calculator.getLotValue(contract))
+                            .sum()
+                    - cost;
+        }
+
+        void addLots(int contract, long lots, long price) {
+            netLots[contract] += lots;
+            cost += lots * data.computeLotValue(contract, price);
+        }
+
+        void confirmProfit() {
+            int[] held = IntStream.range(0, netLots.length)
+                    .filter(contract -> netLots[contract] != 0)
+                    .toArray();
+            long oldestNumber = IntStream.of(held)
+                    .mapToLong(contract -> anchorNumbers[contract])
+                    .min()
+                    .orElse(anchorCount);
+            if (oldestNumber > anchorNumber) {
+                anchorNumber = oldestNumber;
+                lowestProfit = IntStream.of(held)
+                                .mapToLong(contract ->
+                                        netLots[contract] * data.computeLotValue(contract, marks.getAnchor(contract)))
+                                .sum()
+                        - cost;
+            }
+        }
+    }
+
+    /** Sets the marks of {@code calculator} from now on. */
+    PlainValuation(Exchange exchange, PortfolioCalculator calculator) {
+        data = exchange.referenceData();
+        this.calculator = calculator;
+        marks = new PlainMarks(data);
+        anchorNumbers = new long[data.getContractCount()];
+        books = new Book[data.getMemberCount()][data.getProductCount()];
+        Arrays.stream(books).forEach(memberBooks -> Arrays.setAll(memberBooks, product -> new Book()));
+        PositionStore carried = exchange.createPositionStore(account -> true);
+        for (int account = 0; account < data.getAccountCount(); account++) {
+            for (int contract = 0; contract < data.getContractCount(); contract++) {
+                long lots = carried.getLots(account, contract, true) - carried.getLots(account, contract, false);
+                getBook(account, contract).addLots(contract, lots, calculator.getMark(contract));
+            }
+        }
+    }
+
+    void setOperatorMark(int contract, long price) {
+        marks.setAnchor(contract, price);
+        anchorNumbers[contract] = ++anchorCount;
+        calculator.setMark(contract, price);
+        for (Book[] memberBooks : books) {
+            memberBooks[data.getContract(contract).product()].confirmProfit();
+        }
+        recordLowestProfits();
+    }
+
+    /** Fills from different gateways arrive in any order, so they wait for {@link #applyTrades}. */
+    void addFill(OrderEvent fill) {
+        unappliedFillsByTrade
+                .computeIfAbsent(fill.tradeId(), tradeId -> new ArrayList<>())
+                .add(fill);
+    }
+
+    void applyTrades() {
+        for (List<OrderEvent> sides : unappliedFillsByTrade.values()) {
+            for (OrderEvent fill : sides) {
+                long lots = fill.side() == Side.BUY ? fill.quantity() : -fill.quantity();
+                getBook(fill.account(), fill.contract()).addLots(fill.contract(), lots, fill.price());
+            }
+            recordLowestProfits();
+            OrderEvent first = sides.get(0);
+            marks.addTrade(first.account(), sides.get(1).account(), first.contract(), first.price(), first.quantity());
+        }
+        unappliedFillsByTrade.clear();
+        for (int contract = 0; contract < data.getContractCount(); contract++) {
+            calculator.setMark(contract, marks.computeMark(contract));
+        }
+        recordLowestProfits();
+    }
+
+    /** Returns, in cents, how far trades have raised the member's profits above their lowest points. */
+    long computeUnconfirmedGain(int member) {
+        return Arrays.stream(books[member])
+                .mapToLong(book -> MarginMath.roundDownToCents(book.computeProfit() - book.lowestProfit))
+                .sum();
+    }
+
+    private void recordLowestProfits() {
+        Arrays.stream(books)
+                .flatMap(Arrays::stream)
+                .forEach(book -> book.lowestProfit = Math.min(book.lowestProfit, book.computeProfit()));
+    }
+
+    private Book getBook(int account, int contract) {
+        return books[data.getAccountMember(account)][data.getContract(contract).product()];
+    }
+}
