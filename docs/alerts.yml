@@ -51,6 +51,30 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Over 0.1% of orders wait for the ledger. A member may be near its funds or a limit." }
 
+  - name: tidemark-archive
+    rules:
+      - alert: TidemarkArchiveDiskFilling
+        expr: >-
+          tidemark_archive_disk_free_bytes / tidemark_archive_disk_size_bytes < 0.2
+            or predict_linear(tidemark_archive_disk_free_bytes[1d], 3 * 86400) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "The archive's disk at {{ $labels.instance }} is over 80% full, or will be full within 3 days." }
+      - alert: TidemarkArchiveDiskLow
+        expr: tidemark_archive_disk_free_bytes / tidemark_archive_disk_size_bytes < 0.05
+        labels: { severity: critical }
+        annotations: { summary: "The archive's disk at {{ $labels.instance }} is over 95% full. A full disk stops the replica." }
+      - alert: TidemarkArchiveIncomplete
+        expr: tidemark_archive_missing_segments > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} lacks {{ $value }} archive files. Replace no other disk of its group." }
+      - alert: TidemarkArchiveBacklog
+        expr: tidemark_archive_pending_segments > 16
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} archive segments at {{ $labels.instance }} wait in memory for two disks." }
+
   - name: tidemark-risk
     rules:
       - alert: TidemarkMarginCall

@@ -1,6 +1,8 @@
 package io.tidemark.audit;
 
+import io.tidemark.audit.archive.ArchiveCoverage;
 import io.tidemark.audit.history.FalseRejectReport;
+import io.tidemark.audit.log.CheckedInterval;
 import io.tidemark.audit.promise.Activity;
 import io.tidemark.audit.promise.Promise;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Set;
  * The result of an audit that found no violation.
  *
  * @param activity what the logs contain
+ * @param archive absent if no shard has applied an entry of this release
  * @param falseRejects absent without a history that explains everything in the logs
  * @param notes what could not be checked, and why
  */
@@ -18,6 +21,8 @@ public record AuditReport(
         int groupCount,
         long entryCount,
         Activity activity,
+        CheckedInterval interval,
+        Optional<ArchiveCoverage> archive,
         Set<Promise> uncheckedPromises,
         Optional<FalseRejectReport> falseRejects,
         List<String> notes) {}

@@ -1,5 +1,6 @@
 package io.tidemark.audit;
 
+import io.tidemark.audit.archive.ArchiveCoverage;
 import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.audit.history.HistoryChecker;
@@ -12,9 +13,11 @@ import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.FileDisk;
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,8 +25,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -51,14 +56,14 @@ public final class ClusterAudit {
             throws IOException, InterruptedException {
         Thread.sleep(COMMIT_VISIBILITY_DELAY_MS);
         IntFunction<Optional<Disk>> disks =
-                node -> Optional.of(topology.nodes().get(node).dataDirectory())
-                        .filter(Files::isDirectory)
-                        .map(ClusterAudit::openDisk);
+                node -> openDisk(topology.nodes().get(node).dataDirectory());
+        IntFunction<Optional<Disk>> archiveDisks = node -> disks.apply(node)
+                .map(disk -> new FileDisk(topology.nodes().get(node).getArchiveDirectory(), () -> {}));
         return new ClusterAudit(
                         Exchange.readBinaryFile(topology.exchangeFile()),
                         topology.layout(),
                         topology.tuning().createAllocationPolicy())
-                .checkAll(topology.createPreviousRelease()::createFactory, disks, historyFile);
+                .checkAll(topology.createPreviousRelease()::createFactory, disks, archiveDisks, historyFile);
     }
 
     /** Like {@link #run(Topology, Path)}, for disks of any kind. {@code disks} is indexed by node id. */
@@ -69,12 +74,13 @@ public final class ClusterAudit {
             IntFunction<Optional<Disk>> disks,
             @Nullable Path historyFile) {
         return new ClusterAudit(exchange, layout, policy)
-                .checkAll(group -> PredecessorFactory.NONE, disks, historyFile);
+                .checkAll(group -> PredecessorFactory.NONE, disks, disks, historyFile);
     }
 
     private AuditReport checkAll(
             IntFunction<PredecessorFactory> predecessors,
             IntFunction<Optional<Disk>> disks,
+            IntFunction<Optional<Disk>> archiveDisks,
             @Nullable Path historyFile) {
         CompletableFuture<Void> historyTask = historyFile == null
                 ? CompletableFuture.completedFuture(null)
@@ -89,6 +95,7 @@ public final class ClusterAudit {
         if (!logs.isQuiescent()) {
             notes.add("messages were in transit, so loans and positions were not compared across groups");
         }
+        Optional<ArchiveCoverage> archive = checkArchives(archiveDisks);
         Tasks.awaitResult(historyTask);
         Optional<FalseRejectReport> falseRejectReport =
                 historyFile == null ? Optional.empty() : compareHistoryWithLogs();
@@ -96,9 +103,31 @@ public final class ClusterAudit {
                 logs.getLayout().getGroupCount(),
                 coverage.entryCount(),
                 logs.getActivity(),
+                logs.getCheckedInterval(),
+                archive,
                 uncheckedPromises,
                 falseRejectReport,
                 notes);
+    }
+
+    private Optional<ArchiveCoverage> checkArchives(IntFunction<Optional<Disk>> disks) {
+        GroupLayout layout = logs.getLayout();
+        List<ArchiveCoverage> shards = new ArrayList<>();
+        for (int shard = 0; shard < layout.shardCount(); shard++) {
+            Map<String, Disk> disksByNode = new TreeMap<>();
+            for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+                int node = NodeIds.getNode(layout.getShardGroup(shard), replica);
+                disks.apply(node).ifPresent(disk -> disksByNode.put(NodeConfig.formatName(layout, node), disk));
+            }
+            try {
+                logs.getArchiveAudit(shard)
+                        .checkArchive(disksByNode, notes::add)
+                        .ifPresent(shards::add);
+            } catch (Violation violation) {
+                throw violation.withLocation("the archive of " + layout.getGroupName(layout.getShardGroup(shard)));
+            }
+        }
+        return shards.stream().reduce(ArchiveCoverage::mergeWith);
     }
 
     private void readHistory(Path file) {
@@ -144,7 +173,7 @@ public final class ClusterAudit {
         return report;
     }
 
-    private static Disk openDisk(Path directory) {
-        return new FileDisk(directory, () -> {});
+    private static Optional<Disk> openDisk(Path directory) {
+        return Files.isDirectory(directory) ? Optional.of(new FileDisk(directory, () -> {})) : Optional.empty();
     }
 }

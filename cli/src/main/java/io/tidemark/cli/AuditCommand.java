@@ -3,13 +3,16 @@ package io.tidemark.cli;
 import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.ClusterAudit;
 import io.tidemark.audit.history.RejectCounts;
+import io.tidemark.audit.log.CheckedInterval;
 import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.Violation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -51,8 +54,24 @@ final class AuditCommand implements Callable<Integer> {
                 "Replayed %,d log entries of %d groups: %,d account events, %,d transfers%n",
                 report.entryCount(),
                 report.groupCount(),
-                report.activity().eventCount(),
+                report.interval().eventCount(),
                 report.activity().transferCount());
+        CheckedInterval interval = report.interval();
+        output.printf(
+                "The logs of all groups cover %s to %s%s%n",
+                formatTime(interval.startUs()),
+                formatTime(interval.endUs()),
+                interval.isWholeHistory() ? ", the cluster's whole history" : ". Earlier orders were not checked");
+        report.archive()
+                .ifPresent(archive -> output.printf(
+                        Locale.ROOT,
+                        "The archive covers trading days %d to %d, from %s: %,d fills, %,d transfers, %,d reconciled statements%n",
+                        archive.firstTradingDay(),
+                        archive.lastTradingDay(),
+                        formatTime(archive.completeFromUs()),
+                        archive.fillCount(),
+                        archive.transferCount(),
+                        archive.statementCount()));
         for (Promise promise : Promise.values()) {
             boolean isChecked = !report.uncheckedPromises().contains(promise);
             output.printf("  %-8s %s%n", isChecked ? "ok" : "skipped", promise.getDescription());
@@ -67,6 +86,10 @@ final class AuditCommand implements Callable<Integer> {
         });
         report.notes().forEach(note -> output.println("Note: " + note));
         output.println("Audit passed");
+    }
+
+    private static String formatTime(long timeUs) {
+        return Instant.ofEpochMilli(TimeUnit.MICROSECONDS.toMillis(timeUs)).toString();
     }
 
     private static String formatCounts(RejectCounts counts) {

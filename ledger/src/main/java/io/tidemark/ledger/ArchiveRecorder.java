@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.ledger.archive.ArchiveDay;
 import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.ledger.archive.RecordType;
+import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.Statement;
@@ -45,9 +46,10 @@ final class ArchiveRecorder {
         if (archive.isStarted()) {
             return;
         }
+        var settled = new Valuation(0, shard.getReferenceData(), Marks.listSettlementPrices(shard.getReferenceData()));
         boolean isWhole = settlement.getRequestedDay() == settlement.getTradingDay();
         for (MemberState member : members.listMembers()) {
-            isWhole &= member.fillCount == 0 && member.deposits == 0 && member.withdrawals == 0;
+            isWhole &= isUnchangedSince(settled, member);
             member.accounts.forEachInt(account -> setCost(account, computeSettledValue(account)));
         }
         archive.startDay(settlement.getTradingDay(), shard.getWallTimeUs(), isWhole);
@@ -118,6 +120,17 @@ final class ArchiveRecorder {
         }
     }
 
+    /** Returns whether the member has had no fill or transfer today, and has no profit at the {@code settled} prices. */
+    private boolean isUnchangedSince(Valuation settled, MemberState member) {
+        var profit = new WideSum();
+        profit.copyFrom(member.profit);
+        members.addGain(member, member.valuation, settled, profit);
+        return member.fillCount == 0
+                && member.deposits == 0
+                && member.withdrawals == 0
+                && profit.divideRoundingDown(1) == 0;
+    }
+
     private void addStatement(int member, Statement statement) {
         archive.addRecord(
                 RecordType.STATEMENT,
@@ -145,7 +158,7 @@ final class ArchiveRecorder {
     private void settleAccount(int member, int account, boolean isCostKnown) {
         PositionStore positions = members.getAccountPositions();
         long value = computeSettledValue(account);
-        long profit = value - getCost(account);
+        long profit = MarginMath.roundDownToCents(value - getCost(account));
         setCost(account, value);
         if (isCostKnown && (profit != 0 || positions.getEntryCount(account) > 0)) {
             archive.addRecord(RecordType.ACCOUNT_PROFIT, member, account, profit);

@@ -30,6 +30,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     private final ReplicatedLog log;
     private LeadershipListener leadershipListener = isLeader -> {};
     private @Nullable SpeculationListener speculationListener;
+    private @Nullable ReplicaExtension extension;
     private ReplicatedState<S> state;
     private boolean isSpeculative;
     private @Nullable EntryAppender appender;
@@ -72,6 +73,10 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     public void setLeadershipListener(LeadershipListener listener) {
         leadershipListener = listener;
+    }
+
+    public void setExtension(ReplicaExtension extension) {
+        this.extension = extension;
     }
 
     /** Enables {@link #applySpeculatively}. The caller must reveal nothing of the state while {@link #isSpeculative}. */
@@ -124,6 +129,9 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     public long poll() {
         while (true) {
             long deadlineNs = log.poll();
+            if (extension != null) {
+                deadlineNs = Math.min(deadlineNs, extension.poll());
+            }
             if (appender == null) {
                 return deadlineNs;
             }
@@ -181,6 +189,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return log.isRecovering();
     }
 
+    /** Returns whether this disk may lack data, of the log or the extension, so that no other disk of the group may fail. */
+    public boolean isRebuilding() {
+        return log.isRecovering() || (extension != null && extension.isIncomplete());
+    }
+
     /** Returns true from a restart until this replica has recovered and then applied every committed entry once. */
     public boolean isReplaying() {
         return log.isReplaying() || state.isAwaitingUpgrade();
@@ -230,7 +243,10 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     @Override
     public void onMessage(int node, DirectBuffer buffer, int offset, int length) {
-        getListener(node).onMessage(node, buffer, offset, length);
+        Network.Listener listener = getListener(node);
+        if (listener != log || extension == null || !extension.onPeerMessage(node, buffer, offset, length)) {
+            listener.onMessage(node, buffer, offset, length);
+        }
     }
 
     @Override

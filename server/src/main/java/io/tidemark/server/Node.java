@@ -1,6 +1,7 @@
 package io.tidemark.server;
 
 import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.NodeIds;
@@ -30,6 +31,7 @@ import io.tidemark.server.session.ClientRegistry;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.RoleService;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -139,8 +141,14 @@ public final class Node implements AutoCloseable {
         Exchange exchange = Exchange.readBinaryFile(topology.exchangeFile());
         FileDisk disk = addResource(new FileDisk(config.dataDirectory(), loop::wakeUp, settings.usesBusyWait()));
         var environment = new NodeEnvironment(loop, new SystemEpochMicroClock(), network, disk, new SplittableRandom());
+        if (topology.layout().getRole(config.getGroup()) == Role.LEDGER) {
+            Files.createDirectories(config.getArchiveDirectory());
+            disk.syncDirectory();
+        }
         return RoleService.open(
-                settings.createServiceContext(exchange, environment), Worker.create("event-archive", loop));
+                settings.createServiceContext(exchange, environment),
+                Worker.create("event-archive", loop),
+                addResource(new FileDisk(config.getArchiveDirectory(), loop::wakeUp)));
     }
 
     /** The pollers run in this order so that a commit reaches its clients, and then other groups, in one iteration. */
@@ -172,7 +180,8 @@ public final class Node implements AutoCloseable {
         LoopCaller caller = new LoopCaller(loop);
         Router router = new Router(
                 token -> caller.readOnLoop(() -> Optional.ofNullable(authenticator.authenticateToken(token))));
-        new MonitoringRoutes(loop, service, network, clients).addRoutes(router, settings.getMetricsAccess());
+        new MonitoringRoutes(loop, service, network, clients, config.getArchiveDirectory())
+                .addRoutes(router, settings.getMetricsAccess());
         ApiRouter.addRoutes(router, addResource(new UserSessions(topology, config, tlsContext)));
         StaticFiles.addRoutes(router);
         return router;

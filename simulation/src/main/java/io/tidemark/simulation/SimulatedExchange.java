@@ -32,11 +32,16 @@ import io.tidemark.replication.channel.ChannelState;
 import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedCluster;
+import io.tidemark.server.archive.ArchiveConfig;
+import io.tidemark.server.archive.Archiver;
 import io.tidemark.workload.tape.Tape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -58,6 +63,8 @@ public final class SimulatedExchange {
     private final List<GroupMonitor> monitors = new ArrayList<>();
     private final List<CommitListener> commitListeners = new ArrayList<>();
     private final List<OrderEvent> events = new ArrayList<>();
+    private final Map<Integer, Archiver> archiversByNode = new HashMap<>();
+    private ArchiveConfig archiveConfig = ArchiveConfig.DEFAULT;
     private long discardedSpeculationCount;
 
     /** Creates the exchange with all nodes stopped. */
@@ -85,6 +92,16 @@ public final class SimulatedExchange {
                         .allMatch(gateway -> getGateway(gateway).isReady()));
         waitUntil("every group has a leader", () -> monitors.stream().allMatch(monitor -> monitor.getLastIndex() > 0));
         return this;
+    }
+
+    /** Sets the archive settings of the nodes that start from now on. */
+    public void setArchiveConfig(ArchiveConfig archiveConfig) {
+        this.archiveConfig = archiveConfig;
+    }
+
+    /** Returns the archiver of the latest process of a shard's node. */
+    public Archiver getArchiver(int node) {
+        return Objects.requireNonNull(archiversByNode.get(node));
     }
 
     public void addCommitListener(CommitListener listener) {
@@ -263,6 +280,17 @@ public final class SimulatedExchange {
                 config.replicaTuning().apply(ReplicaConfig.createDefault(node, layout.getGroupCount(), monitoredLog));
         var replica = new Replica<>(replicaConfig, outbox -> createStateMachine(group, outbox, output), environment);
         replica.setLeadershipListener(isLeader -> sessions.get(group).scheduleRetry());
+        if (layout.getRole(group) == Role.LEDGER) {
+            var archiver = new Archiver(
+                    node,
+                    archiveConfig,
+                    replica,
+                    () -> ((Ledger) replica.getStateMachine()).getArchive(),
+                    environment.disk(),
+                    environment);
+            replica.setExtension(archiver);
+            archiversByNode.put(node, archiver);
+        }
         if (layout.getRole(group) == Role.GATEWAY) {
             replica.enableSpeculation(new SpeculationListener() {
                 @Override

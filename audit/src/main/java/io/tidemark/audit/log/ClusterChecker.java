@@ -1,5 +1,6 @@
 package io.tidemark.audit.log;
 
+import io.tidemark.audit.archive.ArchiveAudit;
 import io.tidemark.audit.promise.Activity;
 import io.tidemark.audit.promise.EventStream;
 import io.tidemark.audit.promise.Promise;
@@ -19,6 +20,7 @@ import io.tidemark.replication.Outbox;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
@@ -32,6 +34,7 @@ public final class ClusterChecker {
     private final ClusterDefinition cluster;
     private final GroupLayout layout;
     private final GroupChecker[] checkers;
+    private final LongAdder replayedEventCount = new LongAdder();
 
     public ClusterChecker(Exchange exchange, GroupLayout layout, AllocationPolicy policy) {
         this.layout = layout;
@@ -48,7 +51,7 @@ public final class ClusterChecker {
         return createStateMachine(
                 group,
                 outbox,
-                (position, member, buffer, offset, length) -> {},
+                (position, member, buffer, offset, length) -> replayedEventCount.increment(),
                 (clientId, requestId, reason) -> {},
                 (buffer, offset, length) -> {});
     }
@@ -98,6 +101,28 @@ public final class ClusterChecker {
     /** Returns the number of groups whose checks started at a snapshot. */
     public long getRestoredGroupCount() {
         return Arrays.stream(checkers).filter(GroupChecker::isRestored).count();
+    }
+
+    /** Returns the interval in which the entries of every group were checked. */
+    public CheckedInterval getCheckedInterval() {
+        long endUs = Arrays.stream(checkers)
+                .mapToLong(GroupChecker::getWallTimeUs)
+                .max()
+                .orElseThrow();
+        long startUs = Arrays.stream(checkers)
+                .filter(GroupChecker::isRestored)
+                .mapToLong(GroupChecker::getFirstWallTimeUs)
+                .max()
+                .orElse(Arrays.stream(checkers)
+                        .mapToLong(GroupChecker::getFirstWallTimeUs)
+                        .min()
+                        .orElseThrow());
+        return new CheckedInterval(
+                Math.min(startUs, endUs), endUs, getRestoredGroupCount() == 0, replayedEventCount.sum());
+    }
+
+    public ArchiveAudit getArchiveAudit(int shard) {
+        return getLedger(shard).archive;
     }
 
     /** Returns the events that the account's gateway produced. */

@@ -22,6 +22,7 @@ public abstract class GroupChecker implements StateMachine {
     private boolean isRestored;
     private long logTimeNs;
     private long wallTimeUs;
+    private long firstWallTimeUs = Long.MAX_VALUE;
 
     GroupChecker(ClusterDefinition cluster, int group) {
         this.cluster = cluster;
@@ -54,6 +55,11 @@ public abstract class GroupChecker implements StateMachine {
         return logTimeNs;
     }
 
+    /** Returns the wall time of the first checked entry, or {@link Long#MAX_VALUE} before it. */
+    final long getFirstWallTimeUs() {
+        return firstWallTimeUs;
+    }
+
     final long getWallTimeUs() {
         return wallTimeUs;
     }
@@ -74,6 +80,9 @@ public abstract class GroupChecker implements StateMachine {
     public final void beginEntry(long logTimeNs, long wallTimeUs) {
         this.logTimeNs = logTimeNs;
         this.wallTimeUs = wallTimeUs;
+        if (firstWallTimeUs == Long.MAX_VALUE) {
+            firstWallTimeUs = wallTimeUs;
+        }
         getStateMachine().beginEntry(logTimeNs, wallTimeUs);
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.audit.log;
 
+import io.tidemark.audit.archive.ArchiveAudit;
 import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
@@ -29,6 +30,7 @@ import org.agrona.collections.Long2LongCounterMap;
 final class LedgerChecker extends GroupChecker {
     final LoanBook loanBook;
     final CashBook cashBook;
+    final ArchiveAudit archive;
 
     private final int shard;
     private final Ledger ledger;
@@ -62,6 +64,7 @@ final class LedgerChecker extends GroupChecker {
                     observeTransferResult(Messages.wrapDecoder(new TransferResultDecoder(), buffer, offset));
                     listener.onTransferResult(buffer, offset, length);
                 });
+        archive = new ArchiveAudit(cluster.exchange(), ledger);
         cashBook = new CashBook(cluster.layout(), ledger, loanBook);
         figures = new ExpectedFigures(ledger::getReferenceData, () -> positions.store);
         tradingDay = ledger.getTradingDay();
@@ -121,6 +124,7 @@ final class LedgerChecker extends GroupChecker {
     @Override
     public void endEntry() {
         super.endEntry();
+        archive.observeSealedSegments();
         followSettlement();
         listMembers().forEach(this::checkFunds);
     }

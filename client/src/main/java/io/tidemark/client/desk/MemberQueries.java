@@ -1,6 +1,8 @@
 package io.tidemark.client.desk;
 
 import io.tidemark.client.AdminCaller;
+import io.tidemark.protocol.admin.ArchivePage;
+import io.tidemark.protocol.admin.ArchiveQuery;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -94,10 +96,18 @@ public sealed class MemberQueries permits RiskDesk {
 
     /** Returns the statement of a settled day. The current day is {@link ExchangeInfo#tradingDay}. */
     public Statement getStatement(String member, int tradingDay) throws IOException {
-        int shard = calls.callAuthority(new LedgerRequest.LocateMember(member, null))
-                .shard();
-        return calls.callGroup(
-                calls.getLayout().getShardGroup(shard), new LedgerRequest.GetStatement(member, tradingDay));
+        return calls.callGroup(findShardGroup(member), new LedgerRequest.GetStatement(member, tradingDay));
+    }
+
+    /** Reads one page of a member's archived fills, transfers, account profits or settled positions. */
+    public <T> ArchivePage<T> readArchivePage(ArchiveQuery<T> query) throws IOException {
+        return calls.callGroup(findShardGroup(query.selection().member()), query);
+    }
+
+    private int findShardGroup(String member) throws IOException {
+        return calls.getLayout()
+                .getShardGroup(calls.callAuthority(new LedgerRequest.LocateMember(member, null))
+                        .shard());
     }
 
     private IntStream listGateways(String member, @Nullable String account) throws IOException {

@@ -12,7 +12,7 @@ public enum RecordType {
     STATEMENT(2, 8),
     /** Contract, long lots, short lots, settlement price. */
     MEMBER_POSITION(3, 4),
-    /** Account, profit in hundredths of a cent. */
+    /** Account, profit in cents. */
     ACCOUNT_PROFIT(4, 2),
     /** Account, contract, long lots, short lots, settlement price. */
     ACCOUNT_POSITION(5, 5);

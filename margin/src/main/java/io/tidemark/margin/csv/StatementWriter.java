@@ -59,7 +59,7 @@ public final class StatementWriter {
         }
     }
 
-    private static String escapeName(String name) {
+    static String escapeName(String name) {
         return CONVERTED_NAME.matcher(name).matches() ? "'" + name : name;
     }
 

@@ -27,6 +27,7 @@ public sealed interface AdminRequest<R>
                 AdminRequest.GetIdleLots,
                 AdminRequest.ListWorkingLots,
                 AdminRequest.GetEngineProgress,
+                ArchiveQuery,
                 GatewayQuery,
                 LedgerRequest {
     boolean isServedBy(Role role);

@@ -144,7 +144,7 @@ public final class FaultInjector {
         int group = NodeIds.getGroup(node.getId());
         SimulatedNode<?> damagedNode = damagedNodeByGroup.getOrDefault(group, node);
         boolean isRecovered =
-                damagedNode.isRunning() && !damagedNode.getReplica().isRecovering();
+                damagedNode.isRunning() && !damagedNode.getReplica().isRebuilding();
         node.crashProcess();
         if (damagedNode.getId() == node.getId() || isRecovered) {
             damagedNodeByGroup.put(group, node);

@@ -15,6 +15,7 @@ import io.tidemark.server.http.HttpException;
 import io.tidemark.server.http.Request;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -66,6 +67,14 @@ record ApiCall(Request request, UserSession session) {
 
     ClusterPage.Cursor getCursor() {
         return parseParameter("cursor", ClusterPage.Cursor::parse).orElse(ClusterPage.Cursor.START);
+    }
+
+    boolean isCsvRequested() {
+        String format = Objects.requireNonNullElse(findParameter("format"), "json");
+        if (!format.equals("json") && !format.equals("csv")) {
+            throw new InvalidInputException("format: " + Decimals.quote(format) + " must be json or csv");
+        }
+        return format.equals("csv");
     }
 
     int getRowLimit() {

@@ -7,7 +7,6 @@ import io.tidemark.client.desk.ClusterPage;
 import io.tidemark.client.desk.PartialPage;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.margin.csv.StatementWriter;
-import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.admin.Statement;
@@ -18,12 +17,11 @@ import io.tidemark.server.http.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 
 /** The queries that read the current state for each request. */
 final class QueryRoutes {
     @FunctionalInterface
-    private interface Lookup<T> {
+    interface Lookup<T> {
         T readFrom(RiskDesk desk) throws IOException;
     }
 
@@ -101,16 +99,12 @@ final class QueryRoutes {
 
     private static Response formatStatements(ApiCall call, Lookup<List<Statement>> lookup) throws IOException {
         call.checkParameters("format");
-        String format = Objects.requireNonNullElse(call.findParameter("format"), "json");
-        return switch (format) {
-            case "json" -> createList(requireFound(call, lookup));
-            case "csv" -> {
-                var csv = new ByteArrayOutputStream();
-                StatementWriter.writeStatements(requireFound(call, lookup), csv);
-                yield Response.create(HTTP_OK, "text/csv; charset=utf-8", csv.toByteArray());
-            }
-            default -> throw new InvalidInputException("format: " + Decimals.quote(format) + " must be json or csv");
-        };
+        if (!call.isCsvRequested()) {
+            return createList(requireFound(call, lookup));
+        }
+        var csv = new ByteArrayOutputStream();
+        StatementWriter.writeStatements(requireFound(call, lookup), csv);
+        return Response.create(HTTP_OK, "text/csv; charset=utf-8", csv.toByteArray());
     }
 
     private static Response listLimits(ApiCall call) throws IOException {
@@ -140,7 +134,7 @@ final class QueryRoutes {
     }
 
     /** The parameters of {@code lookup} are well-formed, so the cluster refuses it only for a name that does not exist. */
-    private static <T> T requireFound(ApiCall call, Lookup<T> lookup) throws IOException {
+    static <T> T requireFound(ApiCall call, Lookup<T> lookup) throws IOException {
         try {
             return lookup.readFrom(call.getDesk());
         } catch (InvalidInputException error) {

@@ -36,6 +36,11 @@ public record NodeConfig(
         return LOOPBACK_HOST.matcher(host).matches();
     }
 
+    /** Returns the directory of a shard's archive files. */
+    public Path getArchiveDirectory() {
+        return dataDirectory.resolve("archive");
+    }
+
     public int getGroup() {
         return NodeIds.getGroup(id);
     }

@@ -11,6 +11,7 @@ public enum Setting {
     PARK_TIMEOUT_MS(100, 0, 10_000),
     ELECTION_TIMEOUT_MS(350, 10, 60_000),
     LOG_RETENTION_KIB(256 << 10, 16, 1L << 40),
+    ARCHIVE_RETENTION_DAYS(30, 1, 10_000),
     LOG_PIPELINE_DEPTH(8, 1, 1_024),
     /** Unless it is set, nodes that share a host with many others use sparse files (journal/shared-disk.md). */
     LOG_SEGMENTS("zero_filled", List.of("zero_filled", "sparse")),

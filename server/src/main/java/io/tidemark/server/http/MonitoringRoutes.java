@@ -6,17 +6,24 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaCounters;
 import io.tidemark.replication.channel.ChannelCounters;
+import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.http.NodeMetrics.Sample;
 import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.peer.TcpNetwork;
 import io.tidemark.server.session.ClientRegistry;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.RoleService;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Serves {@code /health}, {@code /ready} and {@code /metrics}. */
-public record MonitoringRoutes(EventLoop loop, RoleService service, TcpNetwork network, ClientRegistry clients) {
+public record MonitoringRoutes(
+        EventLoop loop, RoleService service, TcpNetwork network, ClientRegistry clients, Path archiveDirectory) {
     public void addRoutes(Router router, Access metricsAccess) {
         LoopCaller caller = new LoopCaller(loop);
         router.addRoute(
@@ -29,7 +36,8 @@ public record MonitoringRoutes(EventLoop loop, RoleService service, TcpNetwork n
                 "GET",
                 "/metrics",
                 metricsAccess,
-                request -> PrometheusFormat.formatMetrics(caller.readOnLoop(this::readMetrics)));
+                request -> PrometheusFormat.formatMetrics(addArchiveSamples(
+                        caller.readOnLoop(this::readMetrics), caller.readOnLoop(service::getArchiveStatus))));
     }
 
     /** Only the event-loop thread may call. */
@@ -42,6 +50,30 @@ public record MonitoringRoutes(EventLoop loop, RoleService service, TcpNetwork n
                 service instanceof GatewayService gateway
                         ? gateway.getAcceptLatency().takeSnapshot()
                         : null);
+    }
+
+    /** It asks the file system, so it runs off the event loop. */
+    private NodeMetrics addArchiveSamples(NodeMetrics metrics, Optional<Archiver.Status> archive) throws IOException {
+        if (archive.isEmpty()) {
+            return metrics;
+        }
+        Archiver.Status status = archive.get();
+        FileStore store = Files.getFileStore(archiveDirectory);
+        Stream<Sample> samples = Stream.of(
+                new Sample("archive_bytes", status.byteCount(), "Size of the verified archive files"),
+                new Sample(
+                        "archive_complete",
+                        status.isComplete() ? 1 : 0,
+                        "1 if the node has verified its whole archive"),
+                new Sample("archive_missing_segments", status.missingSegmentCount(), "Files to copy from a peer"),
+                new Sample("archive_pending_segments", status.pendingSegmentCount(), "Segments not yet on two disks"),
+                new Sample(
+                        "archive_disk_free_bytes", store.getUsableSpace(), "Free space of the archive's file system"),
+                new Sample("archive_disk_size_bytes", store.getTotalSpace(), "Size of the archive's file system"));
+        return new NodeMetrics(
+                Stream.concat(metrics.samples().stream(), samples).toList(),
+                metrics.groupCounters(),
+                metrics.acceptLatency());
     }
 
     private Response readReadiness() {

@@ -7,6 +7,7 @@ import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.replication.Replica;
+import io.tidemark.server.archive.ArchiveUnavailableException;
 import io.tidemark.server.loop.Worker;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -75,10 +76,15 @@ record AdminCall(
         }
         long startNs = clock.nanoTime();
         try {
-            Object result = service.readResult(request);
-            worker.submit(
-                    () -> AdminCodec.encodeResult(correlationId, resultFilter.apply(AdminJson.write(result))),
-                    this::sendReply);
+            var unused = service.startQuery(request).whenComplete((result, failure) -> {
+                if (failure == null) {
+                    worker.submit(
+                            () -> AdminCodec.encodeResult(correlationId, resultFilter.apply(AdminJson.write(result))),
+                            this::sendReply);
+                } else {
+                    sendFailure(failure);
+                }
+            });
         } catch (RuntimeException e) {
             sendFailure(e);
         }
@@ -86,8 +92,10 @@ record AdminCall(
     }
 
     /** Parsing and reading change no state, so even a bug in them fails only this call. */
-    private void sendFailure(RuntimeException failure) {
-        if (failure instanceof InvalidInputException) {
+    private void sendFailure(Throwable failure) {
+        if (failure instanceof ArchiveUnavailableException) {
+            sendError(AdminStatus.RETRY, String.valueOf(failure.getMessage()));
+        } else if (failure instanceof InvalidInputException) {
             sendError(AdminStatus.INVALID_REQUEST, String.valueOf(failure.getMessage()));
         } else {
             LoggerFactory.getLogger(AdminCall.class)

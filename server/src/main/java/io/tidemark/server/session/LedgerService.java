@@ -4,16 +4,24 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.wire.TransferDecoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.Replica;
+import io.tidemark.replication.io.Disk;
+import io.tidemark.server.archive.ArchiveConfig;
+import io.tidemark.server.archive.ArchiveReader;
+import io.tidemark.server.archive.Archiver;
+import io.tidemark.server.config.Setting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -28,8 +36,10 @@ final class LedgerService extends RoleService {
     private final TransferDecoder transfer = new TransferDecoder();
     private final TransferResultDecoder result = new TransferResultDecoder();
     private final Replica<Ledger> replica;
+    private final Archiver archiver;
+    private final ArchiveReader archiveReader;
 
-    LedgerService(ServiceContext context) {
+    LedgerService(ServiceContext context, Disk archiveDisk) {
         super(context);
         replica = context.openReplica(outbox -> new Ledger(
                 context.getIndexInRole(),
@@ -39,6 +49,20 @@ final class LedgerService extends RoleService {
                 context.policy(),
                 outbox,
                 this::onTransferResult));
+        archiver = new Archiver(
+                context.replicaConfig().node(),
+                ArchiveConfig.create(
+                        getTuning().getInt(Setting.ARCHIVE_RETENTION_DAYS),
+                        getTuning().getLong(Setting.LOG_RETENTION_KIB) << 10),
+                replica,
+                () -> replica.getStateMachine().getArchive(),
+                archiveDisk,
+                context.environment());
+        replica.setExtension(archiver);
+        archiveReader = new ArchiveReader(
+                archiver,
+                replica::getStateMachine,
+                member -> context.layout().getOwnerShard(member) == context.getIndexInRole());
     }
 
     @Override
@@ -54,6 +78,17 @@ final class LedgerService extends RoleService {
     @Override
     public GroupView getView() {
         return replica.getStateMachine();
+    }
+
+    @Override
+    public Optional<Archiver.Status> getArchiveStatus() {
+        return Optional.of(archiver.getStatus());
+    }
+
+    @Override
+    CompletableFuture<?> startQuery(AdminRequest<?> request) {
+        CompletableFuture<?> archivedResult = archiveReader.startQuery(request);
+        return archivedResult == null ? super.startQuery(request) : archivedResult;
     }
 
     @Override

@@ -7,11 +7,15 @@ import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.Replica;
+import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.server.loop.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 
 /** A node's replica of a gateway, an engine or a ledger shard, as its clients see it. Event-loop thread only. */
@@ -30,12 +34,12 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         admissionControl = new AdmissionControl(tuning);
     }
 
-    /** Opens the replica. A gateway regenerates old events on {@code archiveWorker}. */
-    public static RoleService open(ServiceContext context, Worker archiveWorker) {
+    /** Opens the replica. A gateway regenerates old events on {@code archiveWorker}, and a shard keeps its archive on {@code archiveDisk}. */
+    public static RoleService open(ServiceContext context, Worker archiveWorker, Disk archiveDisk) {
         return switch (context.layout().getRole(context.getGroup())) {
             case GATEWAY -> new GatewayService(context, archiveWorker);
             case ENGINE -> new EngineService(context);
-            case LEDGER -> new LedgerService(context);
+            case LEDGER -> new LedgerService(context, archiveDisk);
         };
     }
 
@@ -92,6 +96,16 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         for (int i = 0; i < intakes.size(); i++) {
             intakes.get(i).offerResult(clientId, requestId, reason);
         }
+    }
+
+    /** Returns the figures of a shard's archive, and nothing for another role. */
+    public Optional<Archiver.Status> getArchiveStatus() {
+        return Optional.empty();
+    }
+
+    /** Starts to read the result of {@code request}, which completes on the event loop. */
+    CompletableFuture<?> startQuery(AdminRequest<?> request) {
+        return CompletableFuture.completedFuture(readResult(request));
     }
 
     /** Answers {@code request} from the current state. */

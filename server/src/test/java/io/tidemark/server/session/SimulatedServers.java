@@ -153,7 +153,8 @@ public final class SimulatedServers {
     private Replica<StateMachine> startServer(int node, NodeEnvironment environment) {
         var worker = new Worker(Runnable::run, task -> cluster.getScheduler().schedule(0, task));
         var settings = new NodeSettings(topology, topology.nodes().get(node), LogConfig.NO_REPLICA);
-        RoleService service = RoleService.open(settings.createServiceContext(EXCHANGE, environment), worker);
+        RoleService service =
+                RoleService.open(settings.createServiceContext(EXCHANGE, environment), worker, environment.disk());
         var authenticator = new Authenticator(NodeCredentials.generate(credentials), service);
         servers.put(
                 node,

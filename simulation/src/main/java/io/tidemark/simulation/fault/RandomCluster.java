@@ -9,6 +9,7 @@ import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.channel.ChannelConfig;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.Scheduler;
+import io.tidemark.server.archive.ArchiveConfig;
 import io.tidemark.simulation.Call;
 import io.tidemark.simulation.PromiseCheck;
 import io.tidemark.simulation.Request;
@@ -42,6 +43,9 @@ final class RandomCluster {
         this.counts = counts;
         exchange = new SimulatedExchange(RandomExchange.createExchange(random.split()), drawConfig());
         changeCheck = new ChangeCheck(exchange);
+        // Segments hold from one record to a few hundred, and no day expires.
+        int segmentBytes = 32 << Math.floorMod(exchange.getConfig().seed(), 9);
+        exchange.setArchiveConfig(new ArchiveConfig(Integer.MAX_VALUE, segmentBytes, 0));
         workload = new RandomWorkload(random.split(), exchange);
         exchange.addCommitListener(new PromiseCheck(exchange));
         exchange.addCommitListener(new DurabilityCheck(exchange.getCluster()));
@@ -66,6 +70,7 @@ final class RandomCluster {
 
     /** Runs the final checks. All faults must have ended. */
     void verifyRecovery() {
+        addCount("archive files", new ArchiveCheck(exchange, calls).verifyArchives());
         new RecoveryCheck(exchange, calls).verifyRecovery();
         addCount("orders that a change in force forbade", changeCheck.verifyForbiddenOrders());
         countOutcomes();

@@ -28,8 +28,8 @@ final class Disks {
 
     /** Flips bits in every file, and also truncates or deletes some. */
     static void damageFiles(Path directory, SplittableRandom random) throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            for (Path file : files.sorted().toList()) {
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
                 byte[] bytes = Files.readAllBytes(file);
                 for (int offset = 0; offset < bytes.length; offset += 8 << 10) {
                     bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));

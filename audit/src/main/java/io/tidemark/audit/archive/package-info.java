@@ -1,0 +1,2 @@
+/** Checks the shards' archives of fills, transfers and statements. */
+package io.tidemark.audit.archive;

@@ -1,0 +1,24 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.ledger.archive.ArchiveState;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The settings of a shard's archive. The leader logs the first two, so its values apply to its whole group.
+ *
+ * @param retentionDays how many settled days are kept besides the current day
+ * @param segmentBytes the uncompressed size at which a segment is sealed
+ * @param deletionDelayNs how long expired files stay, so that an audit that has read the log before still finds them
+ */
+public record ArchiveConfig(int retentionDays, int segmentBytes, long deletionDelayNs) {
+    public static final ArchiveConfig DEFAULT =
+            new ArchiveConfig(30, ArchiveState.DEFAULT_SEGMENT_BYTES, TimeUnit.MINUTES.toNanos(10));
+
+    private static final int MIN_SEGMENT_BYTES = 64 << 10;
+
+    /** Every snapshot holds the open segment, so that stays a small part of the log's budget. */
+    public static ArchiveConfig create(int retentionDays, long logRetentionBytes) {
+        long segmentBytes = Math.max(MIN_SEGMENT_BYTES, Math.min(DEFAULT.segmentBytes, logRetentionBytes / 64));
+        return new ArchiveConfig(retentionDays, (int) segmentBytes, DEFAULT.deletionDelayNs);
+    }
+}

@@ -1,0 +1,222 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.ledger.archive.ArchiveSegment;
+import io.tidemark.ledger.archive.ArchiveState;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.ArchiveCheckpointEncoder;
+import io.tidemark.protocol.wire.ArchiveChunkDecoder;
+import io.tidemark.protocol.wire.ArchiveChunkRequestDecoder;
+import io.tidemark.protocol.wire.ArchiveProgressDecoder;
+import io.tidemark.protocol.wire.ArchiveProgressEncoder;
+import io.tidemark.replication.NodeEnvironment;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaExtension;
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.StorageException;
+import io.tidemark.replication.log.ReplicatedLog;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Keeps the archive files of one replica of a shard in step with its {@link ArchiveState}. Each replica writes the sealed
+ * segments in the background and tells the leader, which logs a checkpoint once two have. No commit waits for any of this.
+ * Only the event-loop thread may call.
+ */
+public final class Archiver implements ReplicaExtension {
+    private static final long RESEND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** The figures of one replica. {@code pendingSegmentCount} segments are sealed, but still part of the state. */
+    public record Status(long byteCount, int missingSegmentCount, int pendingSegmentCount, boolean isComplete) {}
+
+    private final int localNode;
+    private final ArchiveConfig config;
+    private final Replica<?> replica;
+    private final Supplier<ArchiveState> state;
+    private final Disk disk;
+    private final NodeEnvironment environment;
+    private final SegmentDirectory directory;
+    private final SegmentFetcher fetcher;
+    private final SegmentScrubber scrubber;
+
+    /** By replica, the number below which it has synced every segment that no checkpoint covers. */
+    private final int[] writtenSegmentEnds = new int[NodeIds.REPLICA_COUNT];
+
+    private boolean isWriting;
+    private long resendTimeNs = Long.MIN_VALUE;
+    private int deletedSegmentEnd;
+    private long deletionTimeNs = Long.MAX_VALUE;
+
+    /**
+     * The caller passes the result to {@link Replica#setExtension}.
+     *
+     * @param state returns the archive of the replica's current state machine
+     * @param disk holds the files. It may be the log's
+     */
+    public Archiver(
+            int localNode,
+            ArchiveConfig config,
+            Replica<?> replica,
+            Supplier<ArchiveState> state,
+            Disk disk,
+            NodeEnvironment environment) {
+        this.localNode = localNode;
+        this.config = config;
+        this.replica = replica;
+        this.state = state;
+        this.disk = disk;
+        this.environment = environment;
+        directory = new SegmentDirectory(disk);
+        fetcher = new SegmentFetcher(localNode, directory, disk, environment);
+        scrubber = new SegmentScrubber(directory, environment.clock());
+    }
+
+    @Override
+    public long poll() {
+        disk.pollCompletions();
+        ArchiveState archive = state.get();
+        if (!directory.isListed() || !archive.isStarted() || replica.isSpeculative()) {
+            return Long.MAX_VALUE;
+        }
+        long nowNs = environment.clock().nanoTime();
+        int firstSegment = archive.getFirstDay().firstSegment();
+        directory.requireSegments(firstSegment, archive.getStoredSegmentEnd());
+        writeNextSegment(archive);
+        long reportDeadlineNs = replica.isLeader() ? submitCheckpoint(archive, nowNs) : sendProgress(archive, nowNs);
+        return Math.min(
+                Math.min(reportDeadlineNs, deleteExpiredFiles(firstSegment, nowNs)),
+                // The file that is being written may be among the missing ones.
+                Math.min(isWriting ? Long.MAX_VALUE : fetcher.poll(nowNs), scrubber.poll(nowNs)));
+    }
+
+    @Override
+    public boolean onPeerMessage(int node, DirectBuffer buffer, int offset, int length) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case ArchiveProgressDecoder.TEMPLATE_ID ->
+                setWrittenSegmentEnd(
+                        node,
+                        Messages.wrapDecoder(new ArchiveProgressDecoder(), buffer, offset)
+                                .writtenSegmentEnd());
+            case ArchiveChunkRequestDecoder.TEMPLATE_ID ->
+                fetcher.onChunkRequest(node, Messages.wrapDecoder(new ArchiveChunkRequestDecoder(), buffer, offset));
+            case ArchiveChunkDecoder.TEMPLATE_ID ->
+                fetcher.onChunk(node, Messages.wrapDecoder(new ArchiveChunkDecoder(), buffer, offset));
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A pending segment counts, because the leader may still rely on a copy that this replica wrote before a restart. */
+    @Override
+    public boolean isIncomplete() {
+        ArchiveState archive = state.get();
+        return replica.isReplaying()
+                || !scrubber.isFirstPassDone()
+                || !directory.getMissingSegments().isEmpty()
+                || getNextSegmentToWrite(archive) < archive.getSealedSegmentEnd();
+    }
+
+    public Status getStatus() {
+        ArchiveState archive = state.get();
+        return new Status(
+                directory.getByteCount(),
+                directory.getMissingSegments().size(),
+                archive.getSealedSegmentEnd() - archive.getStoredSegmentEnd(),
+                !isIncomplete());
+    }
+
+    Disk getDisk() {
+        return disk;
+    }
+
+    /** Fetches a segment that a query could not read, ahead of other missing ones. */
+    void repairSegment(int number) {
+        directory.reportDamage(number);
+        fetcher.preferSegment(number);
+    }
+
+    /** It replaces an existing file, so it need not trust what an earlier process wrote. */
+    private void writeNextSegment(ArchiveState archive) {
+        int number = getNextSegmentToWrite(archive);
+        if (isWriting || number >= archive.getSealedSegmentEnd()) {
+            return;
+        }
+        isWriting = true;
+        ArchiveSegment segment = archive.getSegment(number);
+        directory.storeFile(number, () -> SegmentFile.encodeSegment(segment), isStored -> {
+            if (!isStored) {
+                throw new StorageException(
+                        disk, new DamagedSegmentException(number, "is damaged right after its write"));
+            }
+            isWriting = false;
+            setWrittenSegmentEnd(localNode, number + 1);
+        });
+    }
+
+    private int getNextSegmentToWrite(ArchiveState archive) {
+        return Math.max(writtenSegmentEnds[NodeIds.getReplica(localNode)], archive.getStoredSegmentEnd());
+    }
+
+    private void setWrittenSegmentEnd(int node, int end) {
+        if (writtenSegmentEnds[NodeIds.getReplica(node)] != end) {
+            writtenSegmentEnds[NodeIds.getReplica(node)] = end;
+            resendTimeNs = Long.MIN_VALUE;
+        }
+    }
+
+    private long sendProgress(ArchiveState archive, long nowNs) {
+        int writtenEnd = writtenSegmentEnds[NodeIds.getReplica(localNode)];
+        int leader = replica.getLeaderReplica();
+        if (writtenEnd <= archive.getStoredSegmentEnd()
+                || leader == ReplicatedLog.NO_LEADER
+                || leader == NodeIds.getReplica(localNode)) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs >= resendTimeNs) {
+            resendTimeNs = nowNs + RESEND_INTERVAL_NS;
+            byte[] message =
+                    Messages.encode(new ArchiveProgressEncoder(), progress -> progress.writtenSegmentEnd(writtenEnd));
+            int leaderNode = NodeIds.getNode(NodeIds.getGroup(localNode), leader);
+            environment.network().send(leaderNode, new UnsafeBuffer(message), 0, message.length);
+        }
+        return resendTimeNs;
+    }
+
+    private long submitCheckpoint(ArchiveState archive, long nowNs) {
+        int[] ends = writtenSegmentEnds;
+        int medianEnd = Math.max(Math.min(ends[0], ends[1]), Math.min(Math.max(ends[0], ends[1]), ends[2]));
+        int firstDay = archive.getCurrentDay().tradingDay() - config.retentionDays();
+        if (medianEnd <= archive.getStoredSegmentEnd()
+                && firstDay <= archive.getFirstDay().tradingDay()
+                && config.segmentBytes() == archive.getSegmentBytes()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs >= resendTimeNs) {
+            resendTimeNs = nowNs + RESEND_INTERVAL_NS;
+            byte[] command = Messages.encode(
+                    new ArchiveCheckpointEncoder(),
+                    checkpoint -> checkpoint
+                            .storedSegmentEnd(medianEnd)
+                            .firstTradingDay(firstDay)
+                            .segmentBytes(config.segmentBytes()));
+            replica.submit(new UnsafeBuffer(command), 0, command.length);
+        }
+        return resendTimeNs;
+    }
+
+    private long deleteExpiredFiles(int firstSegment, long nowNs) {
+        if (nowNs >= deletionTimeNs) {
+            directory.deleteFilesBelow(deletedSegmentEnd);
+            deletionTimeNs = Long.MAX_VALUE;
+        }
+        if (deletionTimeNs == Long.MAX_VALUE && firstSegment > deletedSegmentEnd) {
+            deletedSegmentEnd = firstSegment;
+            deletionTimeNs = nowNs + config.deletionDelayNs();
+        }
+        return deletionTimeNs;
+    }
+}

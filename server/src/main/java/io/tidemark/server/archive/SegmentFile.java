@@ -1,0 +1,225 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.ledger.archive.ArchiveSegment;
+import io.tidemark.ledger.archive.RecordType;
+import io.tidemark.protocol.admin.Page;
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.DiskFile;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * The file of one sealed segment: a header, an index, and compressed blocks that each hold records of one stream. A reader
+ * of one member's records reads no other member's blocks. docs/archive.md has the layout. All methods block.
+ */
+public final class SegmentFile implements Closeable {
+    static final int RECORDS_PER_BLOCK = Page.MAX_ROW_COUNT;
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_LENGTH = 5 * Integer.BYTES;
+    private static final int INDEX_ENTRY_LENGTH = 4 * Integer.BYTES;
+    private static final String NAME_PREFIX = "archive-";
+    private static final Pattern NAME_FORMAT = Pattern.compile(NAME_PREFIX + "[0-9]{10}");
+
+    private record Block(int streamKey, int recordCount, int length, int checksum, long position) {}
+
+    private final DiskFile file;
+    private final int number;
+    private final List<Block> blocks = new ArrayList<>();
+
+    private SegmentFile(DiskFile file, int number) {
+        this.file = file;
+        this.number = number;
+    }
+
+    public static String formatName(int number) {
+        return String.format(Locale.ROOT, "%s%010d", NAME_PREFIX, number);
+    }
+
+    /** Returns the numbers of the segments that have a file, in ascending order. */
+    static List<Integer> listNumbers(Disk disk) throws IOException {
+        return disk.listFiles().stream()
+                .filter(NAME_FORMAT.asMatchPredicate())
+                .map(name -> Integer.valueOf(name.substring(NAME_PREFIX.length())))
+                .toList();
+    }
+
+    /** Returns the content of the segment's file. */
+    static byte[] encodeSegment(ArchiveSegment segment) throws IOException {
+        var indexBytes = new ByteArrayOutputStream();
+        var index = new DataOutputStream(indexBytes);
+        var body = new ByteArrayOutputStream();
+        for (int key : segment.listStreamKeys()) {
+            LongBuffer fields = segment.getFields(key);
+            int fieldCount = RecordType.fromStreamKey(key).getFieldCount();
+            for (int start = 0; start < fields.limit(); start += RECORDS_PER_BLOCK * fieldCount) {
+                int recordCount = Math.min(RECORDS_PER_BLOCK, (fields.limit() - start) / fieldCount);
+                byte[] block = compressBlock(fields.slice(start, recordCount * fieldCount), fieldCount);
+                index.writeInt(key);
+                index.writeInt(recordCount);
+                index.writeInt(block.length);
+                index.writeInt(computeChecksum(ByteBuffer.wrap(block)));
+                body.writeBytes(block);
+            }
+        }
+        ByteBuffer content = ByteBuffer.allocate(HEADER_LENGTH + indexBytes.size() + body.size())
+                .putInt(0)
+                .putInt(FORMAT_VERSION)
+                .putInt(segment.getNumber())
+                .putInt(indexBytes.size())
+                .putInt(computeChecksum(ByteBuffer.wrap(indexBytes.toByteArray())))
+                .put(indexBytes.toByteArray())
+                .put(body.toByteArray());
+        return content.putInt(0, computeHeaderChecksum(content)).array();
+    }
+
+    public static SegmentFile open(Disk disk, int number) throws IOException {
+        return open(disk, formatName(number), number);
+    }
+
+    /**
+     * Opens the file {@code name} and reads its index.
+     *
+     * @throws DamagedSegmentException here and from the other methods, if the file is not an intact segment {@code number}
+     */
+    static SegmentFile open(Disk disk, String name, int number) throws IOException {
+        SegmentFile segmentFile;
+        try {
+            segmentFile = new SegmentFile(disk.openReadOnlyFile(name), number);
+        } catch (NoSuchFileException missing) {
+            throw new DamagedSegmentException(number, "is missing");
+        }
+        try {
+            segmentFile.readIndex();
+            return segmentFile;
+        } catch (IOException error) {
+            segmentFile.close();
+            throw error;
+        }
+    }
+
+    /** Checks every block, and returns the length of the file. */
+    long verifyBlocks() throws IOException {
+        for (Block block : blocks) {
+            readChecked(block.position(), block.length(), block.checksum());
+        }
+        return file.getSize();
+    }
+
+    /** Returns the fields of a stream from record {@code startRecord} to the end of its block, or none behind the last. */
+    LongBuffer readFields(int streamKey, int startRecord) throws IOException {
+        int firstRecord = 0;
+        for (Block block : blocks) {
+            if (block.streamKey() == streamKey) {
+                if (startRecord < firstRecord + block.recordCount()) {
+                    long[] fields = readBlock(block);
+                    return LongBuffer.wrap(fields)
+                            .position((startRecord - firstRecord) * (fields.length / block.recordCount()));
+                }
+                firstRecord += block.recordCount();
+            }
+        }
+        return LongBuffer.allocate(0);
+    }
+
+    public ArchiveSegment readSegment() throws IOException {
+        var segment = new ArchiveSegment(number);
+        for (Block block : blocks) {
+            segment.addFields(block.streamKey(), readBlock(block));
+        }
+        return segment;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    private void readIndex() throws IOException {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH);
+        if (file.read(0, header) < HEADER_LENGTH || header.flip().getInt() != computeHeaderChecksum(header)) {
+            throw new DamagedSegmentException(number, "has a damaged header");
+        }
+        int version = header.getInt();
+        if (version != FORMAT_VERSION) {
+            throw new IOException("archive file " + formatName(number) + " has format version " + version
+                    + ", expected " + FORMAT_VERSION);
+        }
+        if (header.getInt() != number) {
+            throw new DamagedSegmentException(number, "holds another segment");
+        }
+        ByteBuffer index = readChecked(HEADER_LENGTH, header.getInt(), header.getInt());
+        long position = (long) HEADER_LENGTH + index.remaining();
+        while (index.remaining() >= INDEX_ENTRY_LENGTH) {
+            var block = new Block(index.getInt(), index.getInt(), index.getInt(), index.getInt(), position);
+            blocks.add(block);
+            position += block.length();
+        }
+    }
+
+    /** Stores the first field of all records, then the second and so on, because similar neighbours compress better. */
+    private static byte[] compressBlock(LongBuffer fields, int fieldCount) throws IOException {
+        ByteBuffer columns = ByteBuffer.allocate(fields.limit() * Long.BYTES);
+        for (int field = 0; field < fieldCount; field++) {
+            for (int index = field; index < fields.limit(); index += fieldCount) {
+                columns.putLong(fields.get(index));
+            }
+        }
+        var compressed = new ByteArrayOutputStream();
+        var deflater = new Deflater(Deflater.BEST_SPEED);
+        try (var output = new DeflaterOutputStream(compressed, deflater)) {
+            output.write(columns.array());
+        } finally {
+            deflater.end();
+        }
+        return compressed.toByteArray();
+    }
+
+    private long[] readBlock(Block block) throws IOException {
+        byte[] compressed =
+                readChecked(block.position(), block.length(), block.checksum()).array();
+        int fieldCount = RecordType.fromStreamKey(block.streamKey()).getFieldCount();
+        long[] fields = new long[block.recordCount() * fieldCount];
+        try (var input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
+            ByteBuffer columns = ByteBuffer.wrap(input.readAllBytes());
+            for (int field = 0; field < fieldCount; field++) {
+                for (int index = field; index < fields.length; index += fieldCount) {
+                    fields[index] = columns.getLong();
+                }
+            }
+        }
+        return fields;
+    }
+
+    private ByteBuffer readChecked(long position, int length, int expectedChecksum) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        if (file.read(position, bytes) < length || computeChecksum(bytes.flip().duplicate()) != expectedChecksum) {
+            throw new DamagedSegmentException(number, "is damaged at position " + position);
+        }
+        return bytes;
+    }
+
+    private static int computeHeaderChecksum(ByteBuffer content) {
+        return computeChecksum(content.slice(Integer.BYTES, HEADER_LENGTH - Integer.BYTES));
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+}
