@@ -88,13 +88,13 @@ class FixSequenceResetTest extends GatewayFixture {
 
     @Test
     void resetThatMovesManyReportsDelaysTheNextOne() {
-        trader.sendMessages(5_000, "H", index -> "11=a|55=MINI|54=1|");
+        trader.sendMessages(55_000, "H", index -> "11=a|55=MINI|54=1|");
         trader.disconnect();
         logOnFromOne("141=Y|").disconnect();
 
         assertThat(logOnFromOne("141=Y|").refusal).contains("too soon");
         advanceTime(Duration.ofMillis(100));
-        assertThat(logOnFromOne("141=Y|").readMessages()).hasSize(5_002);
+        assertThat(logOnFromOne("141=Y|").readMessages()).hasSize(55_002);
     }
 
     private FixTestConnection logOnFromOne(String extraFields) {

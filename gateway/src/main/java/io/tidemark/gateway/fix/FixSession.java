@@ -28,10 +28,12 @@ final class FixSession {
     long lastSendTimeNs;
     boolean hasSentTestRequest;
 
-    // When the sequence numbers last started at 1, and when they may again.
+    // When the sequence numbers last started at 1.
     int sequenceTradingDay = -1;
     long sequenceEpochDay;
-    long nextResetTimeNs;
+
+    /** Owned by {@link SequenceResets}. */
+    long resetChargeEndNs;
 
     /** Owned by {@link ClOrdIdArchive}. */
     long firstArchiveIndex = ClOrdIdArchive.NO_ENTRY;
@@ -66,7 +68,7 @@ final class FixSession {
         delivery.writeSnapshot(output);
         output.writeInt(sequenceTradingDay);
         output.writeLong(sequenceEpochDay);
-        output.writeLong(nextResetTimeNs);
+        output.writeLong(resetChargeEndNs);
         output.writeLong(firstArchiveIndex);
     }
 
@@ -85,7 +87,7 @@ final class FixSession {
             session.delivery.readSnapshot(input);
             session.sequenceTradingDay = input.readInt();
             session.sequenceEpochDay = input.readLong();
-            session.nextResetTimeNs = input.readLong();
+            session.resetChargeEndNs = input.readLong();
             session.firstArchiveIndex = input.readLong();
         } else {
             session.delivery.deriveFromStore(session.store);

@@ -10,9 +10,10 @@ import java.util.concurrent.TimeUnit;
 final class SequenceResets {
     private static final ByteBuffer POSS_RESEND = ByteBuffer.wrap("97=Y\1".getBytes(US_ASCII));
 
-    // Moving reports takes log time, so a reset that moves many delays the next one.
-    private static final int FREE_MESSAGE_COUNT = 256;
-    private static final long PAUSE_PER_MESSAGE_NS = TimeUnit.MICROSECONDS.toNanos(20);
+    // Moving reports takes log time. A reset is charged several times that, and is refused while the session's charges
+    // reach further than BURST_NS into the future.
+    private static final long CHARGE_PER_MESSAGE_NS = TimeUnit.MICROSECONDS.toNanos(10);
+    private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final MessageSender sender;
     private final ClOrdIdArchive archive;
@@ -35,7 +36,7 @@ final class SequenceResets {
     }
 
     boolean isResetAllowed(FixSession session) {
-        return sender.getLogTimeNs() >= session.nextResetTimeNs;
+        return session.resetChargeEndNs <= sender.getLogTimeNs() + BURST_NS;
     }
 
     /** Sends {@code logon} as message 1, and behind it the unconfirmed reports. */
@@ -62,8 +63,8 @@ final class SequenceResets {
             }
         }
         previousStore.reset();
-        long chargedCount = Math.max(0, lastSeqNum - firstRetainedSeqNum - FREE_MESSAGE_COUNT);
-        session.nextResetTimeNs = sender.getLogTimeNs() + chargedCount * PAUSE_PER_MESSAGE_NS;
+        long chargeNs = Math.max(0, lastSeqNum - firstRetainedSeqNum) * CHARGE_PER_MESSAGE_NS;
+        session.resetChargeEndNs = Math.max(session.resetChargeEndNs, sender.getLogTimeNs()) + chargeNs;
     }
 
     /** {@code PossResend} comes first, where it continues the header. An earlier reset may have added it. */
