@@ -58,5 +58,6 @@ and the grace period of cancel on disconnect includes three intervals.
 
 The guess that this would do for both engines was wrong. QuickFIX/J 2.3.1 had not recovered after 60 s: it resets its address
 index after each successful TCP connect, and the kernel of the paused leader completes them. Filling that leader's accept queue
-would only make the connect hang, and relaying through followers would add a paused follower to the same trap. It needs a load
-balancer with a health check. `FixRecoveryTest` has none, so it lists the leader last for QuickFIX/J.
+would only make the connect hang, and relaying through followers would add a paused follower to the same trap. QuickFIX C++
+moves on, but took 4.0 to 5.9 s over 14 pauses. Behind HAProxy with a health check both took 1.8 to 2.9 s, so that is the
+documented setup. `FixRecoveryTest` has none, so it lists the leader last for QuickFIX/J.
