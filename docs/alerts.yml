@@ -86,6 +86,11 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations: { summary: "{{ $value | humanize }} of members' funds is held by unreachable groups." }
+      - alert: TidemarkPriceFeedStale
+        expr: max by (group) (tidemark_stale_engines and tidemark_leader == 1) > 0
+        for: 10s
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.group }} lacks current prices of {{ $value }} engines, so it withholds credit and withdrawals." }
       - alert: TidemarkCorrectionSlow
         expr: max by (group) (tidemark_correction_pass_seconds and tidemark_leader == 1) > 2
         labels: { severity: critical }

@@ -186,7 +186,8 @@ class TradingDayTest {
         }
         expectMakerEvent(EventType.FILLED, Reason.NONE);
         runDesk("withdraw", "MAKER", 600);
-        assertThat(readFigures("marked_equity")).containsExactly("2200.00", "50400.00", "1000.00");
+        // Two lots at 90 move the average by less than a tick, so the mark is still 94.
+        assertThat(readFigures("marked_equity")).containsExactly("2640.00", "49920.00", "1040.00");
     }
 
     /** A deposit is promised to be usable after one second. */
