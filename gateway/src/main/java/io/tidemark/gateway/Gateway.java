@@ -155,6 +155,11 @@ public final class Gateway implements StateMachine {
         return reserves.sumReserves(member);
     }
 
+    public boolean isExemptFromCloseFunding(int member) {
+        MemberState state = accounts.findMember(member);
+        return state != null && reserves.getExits().isExempt(state);
+    }
+
     public int getEpoch() {
         return holder.getEpoch();
     }

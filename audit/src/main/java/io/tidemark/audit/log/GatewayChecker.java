@@ -36,6 +36,7 @@ final class GatewayChecker extends GroupChecker {
     private final AccountEventDecoder eventDecoder = new AccountEventDecoder();
     private final OrderFilledDecoder fillDecoder = new OrderFilledDecoder();
     private ExpectedPositions positions;
+    private CloseFunding closeFunding;
     private ReferenceData observedReferenceData;
     private int currentSourceGroup;
     private long currentSpentCents;
@@ -71,6 +72,7 @@ final class GatewayChecker extends GroupChecker {
                     }
                 });
         credit = new GatewayCredit(cluster, group, gateway);
+        closeFunding = new CloseFunding(gateway);
     }
 
     @Override
@@ -130,7 +132,9 @@ final class GatewayChecker extends GroupChecker {
                                 referenceData.getAccountName(account),
                                 gateway.getView().getLastSequence(account) + 1,
                                 true)));
+        closeFunding = new CloseFunding(gateway);
         for (LiveOrder live : listLiveOrders()) {
+            closeFunding.addLiveCloses(live.account(), live.effect() == Effect.CLOSE ? 1 : 0);
             var acceptance = new OrderEvent(
                     live.account(),
                     0,
@@ -178,7 +182,16 @@ final class GatewayChecker extends GroupChecker {
                     (event.side() == Side.BUY) == opening,
                     opening ? event.quantity() : -event.quantity());
         } else if (event.type() == HistoryType.ACCEPTED && opening) {
-            checkFreeze(event);
+            checkFreeze(event, computeOpeningFreeze(event));
+        } else if (event.type() == HistoryType.ACCEPTED) {
+            if (event.quantity()
+                    <= positions.store.getLots(event.account(), event.contract(), event.side() == Side.SELL)) {
+                checkFreeze(event, closeFunding.computeRequiredCents(event, positions.store));
+            }
+            closeFunding.addLiveCloses(event.account(), 1);
+        }
+        if (order != null && !opening && order.getOpenLots() == 0) {
+            closeFunding.addLiveCloses(event.account(), -1);
         }
         if (order == null || credit == null) {
             return;
@@ -190,7 +203,7 @@ final class GatewayChecker extends GroupChecker {
         }
     }
 
-    private void checkFreeze(OrderEvent event) {
+    private long computeOpeningFreeze(OrderEvent event) {
         ReferenceData referenceData = gateway.getReferenceData();
         long freezePrice = referenceData
                 .getContract(event.contract())
@@ -201,8 +214,11 @@ final class GatewayChecker extends GroupChecker {
                 event.side() == Side.BUY,
                 event.price(),
                 gateway.getView().getMark(event.contract()));
-        long requiredCents = MarginMath.multiplySaturated(
+        return MarginMath.multiplySaturated(
                 event.quantity(), lotMargin + OffMarketLoss.computeOpeningExcess(lotLoss, lotMargin));
+    }
+
+    private void checkFreeze(OrderEvent event, long requiredCents) {
         if (event.amount() != requiredCents) {
             throw getEventStream(event.account())
                     .createViolation(

@@ -7,6 +7,7 @@ import io.tidemark.audit.promise.Promise;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
 import io.tidemark.workload.history.HistoryType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,28 @@ class FalseRejectCounterTest {
         script.rejectOrder("A", 4, 1, Reason.OVERLOADED);
 
         assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(5, 0, 0));
+    }
+
+    @Test
+    void closeOfAHedgeNeedsItsIncreaseOnTopOfTheOtherCloses() {
+        script.acceptOrder("A", 1, 5).add(HistoryType.FILLED, "A", 1, 5);
+        script.side = Side.SELL;
+        script.acceptOrder("A", 2, 5).add(HistoryType.FILLED, "A", 2, 5).acceptOrder("B", 1, 7);
+        script.effect = Effect.CLOSE;
+        script.acceptOrder("A", 3, 2)
+                .rejectOrder("A", 4, 2, Reason.INSUFFICIENT_FUNDS)
+                .rejectOrder("A", 5, 1, Reason.INSUFFICIENT_FUNDS);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(6, 1, 0));
+    }
+
+    @Test
+    void orderFarFromTheMarkNeedsItsLossToo() {
+        script.price = 120 * Prices.ONE;
+        // A lot needs 120 of margin and 140 for its loss.
+        script.rejectOrder("A", 1, 3, Reason.INSUFFICIENT_FUNDS).rejectOrder("A", 2, 4, Reason.INSUFFICIENT_FUNDS);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(2, 1, 0));
     }
 
     @Test

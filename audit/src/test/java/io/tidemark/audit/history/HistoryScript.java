@@ -32,6 +32,7 @@ final class HistoryScript {
     long timeUs;
     long price = 100 * Prices.ONE;
     long tradeId = 1;
+    Side side = Side.BUY;
     Effect effect = Effect.OPEN;
 
     private final Map<String, Long> sequences = new HashMap<>();
@@ -53,7 +54,7 @@ final class HistoryScript {
                 orderId,
                 tradeId,
                 "C",
-                Side.BUY,
+                side,
                 effect,
                 quantity,
                 price,

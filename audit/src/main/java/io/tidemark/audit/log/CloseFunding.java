@@ -1,0 +1,72 @@
+package io.tidemark.audit.log;
+
+import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.gateway.Gateway;
+import io.tidemark.margin.CloseCalculator;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.Side;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * Derives what an accepted close has to freeze from the positions that the events give. It judges only the sole live close of an
+ * account, because events do not show the unconfirmed replaces of others.
+ */
+final class CloseFunding {
+    /** No step out of a spread exceeds this many lots, or their margin. */
+    private static final int MAX_STEP_LOTS = 10;
+
+    private final Gateway gateway;
+    private final Int2IntCounterMap liveCloseCounts = new Int2IntCounterMap(0);
+    private final PositionStore noCloses = new PositionStore();
+    private ReferenceData referenceData;
+    private PortfolioCalculator portfolio;
+    private CloseCalculator calculator;
+
+    CloseFunding(Gateway gateway) {
+        this.gateway = gateway;
+        referenceData = gateway.getReferenceData();
+        portfolio = new PortfolioCalculator(referenceData);
+        calculator = new CloseCalculator(referenceData, portfolio);
+    }
+
+    void addLiveCloses(int account, int count) {
+        liveCloseCounts.addAndGet(account, count);
+    }
+
+    /** Returns the cents that {@code acceptance} must show, which is its own amount wherever the rules allow that. */
+    long computeRequiredCents(OrderEvent acceptance, PositionStore held) {
+        int account = acceptance.account();
+        if (liveCloseCounts.get(account) > 0
+                || gateway.isExemptFromCloseFunding(gateway.getReferenceData().getAccountMember(account))) {
+            return acceptance.amount();
+        }
+        long maxLotMargin = copyMarks(held, account);
+        int contract = acceptance.contract();
+        boolean isLong = acceptance.side() == Side.SELL;
+        long lots = acceptance.quantity();
+        long increase = calculator.computeAddedIncrease(held, noCloses, account, contract, isLong, lots);
+        long lotLoss =
+                calculator.computeSecuredLoss(held, noCloses, account, contract, isLong, lots, acceptance.price());
+        boolean mayBeStep = lotLoss == 0 && (lots <= MAX_STEP_LOTS || increase <= MAX_STEP_LOTS * maxLotMargin);
+        return mayBeStep && acceptance.amount() == 0 ? 0 : increase + MarginMath.multiplySaturated(lots, lotLoss);
+    }
+
+    /** Copies the gateway's marks of the account's contracts, and returns the largest of their lot margins. */
+    private long copyMarks(PositionStore held, int account) {
+        if (referenceData != gateway.getReferenceData()) {
+            referenceData = gateway.getReferenceData();
+            portfolio = new PortfolioCalculator(referenceData);
+            calculator = new CloseCalculator(referenceData, portfolio);
+        }
+        long maxLotMargin = 0;
+        for (int entry = 0; entry < held.getEntryCount(account); entry++) {
+            int contract = held.getEntryContract(account, entry);
+            portfolio.setMark(contract, gateway.getView().getMark(contract));
+            maxLotMargin = Math.max(maxLotMargin, portfolio.getLotMargin(contract));
+        }
+        return maxLotMargin;
+    }
+}

@@ -1,0 +1,65 @@
+package io.tidemark.engine;
+
+import static io.tidemark.engine.EngineFixture.FUNDED_ACCOUNT;
+import static io.tidemark.engine.EngineFixture.UNFUNDED_ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.protocol.wire.AllocationEncoder;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import java.io.IOException;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Order 2 waits for the top-up of the resting order 1, which a higher margin rate has left short. */
+class RestingTopUpTest {
+    private static final int SHARD_GROUP = EngineFixture.LAYOUT.getShardGroup(1);
+
+    private final EngineFixture fixture = new EngineFixture();
+
+    @BeforeEach
+    void startWait() {
+        fixture.placeOrder(1, UNFUNDED_ACCOUNT, Side.BUY, 2, 100, TimeInForce.DAY);
+        byte[] change = ExchangeSettings.encodeReferenceChange(List.of(new ReferenceUpdate.SetMarginRate("P", 1_500)));
+        fixture.engine.onMessage(SHARD_GROUP, new UnsafeBuffer(change), 0, change.length);
+        fixture.placeOrder(2, FUNDED_ACCOUNT, Side.SELL, 2, 100, TimeInForce.IOC);
+        assertThat(fixture.gatewayOutput).isEmpty();
+    }
+
+    @Test
+    void waitSurvivesARestart() throws IOException {
+        fixture.restartFromSnapshot();
+        grantTopUp();
+
+        assertThat(fixture.gatewayOutput).containsExactly("filled 1 2@100 2000+1000", "filled 2 2@100 2000+1000");
+    }
+
+    @Test
+    void grantGoesBackIfTheRestingOrderWasCancelled() {
+        fixture.removeOrder(1);
+        grantTopUp();
+
+        assertThat(fixture.gatewayOutput).containsExactly("removed 1", "removed 2 ioc_unfilled");
+        assertThat(fixture.engine.getHolder().getIdle(ResourceIds.getFunds(1))).isEqualTo(1000);
+    }
+
+    private void grantTopUp() {
+        fixture.deliverMessage(
+                SHARD_GROUP,
+                fixture.beginMessage(new AllocationEncoder())
+                        .resource(ResourceIds.getFunds(1))
+                        .amount(1000)
+                        .allowance(1000)
+                        .epoch(0)
+                        .trimTarget(0)
+                        .requestNumber(0)
+                        .requestAgeNs(0)
+                        .requiresReturn(Flag.FALSE));
+    }
+}

@@ -1,0 +1,68 @@
+# Funding closes, far prices and resting orders
+
+## The problems
+
+- A member bought and sold 50 lots of one contract, which need no margin, withdrew everything and closed the shorts. It was long 50
+  with no cash, because a close never needed funds.
+- With the mark at 91, a member with 1,100 bought 10 lots at 110 and had an equity of -800.
+- After a rise of the margin rate, a withdrawal recalled the engine's slice, and a funded resting order was cancelled at its fill.
+
+## Where the increase is held
+
+| Option | Outcome |
+|---|---|
+| In each order, as its own increase | Rejected on paper. With 60 long and 50 short, two closes of 15 long lots each lower the requirement alone and raise it together. Closes of opposite legs would freeze twice what can happen |
+| At the engine, as a top-up at the fill | Rejected on paper. An engine does not know an account's positions on other engines |
+| At the ledger | Rejected on paper. Every close would take a round trip, and the ledger sees no orders |
+| In a reserve of the account, at its gateway | Chosen. The gateway has all of an account's positions and closes |
+
+A hedge that is opened behind a resting close raises the need with no request to refuse. Making the opening order freeze that too would
+change the freeze of ordinary orders and put a portfolio computation on their path. So each fill of an account with live closes resizes the
+reserve, and a failed claim cancels the closes. The price is a window of one ledger round trip and one cancel, in which the close can trade.
+
+What a fill frees of the reserve goes back to the ledger and not into the slice. Otherwise the next order of the same entry could spend it
+before the ledger has collected the increase.
+
+## The worst subset of closes
+
+Any subset may fill, so the exact answer takes 2^n portfolio computations. Within one product the worst case is at an extreme: none, all sells,
+all buys or all. Across products `CloseCalculator` starts from the worse of all sells and all buys, and changes one product at a time. It looks only
+at the products that spreads link through opposite positions, and stops after one pass over the account's contracts if there is no hedge.
+
+Against every subset, on 5,000 random accounts of up to four linked products with closes on half of their legs (`CloseCalculatorTest`), it
+was exact in 4,966 and too low in 34. It was always exact for one product or one close. The next fill recomputes it.
+
+The guess that hedges are rare was wrong. In the `ordinary` scenario of the `small` preset, 639 of 1,823 closes froze something, because random
+positions in popular products offset each other. The position table links an account's rows through a hash table, at a cache miss each, so the gateway
+keeps a second copy with one array for each account, and prefetches that.
+
+## Leaving a spread without funds
+
+| Option | Outcome |
+|---|---|
+| A step passes unless the member is in a margin call | Rejected on paper. The call arrives after a burst of steps has filled, and a member in a call from losses is the one that must get out |
+| A debt in cents, raised by the step and lowered by the other leg | Rejected on paper. The marks move between the two, so a rest remains and blocks the exit |
+| The positions before the first step, valued at the current marks | Chosen |
+
+A step is a tenth of a leg, but at most 10 lots: opposite lots cost nothing, so a tenth of them has no bound. The second leg "releases" margin that was
+never funded, and could hand it to a cooperating member at a bad price in every round. Such losses therefore count against later steps.
+
+## The loss against the mark
+
+Only the excess over the tolerance is frozen, so the freeze is continuous in the price. For a close the tolerance is the margin that it releases, which
+is 0 for a leg of a hedge. A member without funds could then not cross the bid-ask spread, so the tolerance is at least a tenth of the lot margin.
+A market order has no price to judge, and keeps its freeze at the daily limit.
+
+## A resting order after a higher margin rate
+
+Pinning the difference at the engine when the rate rises was rejected on paper: it would be frozen money that no gateway reports and no shortfall can
+cancel. Instead the incoming order waits for the resting order's top-up, with the mechanism that it has for its own. The resting order keeps its
+priority, and the book is not held up.
+
+## Cost
+
+Ten scenarios in the simulator (`small` preset, 8 gateways, 10,000 orders/s for 3 s) had the same rejections for funds before and after, except one close
+of a member in a margin call in `price-move`.
+
+The slowest response to a market maker beyond its credit (`AllocationPolicyTest`'s drain) varies widely with any change. At utilizations of 140, 145,
+150, 155 and 160% it was 148, 239, 153, 193 and 186 ms before, and 247, 160, 202, 255 and 196 ms after, as about a third of its closes now claim funds too.
