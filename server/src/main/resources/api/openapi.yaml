@@ -338,6 +338,19 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /settlements/dry-run:
+    post:
+      operationId: previewSettlement
+      summary: Check a settlement and list each member's gain or loss, without changing anything
+      tags: [operator]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/Settlement' } } }
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/SettlementEffectPage' } } }
+        default: { $ref: '#/components/responses/Error' }
   /statements/{day}:
     get:
       operationId: listStatements
@@ -693,6 +706,23 @@ components:
         lower_limit: { $ref: '#/components/schemas/Decimal' }
         upper_limit: { $ref: '#/components/schemas/Decimal' }
         min_margin: { $ref: '#/components/schemas/Decimal' }
+    SettlementEffectPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [member, cash, profit, closing_cash]
+            properties:
+              member: { $ref: '#/components/schemas/Name' }
+              cash: { $ref: '#/components/schemas/Decimal' }
+              profit: { $ref: '#/components/schemas/Decimal' }
+              closing_cash: { $ref: '#/components/schemas/Decimal' }
+        next_cursor: { type: 'null' }
     MemberPage:
       type: object
       additionalProperties: false

@@ -34,6 +34,7 @@ final class ChangeAuthority {
 
     private final Shard shard;
     private final CommandPlanner planner;
+    private final SettlementReview review;
     private final ChangeReceiver receiver;
     private final ChangeLog changeLog;
     private final Leases leases;
@@ -41,9 +42,16 @@ final class ChangeAuthority {
     private long changeCount;
     private @Nullable ProbedSettlement probedSettlement;
 
-    ChangeAuthority(Shard shard, CommandPlanner planner, ChangeReceiver receiver, ChangeLog changeLog, Leases leases) {
+    ChangeAuthority(
+            Shard shard,
+            CommandPlanner planner,
+            SettlementReview review,
+            ChangeReceiver receiver,
+            ChangeLog changeLog,
+            Leases leases) {
         this.shard = shard;
         this.planner = planner;
+        this.review = review;
         this.receiver = receiver;
         this.changeLog = changeLog;
         this.leases = leases;
@@ -59,6 +67,7 @@ final class ChangeAuthority {
         changeLog.addCommand(actor, request, description);
         ChangePlan plan = planOrReject(request.key(), request.command());
         if (plan != null && plan.kind() == ChangePlan.Kind.SETTLEMENT) {
+            review.startReview((Command.Settle) request.command());
             startRollout(request.key(), planner.createProbe());
             probedSettlement =
                     new ProbedSettlement(changeCount, shard.getNowNs() + PROBE_TIMEOUT_NS, request.command());
@@ -171,6 +180,11 @@ final class ChangeAuthority {
         if (!isAnswered) {
             changeLog.finishCommand(
                     probe.key, Change.Status.REJECTED, "timed out " + probe.describeProgress(shard.layout));
+            return;
+        }
+        String objection = review.findObjection();
+        if (objection != null) {
+            changeLog.finishCommand(probe.key, Change.Status.REJECTED, objection);
             return;
         }
         ChangePlan plan = planOrReject(probe.key, settlement.command());

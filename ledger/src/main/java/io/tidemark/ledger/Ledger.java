@@ -19,6 +19,7 @@ import io.tidemark.protocol.admin.LedgerLimit;
 import io.tidemark.protocol.admin.LedgerProgress;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.admin.SettlementEffect;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
@@ -33,6 +34,7 @@ import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
+import io.tidemark.protocol.wire.LoggedCommandPartDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
@@ -40,6 +42,8 @@ import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
+import io.tidemark.protocol.wire.SettlementProposalDecoder;
+import io.tidemark.protocol.wire.SettlementVerdictDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
@@ -75,6 +79,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final ChangeLog changeLog;
     private final Transfers transfers;
     private final Settlement settlement;
+    private final SettlementReview review;
+    private final CommandAssembler assembler = new CommandAssembler();
     private final ChangeReceiver receiver;
     private final ChangeAuthority authority;
     private final LedgerReports reports;
@@ -102,9 +108,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         settlement = new Settlement(shard, marks, members, corrector, monitor);
         recorder = new ArchiveRecorder(shard, members, settlement);
         transfers.setAppliedListener(recorder::addTransfer);
+        review = new SettlementReview(shard, marks, members, settlement);
         receiver = new ChangeReceiver(shard, members, corrector, limits, settlement);
-        authority =
-                new ChangeAuthority(shard, new CommandPlanner(shard, marks, settlement), receiver, changeLog, leases);
+        authority = new ChangeAuthority(
+                shard, new CommandPlanner(shard, marks, settlement), review, receiver, changeLog, leases);
         reports = new LedgerReports(shard, marks, members, leases);
     }
 
@@ -118,9 +125,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public void onLeaderChange() {
         leases.onLeaderChange();
+        assembler.onLeaderChange();
     }
 
-    /** Applies a {@code LoggedTransfer} or a {@code LoggedCommand}, as {@code AdminCodec} encodes them, or a checkpoint. */
+    /** Applies a {@code LoggedTransfer}, a {@code LoggedCommand} or a part of one, as {@code AdminCodec} encodes them, or a checkpoint. */
     @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
         feeds.publishFills();
@@ -132,6 +140,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 authority.onCommand(Messages.wrapDecoder(new LoggedCommandDecoder(), buffer, offset));
             case ArchiveCheckpointDecoder.TEMPLATE_ID ->
                 getArchive().applyCheckpoint(Messages.wrapDecoder(new ArchiveCheckpointDecoder(), buffer, offset));
+            case LoggedCommandPartDecoder.TEMPLATE_ID ->
+                assembler
+                        .addPart(Messages.wrapDecoder(new LoggedCommandPartDecoder(), buffer, offset))
+                        .ifPresent(authority::onCommand);
             default -> throw Invariant.createViolation("a shard has no command with template " + templateId);
         }
     }
@@ -176,6 +188,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 leases.onPeerReport(Messages.wrapDecoder(new PeerReportDecoder(), buffer, offset));
             case DayClosedDecoder.TEMPLATE_ID ->
                 settlement.onDayClosed(Messages.wrapDecoder(new DayClosedDecoder(), buffer, offset));
+            case SettlementProposalDecoder.TEMPLATE_ID ->
+                review.onProposal(sourceGroup, Messages.wrapDecoder(new SettlementProposalDecoder(), buffer, offset));
+            case SettlementVerdictDecoder.TEMPLATE_ID ->
+                review.recordVerdict(
+                        sourceGroup,
+                        Messages.wrapDecoder(new SettlementVerdictDecoder(), buffer, offset)
+                                .objection());
             case ChangeAckDecoder.TEMPLATE_ID ->
                 authority.onAck(sourceGroup, Messages.wrapDecoder(new ChangeAckDecoder(), buffer, offset));
             case MarkChangeDecoder.TEMPLATE_ID -> {
@@ -227,6 +246,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         settlement.writeSnapshot(output);
         receiver.writeSnapshot(output);
         authority.writeSnapshot(output);
+        review.writeSnapshot(output);
+        assembler.writeSnapshot(output);
         recorder.writeSnapshot(output);
     }
 
@@ -246,6 +267,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         settlement.readSnapshot(input);
         receiver.readSnapshot(input);
         authority.readSnapshot(input);
+        review.readSnapshot(input);
+        assembler.readSnapshot(input);
         recorder.readSnapshot(input);
     }
 
@@ -373,6 +396,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     public Page<Statement> listStatements(LedgerRequest.ListStatements query) {
         return settlement.listStatements(
                 query.tradingDay(), Math.max(0, query.start().index()));
+    }
+
+    @Override
+    public List<SettlementEffect> previewSettlement(LedgerRequest.PreviewSettlement query) {
+        return review.previewSettlement(query.command());
     }
 
     @Override

@@ -141,12 +141,28 @@ final class Settlement {
         closedEngineCount = input.readInt();
         closingVersion = input.readLong();
         Snapshots.readEach(input, () -> addStatement(readStatement(input)));
+        if (Snapshots.getVersion(input) < 2) {
+            members.listMembers().forEach(this::roundLotValues);
+        }
+    }
+
+    /** Release 0.1.0 computed the profit with lot values that were not rounded to cents. */
+    private void roundLotValues(MemberState member) {
+        members.addGain(
+                member,
+                contract -> member.valuation.getLotValue(contract)
+                        - shard.getReferenceData()
+                                .getMarginTerms(contract)
+                                .computeUnroundedLotValue(member.valuation.getMark(contract)),
+                member.profit);
     }
 
     private void settleMember(MemberState member, Valuation closing) {
         members.addGain(member, member.valuation, closing, member.profit);
-        long profit = member.profit.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
-        long closingCash = WideSum.clampResult(member.getCash() + profit);
+        // Fills since the review can exceed the range of cash. The excess then stays profit, so that no money is lost.
+        long closingCash = WideSum.clampResult(
+                member.getCash() + member.profit.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT));
+        long profit = closingCash - member.getCash();
         addStatement(new Statement(
                 tradingDay,
                 shard.getReferenceData().getMember(member.index).name(),
@@ -163,7 +179,7 @@ final class Settlement {
         member.deposits = 0;
         member.withdrawals = 0;
         member.fillCount = 0;
-        member.profit.clear();
+        member.profit.addProduct(-profit, MarginMath.VALUE_UNITS_PER_CENT);
         members.addGain(member, closing, member.valuation, member.profit);
         monitor.onFiguresChanged(member);
     }

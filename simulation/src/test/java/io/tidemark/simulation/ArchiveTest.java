@@ -271,7 +271,7 @@ class ArchiveTest {
         startExchange(8 << 10);
         tradeLots(1);
         exchange.getLedger(0).getArchive().addRecord(RecordType.TRANSFER, 0, 1, 500, 0);
-        exchange.sendRequest(new Request.OperatorCommand("settle", new Command.Settle(List.of())));
+        exchange.sendRequest(new Request.OperatorCommand("settle", Command.Settle.createAtMarks()));
         exchange.waitUntil("the day is settled", () -> exchange.getLedger(0).getTradingDay() == 2);
 
         assertThatThrownBy(() -> new ArchiveAudit(OPENING, exchange.getLedger(0)).checkArchive(Map.of(), note -> {}))

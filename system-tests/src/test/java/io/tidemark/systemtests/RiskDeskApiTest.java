@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterAll;
@@ -109,6 +110,8 @@ class RiskDeskApiTest {
             400 | PUT  | /contracts/X1/mark         | {                                    | body
             400 | PUT  | /contracts/X1/mark         | ""                                   | body
             422 | PUT  | /contracts/X1/mark         | {'price':'100.5'}                    | tick_size
+            422 | PUT  | /contracts/X1/mark         | {'price':'10'}                       | allow_outside_limits
+            422 | POST | /settlements/dry-run       | {'trading_day':7}                    | trading_day
             422 | PUT  | /products/X/margin-rate    | {'margin_rate':'7'}                  | margin_rate
             400 | PUT  | /kill-switches/desk/FIRST  | {'engaged':true}                     | scope
             400 | PUT  | /kill-switches/group/G1    | {}                                   | engaged
@@ -235,6 +238,24 @@ class RiskDeskApiTest {
     }
 
     @Test
+    void fiftyThousandAccountsAreAddedTogetherOrNotAtAll(@TempDir Path directory) throws Exception {
+        String rows = IntStream.range(0, 50_000)
+                .mapToObj(index -> "BULK" + index + ",BULK,0,\n")
+                .collect(Collectors.joining("", "account,member,gateway,group\n", ""));
+        cluster.runCommand("desk", "add-member", "BULK", "--token-output", directory.resolve("token"))
+                .assertSuccess();
+        Path file = Files.writeString(directory.resolve("accounts.csv"), rows + "LAST,NONE,0,\n");
+        assertThat(cluster.runCommand("desk", "add-accounts", file).errorOutput())
+                .contains("unknown member 'NONE'");
+        assertThat(operator.readJson("/members/BULK/accounts").get("rows")).isEmpty();
+
+        cluster.runCommand("desk", "add-accounts", Files.writeString(file, rows))
+                .assertSuccess();
+        assertThat(cluster.runCommand("desk", "accounts", "BULK").assertSuccess())
+                .hasLineCount(50_001);
+    }
+
+    @Test
     void spreadsheetPricesAreSettledOnceAndNamesStayTextInStatements(@TempDir Path directory) throws Exception {
         String header = "\uFEFFClosing prices\r\nContract;Settlement Price;Lower Limit;Upper Limit\r\n";
         Path prices = Files.writeString(directory.resolve("prices.csv"), header + "X1;n/a;40;160\r\n");
@@ -245,8 +266,17 @@ class RiskDeskApiTest {
         assertThat(cluster.runCommand("desk", "settle", 1, "--prices", prices).errorOutput())
                 .contains("unknown contract 'Total'");
 
+        Files.writeString(prices, header + "X1;10;5;15\r\n");
+        assertThat(cluster.runCommand("desk", "settle", 1, "--prices", prices).errorOutput())
+                .contains("outside today's limits of 50 to 150");
+        assertThat(cluster.runCommand("desk", "settle", 1, "--prices", prices, "--dry-run", "--allow-outside-limits")
+                        .assertSuccess())
+                .containsPattern("-A1 +100,000.00 +0.00 +100,000.00");
+        operator.expectStatus(200, "POST", "/settlements/dry-run", "{'trading_day':1}");
+
         Files.writeString(prices, header + "X1;100,00;40;160\r\n;;;\r\n");
         cluster.runCommand("desk", "settle", 1, "--prices", prices).assertSuccess();
+        assertThat(cluster.runCommand("desk", "history").assertSuccess()).contains("Settle trading day 1, at X1 100");
 
         assertThat(cluster.runCommand("desk", "settle", 1).errorOutput()).contains("the current day is 2");
         assertThat(operator.readJson("/exchange").at("/contracts/0/upper_limit").asString())

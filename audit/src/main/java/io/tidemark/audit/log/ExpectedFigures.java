@@ -14,19 +14,18 @@ final class ExpectedFigures {
     private final Supplier<ReferenceData> referenceData;
     private final Supplier<PositionStore> positions;
 
-    /** By member, the value sold less the value bought since the last settlement. Unknown after a snapshot. */
+    /** By member, the value sold, less the value bought or carried in, less the settled profit. Unknown after a snapshot. */
     private final Int2ObjectHashMap<WideSum> proceeds = new Int2ObjectHashMap<>();
 
     ExpectedFigures(Supplier<ReferenceData> referenceData, Supplier<PositionStore> positions) {
         this.referenceData = referenceData;
         this.positions = positions;
-        resetProfits();
+        addPositionValues(new PortfolioCalculator(referenceData.get()), -1);
     }
 
-    /** Counts every position as bought or sold at its settlement price. */
-    void resetProfits() {
-        proceeds.clear();
-        addPositionValues(new PortfolioCalculator(referenceData.get()), -1);
+    /** Takes the cents that a settlement has moved into cash out of the member's profit. */
+    void deductProfit(int member, long cents) {
+        getSum(proceeds, member).addProduct(-cents, MarginMath.VALUE_UNITS_PER_CENT);
     }
 
     void addFill(int member, long boughtLots, long lotValue) {

@@ -189,8 +189,11 @@ final class LedgerChecker extends GroupChecker {
             return;
         }
         Long2LongCounterMap profits = figures.computeProfits(new PortfolioCalculator(ledger.getReferenceData()));
-        listMembers().forEach(member -> cashBook.addCash(member, profits.get(member)));
-        figures.resetProfits();
+        listMembers().forEach(member -> {
+            long cash = cashBook.getCash(member);
+            cashBook.addCash(member, profits.get(member));
+            figures.deductProfit(member, cashBook.getCash(member) - cash);
+        });
     }
 
     private void checkFunds(int member) {

@@ -196,7 +196,9 @@ final class ReportCommands {
                     client.readRows("/changes?limit=" + Math.min(rowCount, Page.MAX_ROW_COUNT), rowCount),
                     new Table()
                             .addComputed("time", ListChanges::formatTime)
-                            .addText("actor", "status", "description", "detail"));
+                            .addText("actor", "status")
+                            .addComputed("description", ChangeCommand::abbreviateDescription)
+                            .addText("detail"));
         }
 
         private static String formatTime(JsonNode change) {

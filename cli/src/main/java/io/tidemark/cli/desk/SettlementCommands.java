@@ -48,6 +48,11 @@ final class SettlementCommands {
                 description = "Settle open positions in contracts without a price at their marks.")
         boolean allowsMissingPrices;
 
+        @Option(
+                names = "--dry-run",
+                description = "Check the prices and show each member's gain or loss. Change nothing.")
+        boolean isDryRun;
+
         @Override
         void runCommand(ApiClient client) throws IOException {
             var body = new ChangeRoutes.SettlementBody(
@@ -55,6 +60,13 @@ final class SettlementCommands {
                     pricesFile == null ? null : DeskFiles.readPrices(pricesFile),
                     allowsOutsideLimits,
                     allowsMissingPrices);
+            if (isDryRun) {
+                printRows(
+                        client.sendChange("POST", "/settlements/dry-run", key, body)
+                                .get("rows"),
+                        new Table().addText("member").addNumbers("cash", "profit", "closing_cash"));
+                return;
+            }
             OutputFiles.prepareFiles(pricesFile == null ? List.of() : List.of(pricesFile), statementsFile);
             sendChange(client, "POST", "/settlements", body);
             if (statementsFile != null) {

@@ -13,6 +13,7 @@ import io.tidemark.protocol.admin.GatewayActivity;
 import io.tidemark.protocol.admin.LedgerProgress;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.admin.SettlementEffect;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
@@ -130,6 +131,16 @@ public final class RiskDesk extends MemberQueries {
      */
     public List<LimitUsage> listLimits(@Nullable Scope scope, @Nullable String id, int maxCount) throws IOException {
         return new LimitRanking(calls, scope, id, maxCount).listLimits();
+    }
+
+    /**
+     * Lists what {@code command} would move into each member's cash at this moment, by member name. Changes nothing, and throws
+     * an {@code InvalidInputException} if the prices would be rejected.
+     */
+    public List<SettlementEffect> previewSettlement(Command.Settle command) throws IOException {
+        return calls.callShards(new LedgerRequest.PreviewSettlement(command))
+                .sorted(Comparator.comparing(SettlementEffect::member))
+                .toList();
     }
 
     /** Lists the statements of a settled day by member name. A member that was added later has none. */

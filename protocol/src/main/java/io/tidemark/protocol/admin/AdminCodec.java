@@ -7,6 +7,7 @@ import io.tidemark.protocol.wire.AdminReplyEncoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.LoggedCommandEncoder;
+import io.tidemark.protocol.wire.LoggedCommandPartEncoder;
 import io.tidemark.protocol.wire.LoggedTransferEncoder;
 import io.tidemark.protocol.wire.TransferDecoder;
 import java.io.ByteArrayInputStream;
@@ -14,13 +15,16 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /** Encodes the envelopes of admin traffic, each as a whole message with its header. Thread-safe. */
 public final class AdminCodec {
-    /** The longest JSON of a request. */
-    public static final int MAX_REQUEST_LENGTH = 1_000_000;
+    /** The longest JSON of a request. It holds {@link Command#MAX_ROW_COUNT} accounts with the longest names. */
+    public static final int MAX_REQUEST_LENGTH = 16_000_000;
 
     /** The longest command in a log. */
     private static final int MAX_COMMAND_LENGTH = 59_000;
@@ -53,10 +57,7 @@ public final class AdminCodec {
     }
 
     /**
-     * Returns the {@code LoggedCommand} to append to the log. It is compressed, so that a settlement of thousands of
-     * contracts is one atomic command.
-     *
-     * @throws InvalidInputException if it is too long
+     * Returns the compressed {@code LoggedCommand}, which {@link #splitLoggedCommand} fits into the log.
      */
     public static byte[] encodeLoggedCommand(String actor, LedgerRequest.Submit request) {
         var compressed = new ByteArrayOutputStream();
@@ -65,10 +66,26 @@ public final class AdminCodec {
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
-        checkLength("the compressed command", compressed.size(), MAX_COMMAND_LENGTH);
+
         return Messages.encode(
                 new LoggedCommandEncoder(),
                 command -> command.actor(actor).putRequest(compressed.toByteArray(), 0, compressed.size()));
+    }
+
+    /** Returns what to append to the log, in order: {@code command} itself, or its {@code LoggedCommandPart}s if it is long. */
+    public static List<byte[]> splitLoggedCommand(byte[] command) {
+        if (command.length <= MAX_COMMAND_LENGTH) {
+            return List.of(command);
+        }
+        long digest = UUID.nameUUIDFromBytes(command).getLeastSignificantBits();
+        return IntStream.iterate(0, start -> start < command.length, start -> start + MAX_COMMAND_LENGTH)
+                .mapToObj(start -> Messages.encode(
+                        new LoggedCommandPartEncoder(),
+                        part -> part.digest(digest)
+                                .start(start)
+                                .totalLength(command.length)
+                                .putContent(command, start, Math.min(MAX_COMMAND_LENGTH, command.length - start))))
+                .toList();
     }
 
     /** Reads the {@code request} field of a {@code LoggedCommand} whose {@code actor} has been read. */

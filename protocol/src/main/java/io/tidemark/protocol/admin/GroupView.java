@@ -55,6 +55,8 @@ public interface GroupView {
 
         Page<Statement> listStatements(LedgerRequest.ListStatements query);
 
+        List<SettlementEffect> previewSettlement(LedgerRequest.PreviewSettlement query);
+
         Statement getStatement(LedgerRequest.GetStatement query);
 
         ExchangeInfo.MemberLocation locateMember(LedgerRequest.LocateMember query);

@@ -135,6 +135,14 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
+    /** Checks {@code command} against the shard's members, and lists what it would do to them. Changes nothing. */
+    record PreviewSettlement(Command.Settle command) implements LedgerRequest<List<SettlementEffect>> {
+        @Override
+        public List<SettlementEffect> readFrom(LedgerView ledger) {
+            return ledger.previewSettlement(this);
+        }
+    }
+
     /** Finds the groups that serve a member, or only its {@code account} if that is given. */
     record LocateMember(String member, @Nullable String account) implements MemberQuery<ExchangeInfo.MemberLocation> {
         @Override

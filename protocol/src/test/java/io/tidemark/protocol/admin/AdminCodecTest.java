@@ -65,10 +65,20 @@ class AdminCodecTest {
     }
 
     @Test
-    void commandThatExceedsALogEntryIsRefused() {
-        assertThatThrownBy(() -> AdminCodec.encodeLoggedCommand("operator", createSettlement(6_000)))
+    void commandWithTooManyRowsIsRefused() {
+        assertThatThrownBy(() -> createSettlement(Command.MAX_ROW_COUNT + 1))
                 .isInstanceOf(InvalidInputException.class)
-                .hasMessageContaining("maximum is 59000");
+                .hasMessageContaining("maximum is 100000");
+    }
+
+    @Test
+    void commandWithoutOptionsHasTheJsonOfTheFirstRelease() {
+        assertThat(AdminJson.write(new Command.Settle(1, List.of(), false, false)))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("{\"type\":\"Settle\",\"trading_day\":1,\"prices\":[]}");
+        assertThat(AdminJson.write(new Command.SetMark("X", 0, false)))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("{\"type\":\"SetMark\",\"contract\":\"X\",\"price\":\"0\"}");
     }
 
     @ParameterizedTest

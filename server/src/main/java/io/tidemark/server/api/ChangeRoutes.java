@@ -3,6 +3,7 @@ package io.tidemark.server.api;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
+import io.tidemark.client.desk.ClusterPage;
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Decimals;
@@ -77,6 +78,7 @@ public final class ChangeRoutes {
         api.addChange("PUT", "/members/{member}/close-exemption", ChangeRoutes::setCloseExemption);
         api.addChange("POST", "/accounts", ChangeRoutes::addAccounts);
         api.addChange("POST", "/settlements", ChangeRoutes::settleDay);
+        api.addChange("POST", "/settlements/dry-run", ChangeRoutes::previewSettlement);
     }
 
     private static Response setKillSwitch(ApiCall call) throws IOException {
@@ -129,6 +131,15 @@ public final class ChangeRoutes {
 
     private static Response settleDay(ApiCall call) throws IOException {
         return executeCommand(call, call.readBody(SettlementBody.class).toCommand());
+    }
+
+    private static Response previewSettlement(ApiCall call) throws IOException {
+        Command.Settle command = call.readBody(SettlementBody.class).toCommand();
+        try {
+            return Response.createJson(HTTP_OK, new ClusterPage<>(call.getDesk().previewSettlement(command), null));
+        } catch (InvalidInputException error) {
+            return Response.createError(HTTP_UNPROCESSABLE, String.valueOf(error.getMessage()));
+        }
     }
 
     private static Response transferFunds(ApiCall call, TransferType type) throws IOException {

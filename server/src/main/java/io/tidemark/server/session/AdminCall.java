@@ -9,6 +9,7 @@ import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.archive.ArchiveUnavailableException;
 import io.tidemark.server.loop.Worker;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
@@ -31,7 +32,8 @@ record AdminCall(
         long correlationId,
         UnaryOperator<byte[]> resultFilter,
         Consumer<byte[]> replySink) {
-    private static final byte[] NO_COMMAND = {};
+    /** The parts of a long command that are submitted together, so that other commands find room between them. */
+    private static final int PARTS_PER_BARRIER = 2;
 
     void start(byte[] json) {
         budget.startQuery();
@@ -51,29 +53,39 @@ record AdminCall(
                 throw new InvalidInputException(
                         name + " is not served by the role " + service.getRole().getCode());
             }
-            byte[] command = request instanceof LedgerRequest.Submit submit
-                    ? AdminCodec.encodeLoggedCommand(
-                            identity.getPrimaryPrincipal().name(), submit)
-                    : NO_COMMAND;
-            return () -> submitRequest(request, command);
+            List<byte[]> parts = request instanceof LedgerRequest.Submit submit
+                    ? AdminCodec.splitLoggedCommand(AdminCodec.encodeLoggedCommand(
+                            identity.getPrimaryPrincipal().name(), submit))
+                    : List.of();
+            return () -> submitRequest(request, parts);
         } catch (RuntimeException e) {
             return () -> sendFailure(e);
         }
     }
 
-    private void submitRequest(AdminRequest<?> request, byte[] command) {
+    private void submitRequest(AdminRequest<?> request, List<byte[]> parts) {
         Replica<?> replica = service.getReplica();
-        boolean isSubmitted = command.length == 0 || replica.submit(new UnsafeBuffer(command), 0, command.length);
-        if (!isSubmitted || !replica.addReadBarrier(isCurrent -> readResult(request, isCurrent))) {
+        int count = Math.min(PARTS_PER_BARRIER, parts.size());
+        boolean isSubmitted = parts.subList(0, count).stream()
+                .allMatch(part -> replica.submit(new UnsafeBuffer(part), 0, part.length));
+        if (!isSubmitted
+                || !replica.addReadBarrier(
+                        isCurrent -> onBarrier(request, parts.subList(count, parts.size()), isCurrent))) {
             sendError(AdminStatus.RETRY, replica.isLeader() ? "the node is overloaded" : "the node is not the leader");
         }
     }
 
-    private void readResult(AdminRequest<?> request, boolean isCurrent) {
+    private void onBarrier(AdminRequest<?> request, List<byte[]> remainingParts, boolean isCurrent) {
         if (!isCurrent) {
             sendError(AdminStatus.RETRY, "the node has lost the leadership");
-            return;
+        } else if (remainingParts.isEmpty()) {
+            readResult(request);
+        } else {
+            submitRequest(request, remainingParts);
         }
+    }
+
+    private void readResult(AdminRequest<?> request) {
         long startNs = clock.nanoTime();
         try {
             var unused = service.startQuery(request).whenComplete((result, failure) -> {

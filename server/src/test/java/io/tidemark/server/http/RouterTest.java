@@ -99,7 +99,7 @@ class RouterTest {
     void bodyAboveTheLimitIsRefused() throws Exception {
         assertThat(sendRequest("POST", "/api/v1/marks", "admin", Request.MAX_BODY_LENGTH)
                         .body())
-                .contains("body length 1000000");
+                .contains("body length " + Request.MAX_BODY_LENGTH);
         assertThat(sendRequest("POST", "/api/v1/marks", "admin", 5 * Request.MAX_BODY_LENGTH)
                         .statusCode())
                 .isEqualTo(413);
