@@ -31,6 +31,8 @@ by name. The cost is up to 4 MiB of open segment in each snapshot, and one 20-by
 A replica that lacks files votes at once, because copying 100 GB must not keep a shard at two replicas. The simulator's rule of one
 damaged disk at a time therefore waits for `Replica.isRebuilding`, which covers the archive, before it damages the next.
 
+With a planted leader that logs the checkpoint as soon as a segment is sealed, 18 of 100 seeds fail.
+
 ## Layout
 
 One file a member and day would need 55 syncs for each checkpoint, and appends that power loss can tear. Immutable files with an
@@ -50,4 +52,4 @@ It cannot be recovered for a day that began under 0.1.0, so that day has none.
 
 One shard took 1,533,212 fills in 15 s, about 100,000/s, on 12 processes of a shared machine at a load average near 70. Its leader
 was killed and its directory deleted during the run. All three replicas ended with the same 21 files, the audit reconciled 55
-statements, and the archive had as many fills as the client's history. The machine was too busy to measure the effect on latency.
+statements, and the archive had as many fills as the client's history. `desk fills` listed one member's 766,606 fills in 25 s, equal to that history. The machine was too busy to measure the effect on latency.

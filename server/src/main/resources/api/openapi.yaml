@@ -146,6 +146,89 @@ paths:
             application/json: { schema: { $ref: '#/components/schemas/StatementPage' } }
             text/csv: { schema: { type: string } }
         default: { $ref: '#/components/responses/Error' }
+  /members/{member}/fills/{day}:
+    get:
+      operationId: listFills
+      summary: A member's fills of a trading day
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/day'
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/format'
+      responses:
+        '200':
+          description: Success. With CSV, the page's other fields are in headers such as Tidemark-Next-Cursor
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ArchivePage'
+                properties: { rows: { items: { $ref: '#/components/schemas/Fill' } } }
+            text/csv: { schema: { type: string } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/transfers/{day}:
+    get:
+      operationId: listTransfers
+      summary: A member's applied transfers of a trading day
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/day'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/format'
+      responses:
+        '200':
+          description: Success. With CSV, the page's other fields are in headers such as Tidemark-Next-Cursor
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ArchivePage'
+                properties: { rows: { items: { $ref: '#/components/schemas/AppliedTransfer' } } }
+            text/csv: { schema: { type: string } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/account-profits/{day}:
+    get:
+      operationId: listAccountProfits
+      summary: Each account's profit of a settled day
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/day'
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/format'
+      responses:
+        '200':
+          description: Success. With CSV, the page's other fields are in headers such as Tidemark-Next-Cursor
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ArchivePage'
+                properties: { rows: { items: { $ref: '#/components/schemas/AccountProfit' } } }
+            text/csv: { schema: { type: string } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/settled-positions/{day}:
+    get:
+      operationId: listSettledPositions
+      summary: Each account's positions at a settlement
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/day'
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/format'
+      responses:
+        '200':
+          description: Success. With CSV, the page's other fields are in headers such as Tidemark-Next-Cursor
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ArchivePage'
+                properties: { rows: { items: { $ref: '#/components/schemas/SettledPosition' } } }
+            text/csv: { schema: { type: string } }
+        default: { $ref: '#/components/responses/Error' }
   /members/{member}/deposits:
     post:
       operationId: depositFunds
@@ -760,6 +843,54 @@ components:
         rows: { type: array, items: { $ref: '#/components/schemas/Position' } }
         next_cursor: { type: [string, 'null'] }
         unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
+    ArchivePage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor, complete_from_us, is_whole_day]
+      properties:
+        rows: { type: array, description: May be short or empty before the last page }
+        next_cursor: { type: [string, 'null'] }
+        complete_from_us: { type: integer, format: int64, description: The Unix time from which the day's list is complete }
+        is_whole_day: { type: boolean, description: False if the day began before the archive did }
+    Fill:
+      type: object
+      additionalProperties: false
+      required: [time_us, trade_id, account, contract, side, effect, quantity, price]
+      properties:
+        time_us: { type: integer, format: int64 }
+        trade_id: { type: integer, format: int64 }
+        account: { $ref: '#/components/schemas/Name' }
+        contract: { $ref: '#/components/schemas/Name' }
+        side: { type: string, enum: [buy, sell] }
+        effect: { type: string, enum: [open, close] }
+        quantity: { type: integer, format: int64 }
+        price: { $ref: '#/components/schemas/Decimal' }
+    AppliedTransfer:
+      type: object
+      additionalProperties: false
+      required: [time_us, transfer_id, type, amount]
+      properties:
+        time_us: { type: integer, format: int64 }
+        transfer_id: { type: integer, format: int64 }
+        type: { type: string, enum: [deposit, withdraw] }
+        amount: { $ref: '#/components/schemas/Money' }
+    AccountProfit:
+      type: object
+      additionalProperties: false
+      required: [account, profit]
+      properties:
+        account: { $ref: '#/components/schemas/Name' }
+        profit: { $ref: '#/components/schemas/Money' }
+    SettledPosition:
+      type: object
+      additionalProperties: false
+      required: [account, contract, long_lots, short_lots, settlement_price]
+      properties:
+        account: { $ref: '#/components/schemas/Name' }
+        contract: { $ref: '#/components/schemas/Name' }
+        long_lots: { type: integer, format: int64 }
+        short_lots: { type: integer, format: int64 }
+        settlement_price: { $ref: '#/components/schemas/Decimal' }
     StatementPage:
       type: object
       additionalProperties: false

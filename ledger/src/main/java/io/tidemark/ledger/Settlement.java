@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
  * fill, and matches nothing more until every shard has settled, so all shards settle the same set of trades.
  */
 final class Settlement {
+    /** The days whose statements stay in memory. The archive serves older ones. */
     static final int RETAINED_DAY_COUNT = 5;
 
     private static final int STATEMENTS_PER_PAGE = 10;
@@ -118,8 +119,7 @@ final class Settlement {
     }
 
     private InvalidInputException createMissingDayError(String problem, int day) {
-        return new InvalidInputException(problem + " for trading_day " + day + "; the current day is " + tradingDay
-                + ", and the last " + RETAINED_DAY_COUNT + " settled days are kept");
+        return new InvalidInputException(problem + " for trading_day " + day + "; the current day is " + tradingDay);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {

@@ -137,7 +137,10 @@ final class Reconciliation {
         checkEqual("the withdrawn cents on " + subject, statement.withdrawals(), records.withdrawals);
         long profit =
                 records.profits.values().stream().mapToLong(Long::longValue).sum();
-        checkEqual("the profit in cents on " + subject, statement.profit(), WideSum.clampResult(profit));
+        // Profit that does not fit in the range of cash moves to a later statement.
+        if (!isSaturated(statement.openingCash()) && !isSaturated(statement.closingCash())) {
+            checkEqual("the profit in cents on " + subject, statement.profit(), profit);
+        }
         if (openingValues != null) {
             Map<String, Long> opening = openingValues.getOrDefault(member, Map.of());
             Stream.of(opening, records.paidValues, records.closingValues, records.profits)
@@ -176,6 +179,10 @@ final class Reconciliation {
         return lots
                 * MarginMath.roundDownToCents(
                         referenceData.computeLotValue(referenceData.requireContract(contract), price));
+    }
+
+    private static boolean isSaturated(long cents) {
+        return Math.abs(cents) == WideSum.clampResult(Long.MAX_VALUE);
     }
 
     private static void checkEqual(String subject, long stated, long derived) {

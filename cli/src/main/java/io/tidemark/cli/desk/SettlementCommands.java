@@ -78,7 +78,7 @@ final class SettlementCommands {
 
     @Command(name = "statements", description = "Print the statements of a settled day as CSV.")
     static final class PrintStatements extends ApiCommand {
-        @Parameters(index = "0", paramLabel = "DAY", description = "One of the last five settled days.")
+        @Parameters(index = "0", paramLabel = "DAY", description = "A settled day that the archive retains.")
         int day;
 
         @Option(names = "--member", paramLabel = "MEMBER", description = "Only this member's statement.")

@@ -45,6 +45,7 @@ public final class ApiRouter {
     public static void addRoutes(Router router, UserSessions sessions) {
         var api = new ApiRouter(router, sessions);
         QueryRoutes.addRoutes(api);
+        ArchiveRoutes.addRoutes(api);
         ChangeRoutes.addRoutes(api);
         new OverviewRoutes(sessions.getTopology()).addRoutes(api);
     }
