@@ -27,7 +27,7 @@ class OrderEndTest extends ScriptedTest {
 
     @Test
     void fillAtBetterPriceReleasesDifference() {
-        assertSucceeds(createSell(COUNTERPARTY, 4, "100"), createBuy(0, 4, "120"));
+        assertSucceeds(createSell(COUNTERPARTY, 4, "100"), createBuy(0, 4, "105"));
 
         assertFunds("0", "400");
         assertWithdrawable("600");

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.LedgerFunds;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
 import org.junit.jupiter.api.Test;
 
 /** Requests that cross a fill, a grant or a correction. A one-way partition fixes the order of arrival. */
@@ -41,7 +43,7 @@ class OrderRaceTest extends ScriptedTest {
 
     @Test
     void fillCrossingReplaceWithHigherQuantityAndLowerPriceIsCovered() {
-        var order = createBuy(0, 4, "120");
+        var order = createSell(0, 4, "120");
         fillBeforeRequestArrives(order, createReplace(order, 6, "100"), 3);
         assertSucceeds(createMark("120"));
 
@@ -117,7 +119,9 @@ class OrderRaceTest extends ScriptedTest {
         exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
         exchange.sendRequest(request);
         runForMs(50);
-        exchange.sendRequest(createSell(COUNTERPARTY, filledQuantity, Prices.format(order.price())));
+        Side side = order.side() == Side.BUY ? Side.SELL : Side.BUY;
+        exchange.sendRequest(
+                createOrder(COUNTERPARTY, 0, side, Effect.OPEN, filledQuantity, Prices.format(order.price())));
         runForMs(50);
         healFaults();
     }

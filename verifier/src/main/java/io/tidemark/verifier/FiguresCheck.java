@@ -24,6 +24,7 @@ final class FiguresCheck {
     private static final class Expected {
         long transferredCents;
         long frozen;
+        long uncertainFrozen;
         long requirement;
         BigDecimal profit = BigDecimal.ZERO;
     }
@@ -73,6 +74,7 @@ final class FiguresCheck {
 
         orders.streamLiveOrders()
                 .forEach(order -> getExpected(order.position.account().member()).frozen += order.getFrozenCents());
+        orders.computeUncertainFreezes().forEach((member, cents) -> getExpected(member).uncertainFrozen = cents);
         members.forEach(this::checkBalances);
         if (exchange.contracts.values().stream().map(trades::findFinalMark).allMatch(Optional::isPresent)) {
             valuePositions(orders.getHeldLots());
@@ -87,7 +89,12 @@ final class FiguresCheck {
         long frozen = reported.getCents("frozen");
         long available = reported.getCents("recorded_equity") - frozen - reported.getCents("collected");
         checkFigure(Promise.EXACTLY_ONCE, reported, "cash", computeCash(reported.getMember()));
-        checkFigure(Promise.DURABILITY, reported, "frozen", getExpected(reported.getMember()).frozen);
+        Expected expected = getExpected(reported.getMember());
+        checkFigure(
+                Promise.DURABILITY,
+                reported,
+                "frozen",
+                Math.max(expected.frozen, Math.min(frozen, expected.frozen + expected.uncertainFrozen)));
         checkFigure(Promise.CREDIT_RECLAIMED, reported, "in_doubt", 0);
         checkFigure(Promise.CREDIT_RECLAIMED, reported, "available", available);
         findings.checkRule(

@@ -1,6 +1,9 @@
 package io.tidemark.simulation.fault;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.margin.CloseCalculator;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.MarginMath;
@@ -18,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -27,7 +31,7 @@ import java.util.stream.IntStream;
  * each question. Matching is not modelled, so it takes fills and cancels from the events.
  */
 final class SingleBalanceModel {
-    /** {@code lotMargin} is 0 for a close. */
+    /** {@code lotMargin} is all that a lot freezes, the secured loss included. */
     private record Order(
             int account,
             int contract,
@@ -35,10 +39,16 @@ final class SingleBalanceModel {
             boolean isLong,
             long quantity,
             long filledLots,
+            long price,
             long freezePrice,
             long lotMargin) {
         long getOpenLots() {
             return quantity - filledLots;
+        }
+
+        Order withFill(long lots) {
+            return new Order(
+                    account, contract, isOpening, isLong, quantity, filledLots + lots, price, freezePrice, lotMargin);
         }
     }
 
@@ -46,6 +56,16 @@ final class SingleBalanceModel {
     private final PositionStore positions;
     private final PortfolioCalculator calculator;
     private final long[] cash;
+    private final CloseCalculator closeCalculator;
+
+    /** By member. A fill resizes a reserve at marks that race with it, so these are taken from the gateways. */
+    private final long[] closeReserves;
+
+    /** Of the latest prediction: what a funded close freezes, and whether it is small enough for an unfunded step. */
+    private long closeCents;
+
+    private boolean mayPassUnfunded;
+
     private final Map<Long, Order> orderById = new HashMap<>();
     private final PlainValuation valuation;
 
@@ -54,10 +74,31 @@ final class SingleBalanceModel {
         positions = exchange.createPositionStore(account -> true);
         calculator = new PortfolioCalculator(data);
         valuation = new PlainValuation(exchange, calculator);
+        closeCalculator = new CloseCalculator(data, calculator);
+        closeReserves = new long[data.getMemberCount()];
         cash = data.getMembers().stream().mapToLong(Member::equityCents).toArray();
     }
 
+    /** Returns whether the latest prediction was the rejection of a close that may pass as a step out of a spread. */
+    boolean mayPassUnfunded() {
+        return mayPassUnfunded;
+    }
+
+    void adoptCloseReserves(IntToLongFunction reservesOfMember) {
+        for (int member = 0; member < closeReserves.length; member++) {
+            closeReserves[member] = reservesOfMember.applyAsLong(member);
+            int owner = member;
+            if (sumOrders(order -> !order.isOpening() && data.getAccountMember(order.account()) == owner, order -> 1)
+                    == 0) {
+                assertThat(closeReserves[member])
+                        .as("reserves of member %d without closes", member)
+                        .isZero();
+            }
+        }
+    }
+
     Reason predictAnswer(Request request) {
+        mayPassUnfunded = false;
         if (request instanceof Request.NewOrder order) {
             return predictNewOrder(order);
         } else if (request instanceof Request.OrderRequest change && !orderById.containsKey(change.orderId())) {
@@ -93,18 +134,29 @@ final class SingleBalanceModel {
     private void applyEvent(OrderEvent event) {
         Order order = orderById.get(event.orderId());
         switch (event.type()) {
-            case ACCEPTED -> putOrder(event, event.quantity(), 0, getFreezePrice(event.contract(), event.price()));
-            // A reducing replace may keep the earlier freeze price.
-            case REPLACED ->
-                putOrder(
+            case ACCEPTED -> {
+                putVersion(
                         event,
-                        event.quantity(),
+                        0,
+                        getFreezePrice(event.contract(), event.price()),
+                        computeLotFreeze(event, event.quantity(), 0));
+                if (event.effect() == Effect.CLOSE) {
+                    assertThat(event.amount()).as("freeze of %s", event).isEqualTo(mayPassUnfunded ? 0 : closeCents);
+                }
+            }
+            // A reducing replace may keep the earlier freeze price.
+            case REPLACED -> {
+                long openLots = event.quantity() - order.filledLots();
+                boolean keepsFreeze =
+                        event.freezePrice() == order.freezePrice() && event.amount() == openLots * order.lotMargin();
+                putVersion(
+                        event,
                         order.filledLots(),
-                        event.freezePrice() == order.freezePrice()
-                                ? order.freezePrice()
-                                : getFreezePrice(event.contract(), event.price()));
+                        keepsFreeze ? order.freezePrice() : getFreezePrice(event.contract(), event.price()),
+                        keepsFreeze ? order.lotMargin() : computeLotFreeze(event, openLots, order.getOpenLots()));
+            }
             case FILLED -> {
-                putOrder(event, order.quantity(), order.filledLots() + event.quantity(), order.freezePrice());
+                orderById.put(event.orderId(), order.withFill(event.quantity()));
                 event.applyFill(positions, data);
                 valuation.addFill(event);
             }
@@ -115,7 +167,8 @@ final class SingleBalanceModel {
     }
 
     long computeFrozen(int member) {
-        return sumOrders(order -> data.getAccountMember(order.account()) == member, Order::lotMargin);
+        return sumOrders(order -> data.getAccountMember(order.account()) == member, Order::lotMargin)
+                + closeReserves[member];
     }
 
     long computeAvailable(int member) {
@@ -140,12 +193,14 @@ final class SingleBalanceModel {
         boolean isBuy = order.side() == Side.BUY;
         if (order.effect() != Effect.OPEN
                 && order.quantity() <= countUnreservedLots(order.account(), order.contract(), !isBuy)) {
-            return Reason.NONE;
+            long lotLoss =
+                    computeClosingLoss(order.account(), order.contract(), !isBuy, order.quantity(), 0, order.price());
+            return checkClose(order.account(), order.contract(), !isBuy, order.quantity(), order.quantity() * lotLoss);
         }
         if (order.effect() == Effect.CLOSE) {
             return Reason.INSUFFICIENT_POSITION;
         }
-        long lotMargin = data.computeLotMargin(order.contract(), getFreezePrice(order.contract(), order.price()));
+        long lotMargin = computeOpeningFreeze(order.contract(), isBuy, order.price());
         return checkCredit(order.account(), order.contract(), isBuy, order.quantity(), order.quantity() * lotMargin);
     }
 
@@ -154,19 +209,85 @@ final class SingleBalanceModel {
             return Reason.INVALID_QUANTITY;
         }
         long extraLots = Math.max(0, replace.quantity() - order.quantity());
-        if (!order.isOpening()) {
-            return extraLots <= countUnreservedLots(order.account(), order.contract(), order.isLong())
-                    ? Reason.NONE
-                    : Reason.INSUFFICIENT_POSITION;
+        if (!order.isOpening() && extraLots > countUnreservedLots(order.account(), order.contract(), order.isLong())) {
+            return Reason.INSUFFICIENT_POSITION;
         }
-        long lotMargin = data.computeLotMargin(order.contract(), getFreezePrice(order.contract(), replace.price()));
-        long extraCents = (order.getOpenLots() + extraLots) * Math.max(lotMargin, order.lotMargin())
-                - order.getOpenLots() * order.lotMargin();
-        boolean isReducing =
-                extraLots == 0 && (extraCents == 0 || Math.abs(replace.price()) <= Math.abs(order.freezePrice()));
+        boolean isBuy = order.isLong() == order.isOpening();
+        boolean isMoreAggressive = isBuy ? replace.price() > order.price() : replace.price() < order.price();
+        long openLots = replace.quantity() - order.filledLots();
+        long lotMargin = order.isOpening()
+                ? computeOpeningFreeze(order.contract(), isBuy, replace.price())
+                : computeClosingLoss(
+                        order.account(),
+                        order.contract(),
+                        order.isLong(),
+                        openLots,
+                        order.getOpenLots(),
+                        replace.price());
+        long extraCents = Math.max(
+                0, openLots * Math.max(lotMargin, order.lotMargin()) - order.getOpenLots() * order.lotMargin());
+        if (!order.isOpening()) {
+            return extraLots == 0 && !isMoreAggressive
+                    ? Reason.NONE
+                    : checkClose(order.account(), order.contract(), order.isLong(), extraLots, extraCents);
+        }
+        boolean addsLoss = isMoreAggressive
+                && lotMargin
+                        > data.computeLotMargin(order.contract(), getFreezePrice(order.contract(), replace.price()));
+        boolean isReducing = extraLots == 0
+                && (extraCents == 0 || (!addsLoss && Math.abs(replace.price()) <= Math.abs(order.freezePrice())));
         return isReducing
                 ? Reason.NONE
                 : checkCredit(order.account(), order.contract(), order.isLong(), extraLots, extraCents);
+    }
+
+    private Reason checkClose(int account, int contract, boolean isLong, long lots, long lossCents) {
+        PositionStore closing = listClosingLots(account);
+        long before = closeCalculator.computeIncrease(positions, closing, account);
+        closing.addLots(account, contract, isLong, lots);
+        long increase = Math.max(0, closeCalculator.computeIncrease(positions, closing, account) - before);
+        closeCents = lossCents + increase;
+        Reason reason = closeCents == 0 ? Reason.NONE : checkFunds(data.getAccountMember(account), closeCents);
+        long maxStepCents = IntStream.range(0, data.getContractCount())
+                .mapToLong(leg -> calculator.getLotMargin(leg)
+                        * Math.min(
+                                10,
+                                (Math.max(positions.getLots(account, leg, true), positions.getLots(account, leg, false))
+                                                + 9)
+                                        / 10))
+                .max()
+                .orElseThrow();
+        mayPassUnfunded = reason != Reason.NONE && lossCents == 0 && (lots == 1 || increase <= maxStepCents);
+        return reason;
+    }
+
+    private PositionStore listClosingLots(int account) {
+        PositionStore closing = new PositionStore();
+        orderById.values().stream()
+                .filter(order -> order.account() == account && !order.isOpening())
+                .forEach(order -> closing.addLots(account, order.contract(), order.isLong(), order.getOpenLots()));
+        return closing;
+    }
+
+    private long computeClosingLoss(int account, int contract, boolean isLong, long lots, long ownLots, long price) {
+        PositionStore closing = listClosingLots(account);
+        closing.addLots(account, contract, isLong, -ownLots);
+        return closeCalculator.computeSecuredLoss(positions, closing, account, contract, isLong, lots, price);
+    }
+
+    private long computeOpeningFreeze(int contract, boolean isBuy, long price) {
+        long lotMargin = data.computeLotMargin(contract, getFreezePrice(contract, price));
+        long gain = price == Messages.NO_PRICE
+                ? 0
+                : (isBuy ? 1 : -1) * (calculator.getLotValue(contract) - data.computeLotValue(contract, price));
+        return lotMargin + Math.max(0, -MarginMath.roundDownToCents(gain) - lotMargin / 2);
+    }
+
+    private long computeLotFreeze(OrderEvent event, long openLots, long ownLots) {
+        boolean isBuy = event.side() == Side.BUY;
+        return event.effect() == Effect.OPEN
+                ? computeOpeningFreeze(event.contract(), isBuy, event.price())
+                : computeClosingLoss(event.account(), event.contract(), !isBuy, openLots, ownLots, event.price());
     }
 
     private Reason checkCredit(int account, int contract, boolean isLong, long lots, long cents) {
@@ -236,9 +357,9 @@ final class SingleBalanceModel {
                 : MarginMath.selectFreezePrice(price, calculator.getMark(contract));
     }
 
-    private void putOrder(OrderEvent event, long quantity, long filledLots, long freezePrice) {
+    private void putVersion(OrderEvent event, long filledLots, long freezePrice, long lotMargin) {
         boolean isOpening = event.effect() == Effect.OPEN;
-        long lotMargin = isOpening ? data.computeLotMargin(event.contract(), freezePrice) : 0;
+
         orderById.put(
                 event.orderId(),
                 new Order(
@@ -246,8 +367,9 @@ final class SingleBalanceModel {
                         event.contract(),
                         isOpening,
                         isOpening == (event.side() == Side.BUY),
-                        quantity,
+                        event.quantity(),
                         filledLots,
+                        event.price(),
                         freezePrice,
                         lotMargin));
     }

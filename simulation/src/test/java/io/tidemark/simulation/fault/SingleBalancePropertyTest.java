@@ -11,6 +11,7 @@ import io.tidemark.simulation.SimulatedExchange;
 import io.tidemark.simulation.SimulationConfig;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -39,13 +40,18 @@ class SingleBalancePropertyTest {
             int eventCount = exchange.getEvents().size();
             exchange.waitUntil(context, call::isAnswered);
             Reason answer = call.getReason();
-            assertThat(answer).as(context).isEqualTo(model.predictAnswer(request));
+            Reason expected = model.predictAnswer(request);
+            assertThat(answer).as(context).isIn(expected, model.mayPassUnfunded() ? Reason.NONE : expected);
 
             exchange.runFor(CORRECTION_CYCLE);
             if (answer == Reason.NONE) {
                 model.applySuccess(request);
             }
             model.applyEvents(exchange.getEvents().stream().skip(eventCount).toList());
+            model.adoptCloseReserves(
+                    member -> IntStream.range(0, exchange.getLayout().gatewayCount())
+                            .mapToLong(gateway -> exchange.getGateway(gateway).getCloseReserves(member))
+                            .sum());
             for (int member = 0; member < openingBooks.referenceData().getMemberCount(); member++) {
                 assertFundsEqual(exchange, model, member, context + ", member " + member);
             }
