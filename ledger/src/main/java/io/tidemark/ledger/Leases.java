@@ -151,7 +151,10 @@ final class Leases {
     void onBarrier(int engine, BarrierDecoder barrier) {
         GatewayState gateway = gateways[barrier.gateway()];
         gateway.barrierEpochs[engine] = Math.max(gateway.barrierEpochs[engine], barrier.epoch());
-        endEpoch(gateway, barrier.epoch());
+        if (barrier.epoch() > gateway.fencedEpoch) {
+            // The shard that started this fence may be unable to reach the other engines.
+            fenceEpoch(gateway, barrier.epoch());
+        }
     }
 
     void endEntry() {
@@ -173,7 +176,8 @@ final class Leases {
         }
         for (GatewayState gateway : gateways) {
             if (runningTimeNs >= gateway.fenceTimeNs) {
-                sendFence(gateway);
+                fenceEpoch(gateway, gateway.getLiveEpoch());
+                shard.getCounter(LedgerCounter.FENCES_TOTAL).increment();
             }
             if (shard.getNowNs() >= gateway.getReclaimTimeNs()) {
                 gateway.reclaimedEpoch = gateway.computeClosedEpoch();
@@ -303,19 +307,15 @@ final class Leases {
         gateway.requestTimeNs = NO_REQUEST;
     }
 
-    private void sendFence(GatewayState gateway) {
-        int epoch = gateway.getLiveEpoch();
+    private void fenceEpoch(GatewayState gateway, int epoch) {
         FenceEncoder fence =
                 shard.writer.begin(new FenceEncoder()).gateway(gateway.index).epoch(epoch);
         for (int engine = 0; engine < shard.layout.engineCount(); engine++) {
-            shard.writer.send(shard.layout.getEngineGroup(engine), fence);
+            if (gateway.barrierEpochs[engine] < epoch) {
+                shard.writer.send(shard.layout.getEngineGroup(engine), fence);
+            }
         }
-        endEpoch(gateway, epoch);
-        shard.getCounter(LedgerCounter.FENCES_TOTAL).increment();
-    }
-
-    private void endEpoch(GatewayState gateway, int epoch) {
-        gateway.fencedEpoch = Math.max(gateway.fencedEpoch, epoch);
+        gateway.fencedEpoch = epoch;
         shard.lender.fenceEpoch(gateway.index, epoch);
     }
 }

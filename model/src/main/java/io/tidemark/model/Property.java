@@ -10,6 +10,10 @@ public enum Property {
     CONSERVATION,
     /** A gateway never holds a lease for an epoch that the lease's shard has reclaimed. */
     LEASE_ENDS_BEFORE_RECLAIM,
+    /** Every engine refuses an order that the gateway accepts without a completed change. */
+    CHANGE_BINDS_WHEN_COMPLETE,
+    /** No order rests while shard 0 counts its gateway as lost, and so would not fence it. */
+    LOST_GATEWAY_HAS_NO_ORDER,
     /** A withdrawal is acknowledged only out of the pool, once each slice has been emptied or reclaimed. */
     WITHDRAWAL_AFTER_RECALL,
     /** Once a lower limit is acknowledged, no holder can open a lot beyond it. */

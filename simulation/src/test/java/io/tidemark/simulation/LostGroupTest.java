@@ -149,6 +149,20 @@ class LostGroupTest extends ScriptedTest {
     }
 
     @Test
+    void shardForwardsFenceToEngineThatItsSenderCannotReach() {
+        assertSucceeds(createOrder(0, 1, Side.BUY, Effect.OPEN, 5, "100"));
+        int otherShard = getMemberShardGroup() + 1;
+        blockLinks(otherShard, getEngineGroup(1));
+        blockLinks(otherShard, 0);
+        runForMs(5000);
+        stopGroup(0);
+        runForMs(12_000);
+
+        assertThat(exchange.getEngine(1).getLiveOrderCount()).isZero();
+        assertWithdrawable("1000");
+    }
+
+    @Test
     void shardsFenceWhenEveryGatewayIsLost() {
         assertSucceeds(createBuy(0, 1, "90"), createBuy(1, 1, "90"), createBuy(2, 1, "90"));
         exchange.getLayout().listGroups(Role.GATEWAY).forEach(this::stopGroup);

@@ -32,6 +32,12 @@ final class Bounds {
     /** The lease duration in clock ticks. With 0 the gateway needs no lease, as if its clock had stopped. */
     int leaseTicks;
 
+    /** If not, the clock stands still, and a lease ends only with its epoch. */
+    boolean canLeaseExpire = true;
+
+    /** Whether an operator changes a setting. If not, a new epoch needs no confirmation either. */
+    boolean hasChange;
+
     /** A grant or a return is sent only if its channel holds fewer messages than this. */
     int transferWindow = 1;
 }

@@ -75,6 +75,14 @@ final class EngineModel {
         return amount;
     }
 
+    boolean hasRestingOrder() {
+        return book.stream().anyMatch(order -> order.get().getOpenLots() > 0);
+    }
+
+    int getFirstLiveEpoch() {
+        return firstLiveEpoch.get();
+    }
+
     private boolean isResting(int orderKey) {
         return book.get(orderKey).get().getOpenLots() > 0;
     }

@@ -2,6 +2,7 @@ package io.tidemark.model.protocol;
 
 import io.tidemark.model.protocol.Message.Allocation;
 import io.tidemark.model.protocol.Message.AmendOrder;
+import io.tidemark.model.protocol.Message.Change;
 import io.tidemark.model.protocol.Message.EpochFenced;
 import io.tidemark.model.protocol.Message.LeaseGrant;
 import io.tidemark.model.protocol.Message.OrderAmended;
@@ -19,14 +20,16 @@ final class GatewayModel {
     final Variable epoch;
     final List<GatewaySlice> slices = new ArrayList<>();
     private final Context context;
+    private final ChangeModel change;
     private final List<Channel<Message>> toEngines = new ArrayList<>();
     private final List<Cell<GatewayOrder>> orders = new ArrayList<>();
     private final Variable nextOrderKey;
     private final Variable replaceCount;
     private final Variable unreservedLots;
 
-    GatewayModel(Context context) {
+    GatewayModel(Context context, ChangeModel change) {
         this.context = context;
+        this.change = change;
         epoch = context.model.createVariable(0);
         nextOrderKey = context.model.createVariable(0);
         replaceCount = context.model.createVariable(0);
@@ -62,14 +65,17 @@ final class GatewayModel {
         for (Terms terms : context.bounds.terms) {
             context.model.addAction(
                     "gateway accepts an opening order " + terms + " for " + engineName,
-                    () -> nextOrderKey.get() < orders.size()
-                            && canFreeze(nextOrderKey.get(), createOrder(engine, false, terms)),
+                    () -> canAcceptOrder() && canFreeze(nextOrderKey.get(), createOrder(engine, false, terms)),
                     () -> acceptOrder(createOrder(engine, false, terms)));
         }
         context.model.addAction(
                 "gateway accepts a closing order for " + engineName,
-                () -> nextOrderKey.get() < orders.size() && unreservedLots.get() > 0,
+                () -> canAcceptOrder() && unreservedLots.get() > 0,
                 () -> acceptOrder(createOrder(engine, true, Terms.ONE_LOT)));
+    }
+
+    private boolean canAcceptOrder() {
+        return nextOrderKey.get() < orders.size() && change.canAcceptOrder(epoch.get());
     }
 
     private GatewayOrder createOrder(int engine, boolean isClose, Terms terms) {
@@ -83,6 +89,7 @@ final class GatewayModel {
     private void acceptOrder(GatewayOrder order) {
         int orderKey = nextOrderKey.get();
         nextOrderKey.add(1);
+        change.onOrderAccepted(order.epoch());
         unreservedLots.add(order.isClose() ? -1 : 0);
         updateOrder(orderKey, order, order.epoch());
         toEngines
@@ -144,6 +151,9 @@ final class GatewayModel {
             }
         } else if (message instanceof LeaseGrant grant && grant.epoch() == epoch.get()) {
             slice.acceptLease();
+            change.onLeaseGrant(slices.indexOf(slice), grant.epoch());
+        } else if (message instanceof Change) {
+            change.onChange();
         } else if (message instanceof EpochFenced fenced) {
             leaveEpoch(fenced.epoch());
         }

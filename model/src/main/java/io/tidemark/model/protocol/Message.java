@@ -1,6 +1,6 @@
 package io.tidemark.model.protocol;
 
-/** The messages of cluster-protocol.xml that affect credit, reduced to the fields that do. */
+/** The messages of cluster-protocol.xml that affect credit or admission, reduced to the fields that do. */
 sealed interface Message {
     record PlaceOrder(int orderKey, int epoch, boolean isClose, Terms terms) implements Message {}
 
@@ -23,6 +23,10 @@ sealed interface Message {
     record LeaseRequest(int epoch) implements Message {}
 
     record LeaseGrant(int epoch) implements Message {}
+
+    record Change() implements Message {}
+
+    record ChangeAck() implements Message {}
 
     record Fence(int epoch) implements Message {}
 

@@ -80,6 +80,19 @@ public enum ProtocolConfiguration {
             bounds.leaseTicks = 2;
         }
     },
+    /** A change that crosses a fence by either shard, and a closing order, which needs no credit. */
+    CHANGES {
+        @Override
+        void setBounds(Bounds bounds, boolean isLarge) {
+            bounds.resources = List.of(FUNDS, POSITION_LIMIT);
+            bounds.carriedLots = 1;
+            bounds.transferWindow = isLarge ? 1 : 0;
+            bounds.fenceCount = 1;
+            bounds.leaseTicks = 1;
+            bounds.canLeaseExpire = isLarge;
+            bounds.hasChange = true;
+        }
+    },
     /** Leases, a fence, a replace and reductions together; when large, on two shards. */
     COMBINED {
         @Override

@@ -19,14 +19,19 @@ final class ProtocolModel {
 
     private ProtocolModel(Context context) {
         this.context = context;
-        gateway = new GatewayModel(context);
+        var change = new ChangeModel(context);
+        gateway = new GatewayModel(context, change);
         engines = IntStream.range(0, context.bounds.engineCount)
                 .mapToObj(index -> new EngineModel(context, index))
                 .toList();
         shards = IntStream.range(0, context.bounds.resources.size())
-                .mapToObj(index -> new ShardModel(context, index, gateway.epoch))
+                .mapToObj(index -> new ShardModel(context, index, gateway.epoch, change))
                 .toList();
-        context.model.addAction("the clock ticks", () -> context.bounds.leaseTicks > 0, this::advanceClock);
+        change.addActions(shards.get(0));
+        context.model.addAction(
+                "the clock ticks",
+                () -> context.bounds.leaseTicks > 0 && context.bounds.canLeaseExpire,
+                this::advanceClock);
         assertForEachResource(Property.NO_DOUBLE_SPENDING, this::isSpentOnce);
         assertForEachResource(
                 Property.WITHIN_CAPACITY, (shard, slice) -> getCommitted(shard.resource) <= shard.capacity.get());
@@ -35,6 +40,12 @@ final class ProtocolModel {
         assertForEachResource(
                 Property.LEASE_ENDS_BEFORE_RECLAIM,
                 (shard, slice) -> !slice.hasLease() || gateway.epoch.get() >= shard.firstUnreclaimedEpoch.get());
+        context.model.addAssertion(
+                Property.CHANGE_BINDS_WHEN_COMPLETE,
+                () -> engines.stream().allMatch(engine -> engine.getFirstLiveEpoch() >= change.staleEpochEnd.get()));
+        context.model.addAssertion(
+                Property.LOST_GATEWAY_HAS_NO_ORDER,
+                () -> !change.isGatewayLost(shards.get(0)) || engines.stream().noneMatch(EngineModel::hasRestingOrder));
     }
 
     static Model createModel(Bounds bounds, @Nullable ProtocolRule removedRule) {

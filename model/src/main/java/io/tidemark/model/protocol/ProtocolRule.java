@@ -1,9 +1,12 @@
 package io.tidemark.model.protocol;
 
+import static io.tidemark.model.Property.CHANGE_BINDS_WHEN_COMPLETE;
 import static io.tidemark.model.Property.CONSERVATION;
 import static io.tidemark.model.Property.LEASE_ENDS_BEFORE_RECLAIM;
+import static io.tidemark.model.Property.LOST_GATEWAY_HAS_NO_ORDER;
 import static io.tidemark.model.Property.NO_DOUBLE_SPENDING;
 import static io.tidemark.model.Property.WITHIN_CAPACITY;
+import static io.tidemark.model.protocol.ProtocolConfiguration.CHANGES;
 import static io.tidemark.model.protocol.ProtocolConfiguration.FENCE;
 import static io.tidemark.model.protocol.ProtocolConfiguration.LEASES;
 import static io.tidemark.model.protocol.ProtocolConfiguration.REPLACES;
@@ -48,7 +51,13 @@ enum ProtocolRule {
     /** A gateway counts a lease from its request, not from the arrival of the grant. */
     COUNT_LEASE_FROM_REQUEST(LEASES, LEASE_ENDS_BEFORE_RECLAIM),
     /** A gateway starts an epoch with no lease. */
-    DROP_LEASE_IN_NEW_EPOCH(LEASES, LEASE_ENDS_BEFORE_RECLAIM);
+    DROP_LEASE_IN_NEW_EPOCH(LEASES, LEASE_ENDS_BEFORE_RECLAIM),
+    /** A gateway accepts no order in a new epoch, not even a close, before a lease confirms that epoch. */
+    CONFIRM_NEW_EPOCH(CHANGES, LOST_GATEWAY_HAS_NO_ORDER),
+    /** Only the lease of shard 0 confirms an epoch. */
+    CONFIRM_AT_SHARD_0(CHANGES, CHANGE_BINDS_WHEN_COMPLETE),
+    /** A change awaits a gateway again once that has asked for a lease in a later epoch. */
+    AWAIT_RETURNED_GATEWAY(CHANGES, CHANGE_BINDS_WHEN_COMPLETE);
 
     final ProtocolConfiguration configuration;
     final Property guardedProperty;

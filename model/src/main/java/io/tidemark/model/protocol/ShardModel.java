@@ -2,6 +2,7 @@ package io.tidemark.model.protocol;
 
 import io.tidemark.model.protocol.Message.Allocation;
 import io.tidemark.model.protocol.Message.Barrier;
+import io.tidemark.model.protocol.Message.ChangeAck;
 import io.tidemark.model.protocol.Message.CreditReturn;
 import io.tidemark.model.protocol.Message.EpochFenced;
 import io.tidemark.model.protocol.Message.Fence;
@@ -23,7 +24,9 @@ final class ShardModel {
     final Variable firstLiveEpoch;
     final Variable firstUnreclaimedEpoch;
     private final Context context;
+    private final int index;
     private final String name;
+    private final ChangeModel change;
     private final Variable gatewayEpoch;
     private final Channel<Message> toGateway;
     private final List<Channel<Message>> toEngines = new ArrayList<>();
@@ -34,7 +37,9 @@ final class ShardModel {
     private final Variable[] barrierEnds;
 
     /** Reading {@code gatewayEpoch} directly stands for a {@code CreditRequest} that may arrive at any time. */
-    ShardModel(Context context, int index, Variable gatewayEpoch) {
+    ShardModel(Context context, int index, Variable gatewayEpoch, ChangeModel change) {
+        this.index = index;
+        this.change = change;
         this.context = context;
         this.gatewayEpoch = gatewayEpoch;
         Bounds bounds = context.bounds;
@@ -125,7 +130,10 @@ final class ShardModel {
             barrierEnds[barrier.engine()].set(barrier.epoch() + 1);
             endEpoch(barrier.epoch());
         } else if (message instanceof LeaseRequest request) {
+            change.onLeaseRequest(index, request.epoch());
             renewLease(request.epoch());
+        } else if (message instanceof ChangeAck) {
+            change.onChangeAck();
         }
     }
 
