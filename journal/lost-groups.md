@@ -30,6 +30,8 @@ These were compared on paper, and only the chosen ones were built.
   engines' barriers as the fence and never sent its own, so nothing was reclaimed. A shard now forwards the fence.
 - Two of the first 100 seeds restarted a whole group while a link between two of its replicas was cut, and the group did not
   resume. That matches the rule of recovery, which needs both peers. The run no longer draws that combination.
+- `ChangeCheck` first read the gateway's epoch after the entry. Seed 462 at c58ef4a failed it on an entry that both accepted an
+  order and ended the fenced epoch. It now takes the epoch in which the entry began.
 - The first bounds of `protocol/changes` had 25 million states. Without transfers they had 4.0 million, and without the clock
   too 0.9 million. The first are now the large bounds.
 - The eight planted bugs were caught at seeds 3 to 208; the start timeout is the rarest.

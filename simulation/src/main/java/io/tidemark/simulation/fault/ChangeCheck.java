@@ -34,6 +34,7 @@ final class ChangeCheck implements CommitListener {
 
     private final SimulatedExchange exchange;
     private final long[] liveOrderCounts;
+    private final int[] epochs;
 
     // The latest command by subject. An earlier one may no longer be in force once that is sent.
     private final Map<String, SettingChange> settingChanges = new LinkedHashMap<>();
@@ -44,6 +45,7 @@ final class ChangeCheck implements CommitListener {
     ChangeCheck(SimulatedExchange exchange) {
         this.exchange = exchange;
         liveOrderCounts = new long[exchange.getLayout().gatewayCount()];
+        epochs = new int[liveOrderCounts.length];
     }
 
     void onRequest(Call call) {
@@ -64,9 +66,12 @@ final class ChangeCheck implements CommitListener {
         if (exchange.getLayout().getRole(group) != Role.GATEWAY) {
             return;
         }
+        // An entry may accept an order and then end its epoch. The entry that starts an epoch cannot confirm it.
+        int orderEpoch = epochs[group];
+        epochs[group] = exchange.getGateway(group).getEpoch();
         long previousCount = liveOrderCounts[group];
         liveOrderCounts[group] = exchange.getGateway(group).getView().getLiveOrderCount();
-        if (liveOrderCounts[group] <= previousCount || isFencedAtEveryEngine(group)) {
+        if (liveOrderCounts[group] <= previousCount || isFencedAtEveryEngine(group, orderEpoch)) {
             return;
         }
         for (SettingChange change : settingChanges.values()) {
@@ -130,8 +135,7 @@ final class ChangeCheck implements CommitListener {
                         : data.getAccountMember(order.account()) == data.requireMember(killSwitch.id()));
     }
 
-    private boolean isFencedAtEveryEngine(int gateway) {
-        int epoch = exchange.getGateway(gateway).getEpoch();
+    private boolean isFencedAtEveryEngine(int gateway, int epoch) {
         return IntStream.range(0, exchange.getLayout().engineCount())
                 .allMatch(engine -> epoch < exchange.getEngine(engine).getFirstUnfencedEpoch(gateway));
     }
