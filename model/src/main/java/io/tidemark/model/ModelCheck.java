@@ -2,6 +2,7 @@ package io.tidemark.model;
 
 import io.tidemark.model.escrow.EscrowConfiguration;
 import io.tidemark.model.protocol.ProtocolConfiguration;
+import io.tidemark.model.recovery.RecoveryModel;
 import io.tidemark.model.search.Outcome;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Spec;
 /** The {@code model/run} command. */
 @Command(
         name = "model/run",
-        description = "Checks the escrow protocol exhaustively. Exits with 1 on an unexpected result.")
+        description = "Checks the escrow and recovery protocols exhaustively. Exits with 1 on an unexpected result.")
 public final class ModelCheck implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -47,7 +48,11 @@ public final class ModelCheck implements Callable<Integer> {
     }
 
     static List<Check> createChecks() {
-        return Stream.concat(ProtocolConfiguration.createChecks().stream(), EscrowConfiguration.createChecks().stream())
+        return Stream.of(
+                        ProtocolConfiguration.createChecks(),
+                        EscrowConfiguration.createChecks(),
+                        RecoveryModel.createChecks())
+                .flatMap(List::stream)
                 .toList();
     }
 

@@ -25,5 +25,9 @@ public enum Property {
     /** In a quiescent state, no order, withdrawal or limit change waits, and a deficit has absorbed all idle credit. */
     PROGRESS,
     /** Requests to the ledger are proportional to outside events, so holders and the ledger cannot livelock. */
-    BOUNDED_REQUESTS
+    BOUNDED_REQUESTS,
+    /** No leader lacks or replaces a committed entry of its group's log. */
+    COMMITTED_ENTRY_SURVIVES,
+    /** Three running replicas can elect a leader, and so can two that have excluded the third. */
+    GROUP_RESUMES
 }
