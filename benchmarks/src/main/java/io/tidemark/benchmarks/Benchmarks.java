@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks;
 
+import io.tidemark.benchmarks.bulk.BulkCommand;
 import io.tidemark.benchmarks.channels.ChannelsCommand;
 import io.tidemark.benchmarks.check.CheckCommand;
 import io.tidemark.benchmarks.check.ColdEntriesCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             CorrectionCommand.class,
             FixCommand.class,
             KillSwitchCommand.class,
+            BulkCommand.class,
             FloorCommand.class,
             CheckCommand.class,
             ColdEntriesCommand.class,
