@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.channel.ChannelTransport;
+import io.tidemark.replication.channel.RelayEnvelope;
 import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
@@ -63,10 +64,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         this.environment = environment;
         state = new ReplicatedState<>(config.groupCount(), stateMachineFactory, predecessorFactory);
         channels = new ChannelTransport(
-                NodeIds.getGroup(config.node()),
+                config.node(),
                 config.groupCount(),
                 config.channels(),
                 environment.network(),
+                environment.clock(),
                 this::checkIsDeposed);
         log = config.logFactory().openLog(config.node(), environment, new LogHost());
     }
@@ -243,7 +245,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     @Override
     public void onMessage(int node, DirectBuffer buffer, int offset, int length) {
-        Network.Listener listener = getListener(node);
+        Network.Listener listener = RelayEnvelope.isEnvelope(buffer, offset, length) ? channels : getListener(node);
         if (listener != log || extension == null || !extension.onPeerMessage(node, buffer, offset, length)) {
             listener.onMessage(node, buffer, offset, length);
         }
@@ -304,7 +306,8 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         boolean isFirst = !leader.isEstablished();
         leader.onEntryApplied(state.getLeaderStartTimeNs(), getStateMachine().getNextDeadlineNs());
         if (isFirst) {
-            channels.startLeading(term, state.getChannels(), leader.getRecords());
+            PeerWatcher watcher = getStateMachine() instanceof PeerWatcher machine ? machine : group -> null;
+            channels.startLeading(term, state.getChannels(), leader.getRecords(), watcher);
             leadershipListener.onLeadershipChange(true);
         }
         leader.completeReadBarriers();
@@ -320,6 +323,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         @Override
         public void onLeaderChange(int leaderReplica, long newTerm) {
             stopLeading();
+            channels.setLeaderReplica(leaderReplica);
             if (leaderReplica != ReplicatedLog.NO_LEADER && newTerm != term) {
                 term = newTerm;
                 leaderChangeCount++;

@@ -47,8 +47,9 @@ class ChannelAllocationTest {
         Leader(int group) {
             this.group = group;
             command = SequenceMachine.createSendCommand(1 - group, 1, 48);
-            transport = new ChannelTransport(group, 2, ChannelConfig.DEFAULT, this, peerGroup -> {});
-            transport.startLeading(1, state.getChannels(), records);
+            transport = new ChannelTransport(
+                    NodeIds.getNode(group, 0), 2, ChannelConfig.DEFAULT, this, () -> 0, peerGroup -> {});
+            transport.startLeading(1, state.getChannels(), records, peerGroup -> null);
         }
 
         void commitEntry() {

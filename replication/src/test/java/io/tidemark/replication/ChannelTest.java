@@ -34,6 +34,73 @@ class ChannelTest {
         assertThat(cluster.getMachine(1).receivedCounts[0]).isEqualTo(20);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true,false", "false,true", "true,true"})
+    void brokenLinkBetweenLeadersIsRelayedUntilItHeals(boolean blocksForward, boolean blocksBackward) {
+        exchangeMessages(50);
+        int leader = cluster.waitForLeader(0).getId();
+        int peerLeader = cluster.waitForLeader(1).getId();
+        if (blocksForward) {
+            cluster.simulation.getNetwork().blockLink(leader, peerLeader);
+        }
+        if (blocksBackward) {
+            cluster.simulation.getNetwork().blockLink(peerLeader, leader);
+        }
+
+        exchangeMessages(450);
+        assertAllDelivered();
+        exchangeMessages(3000);
+        assertAllDelivered();
+
+        cluster.simulation.healFaults();
+        exchangeMessages(350);
+        long relayedCount = countRelayedPackets();
+        exchangeMessages(1000);
+        assertAllDelivered();
+        assertThat(countRelayedPackets()).isPositive().isEqualTo(relayedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,crash", "2,crash", "1,pause", "2,pause"})
+    void trafficMovesToTheOtherRelayWhenOneFails(int followerOffset, String fault) {
+        var peerLeader = cluster.waitForLeader(1);
+        cluster.simulation.getNetwork().blockLink(cluster.waitForLeader(0).getId(), peerLeader.getId());
+        exchangeMessages(1000);
+        int replica = (NodeIds.getReplica(peerLeader.getId()) + followerOffset) % NodeIds.REPLICA_COUNT;
+        var follower = cluster.simulation.getGroupNodes(1).get(replica);
+        if (fault.equals("crash")) {
+            follower.crashProcess();
+        } else {
+            follower.pauseProcess();
+        }
+
+        exchangeMessages(450);
+
+        assertAllDelivered();
+    }
+
+    /** Sends a message in each direction every 10 ms, and requires both groups to stay responsive. */
+    private void exchangeMessages(int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+            cluster.sendMessages(0, 1, 1, 8);
+            cluster.sendMessages(1, 0, 1, 8);
+            cluster.runForMs(10);
+            assertThat(cluster.getMachine(0).outbox.isResponsive(1)).isTrue();
+            assertThat(cluster.getMachine(1).outbox.isResponsive(0)).isTrue();
+        }
+    }
+
+    private void assertAllDelivered() {
+        assertThat(cluster.getMachine(1).receivedCounts[0]).isEqualTo(cluster.getMachine(0).sentCounts[1]);
+        assertThat(cluster.getMachine(0).receivedCounts[1]).isEqualTo(cluster.getMachine(1).sentCounts[0]);
+    }
+
+    private long countRelayedPackets() {
+        return cluster.simulation.getNodes().stream()
+                .mapToLong(node -> node.getReplica().getCounters().channels().getRelayedPacketCount())
+                .sum();
+    }
+
     @Test
     void peerIsUnresponsiveFromStallTimeoutUntilItCatchesUp() {
         Outbox outbox = cluster.getMachine(0).outbox;
@@ -84,12 +151,15 @@ class ChannelTest {
             cluster.sendMessages(1, 0, 1, 8);
             cluster.runForMs(1);
         }
-        cluster.runForMs(10_000);
-
+        cluster.runForMs(250);
         ChannelCounters counters = cluster.getCounters(0).channels();
+        assertThat(counters.getControlPacketCount()).isLessThan(10);
+
+        // An idle link exchanges one probe and its response every 300 ms.
+        cluster.runForMs(9750);
         assertThat(cluster.getMachine(1).receivedCounts[0]).isEqualTo(2000);
         assertThat(counters.getDataPacketCount()).isBetween(195L, 205L);
-        assertThat(counters.getControlPacketCount()).isLessThan(10);
+        assertThat(counters.getControlPacketCount()).isLessThan(10 + 2 * 10_000 / 300);
     }
 
     @Test

@@ -17,6 +17,11 @@ public record ChannelConfig(
     public static final ChannelConfig DEFAULT = new ChannelConfig(
             0, MILLISECONDS.toNanos(100), MILLISECONDS.toNanos(300), MILLISECONDS.toNanos(1000), 1 << 20);
 
+    /** Returns how long a route must be silent before its receiver selects a relay instead. */
+    long getRouteTimeoutNs() {
+        return probeTimeoutNs / 3;
+    }
+
     public ChannelConfig withMinFlushIntervalNs(long intervalNs) {
         return new ChannelConfig(intervalNs, ackDelayNs, probeTimeoutNs, stallTimeoutNs, windowBytes);
     }

@@ -7,6 +7,7 @@ public final class ChannelCounters {
     long sentByteCount;
     long duplicateByteCount;
     long malformedPacketCount;
+    long relayedPacketCount;
 
     ChannelCounters() {}
 
@@ -27,6 +28,11 @@ public final class ChannelCounters {
     /** Returns the number of received bytes that were dropped as duplicates. */
     public long getDuplicateByteCount() {
         return duplicateByteCount;
+    }
+
+    /** Returns the number of packets that this node passed on to its leader. */
+    public long getRelayedPacketCount() {
+        return relayedPacketCount;
     }
 
     public long getMalformedPacketCount() {

@@ -4,6 +4,9 @@ import org.agrona.DirectBuffer;
 
 /** Takes what a leader's channels have to put through the log, in log order. */
 public interface ChannelInput {
+    /** Adds a command that did not come from a client of this group. */
+    void addCommand(DirectBuffer buffer, int offset, int length);
+
     /** Adds complete frames that start at {@code position} of the stream from {@code group}. */
     void addMessages(int group, long position, DirectBuffer buffer, int offset, int length);
 

@@ -1,5 +1,6 @@
 package io.tidemark.replication.channel;
 
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.NodeIds;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,8 @@ final class ChannelLink {
     private final LeaderContext context;
     private final ChannelSender sender;
     private final ChannelReceiver receiver;
+    private final ChannelRoute route;
+    private final SilenceMonitor silence;
     private @Nullable PeerLeader peerLeader;
     private boolean isBroadcastDue = true;
     private boolean isAnswerDue;
@@ -26,6 +29,8 @@ final class ChannelLink {
         this.context = context;
         sender = new ChannelSender(peerGroup, context);
         receiver = new ChannelReceiver(peerGroup, context);
+        route = new ChannelRoute(context.config());
+        silence = new SilenceMonitor(context.config());
     }
 
     long getUnloggedAckBytes() {
@@ -33,9 +38,11 @@ final class ChannelLink {
     }
 
     /** Handles a packet from {@code source}, the latest known leader of the peer group. */
-    void onPacket(PeerLeader source, ChannelPacket packet) {
+    void onPacket(PeerLeader source, int arrivalRoute, ChannelPacket packet) {
+        silence.recordContact();
         sender.onAck(packet.getAckPosition());
-        if (!source.equals(peerLeader) || packet.hasFlag(ChannelPacket.REWIND)) {
+        boolean isRouteChanged = route.onPacket(arrivalRoute, packet);
+        if (isRouteChanged || !source.equals(peerLeader) || packet.hasFlag(ChannelPacket.REWIND)) {
             peerLeader = source;
             retryNs = Long.MIN_VALUE;
             sender.rewind();
@@ -46,15 +53,19 @@ final class ChannelLink {
         isAnswerDue |= packet.hasFlag(ChannelPacket.PROBE);
     }
 
+    void onPresence() {
+        silence.recordContact();
+    }
+
     /** Probes a new connection, which reveals whatever the previous one lost in either direction. */
     void onConnected(int node) {
         retryNs = Long.MIN_VALUE;
         sendPacket(node, ChannelPacket.PROBE, 0);
     }
 
-    /** Makes the network reconnect to the peer's leader, or to all its nodes while messages wait for a leader. */
+    /** Makes the network reconnect to the node in use, or to all nodes while messages wait for a leader. */
     void onDisconnected(int node) {
-        if (peerLeader != null && peerLeader.node() == node) {
+        if (peerLeader != null && getNextHop(peerLeader) == node) {
             pendingFlags |= ChannelPacket.PROBE;
         } else if (peerLeader == null && sender.hasUnacknowledgedMessages()) {
             sendPacket(node, ChannelPacket.PROBE, 0);
@@ -70,14 +81,48 @@ final class ChannelLink {
         receiver.updateCommittedPosition();
         sender.setNextRoundNs(nextRoundNs);
         sender.updateResponsiveness(nowNs);
-        if (sender.getMonitor().pollProbe(nowNs) || isBroadcastDue) {
-            isBroadcastDue = false;
-            for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
-                sendPacket(NodeIds.getNode(peerGroup, replica), ChannelPacket.PROBE, 0);
-            }
+        isAnswerDue |= route.updateInboundRoute(nowNs);
+        if (route.pollSurveyResponse()) {
+            broadcastPacket(0);
         }
-        long sendDeadlineNs = peerLeader == null ? Long.MAX_VALUE : sendDuePackets(peerLeader.node(), nowNs);
-        return Math.min(sendDeadlineNs, sender.getMonitor().getDeadlineNs());
+        SilenceMonitor.Action action = silence.pollAction(nowNs);
+        if (action == SilenceMonitor.Action.PROBE_LEADER) {
+            pendingFlags |= ChannelPacket.PROBE;
+        } else if (action == SilenceMonitor.Action.REPORT_LOSS) {
+            reportLoss();
+        }
+        if (sender.getMonitor().pollProbe(nowNs) || action == SilenceMonitor.Action.SURVEY) {
+            broadcastPacket(ChannelPacket.PROBE | ChannelPacket.SURVEY);
+        } else if (isBroadcastDue) {
+            broadcastPacket(ChannelPacket.PROBE);
+        }
+        isBroadcastDue = false;
+        long deadlineNs = Math.min(sender.getMonitor().getDeadlineNs(), silence.getDeadlineNs());
+        if (peerLeader == null) {
+            return deadlineNs;
+        }
+        if (route.pollDirectProbe(nowNs)) {
+            sendPacket(peerLeader.node(), ChannelPacket.PROBE, 0);
+        }
+        return Math.min(Math.min(deadlineNs, route.getDeadlineNs()), sendDuePackets(getNextHop(peerLeader), nowNs));
+    }
+
+    private void reportLoss() {
+        byte[] command = context.watcher().encodeLossCommand(peerGroup);
+        if (command != null) {
+            context.input().addCommand(new HeapBuffer(command), 0, command.length);
+        }
+    }
+
+    private int getNextHop(PeerLeader leader) {
+        int relay = route.getOutboundRoute();
+        return relay == ChannelRoute.DIRECT ? leader.node() : NodeIds.getNode(peerGroup, relay);
+    }
+
+    private void broadcastPacket(int flags) {
+        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+            sendPacket(NodeIds.getNode(peerGroup, replica), flags, 0);
+        }
     }
 
     private long sendDuePackets(int node, long nowNs) {
@@ -112,7 +157,12 @@ final class ChannelLink {
 
     private boolean sendPacket(int node, int flags, int payloadLength) {
         ChannelPacket packet = context.packet();
-        packet.putHeader(flags, context.term(), receiver.getCommittedPosition(), sender.getNextPosition());
+        packet.putHeader(
+                flags,
+                route.getInboundRoute(),
+                context.term(),
+                receiver.getCommittedPosition(),
+                sender.getNextPosition());
         int length = ChannelPacket.HEADER_LENGTH + payloadLength;
         if (!context.network().send(node, packet.getBuffer(), 0, length)) {
             return false;

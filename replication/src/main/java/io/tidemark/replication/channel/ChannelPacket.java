@@ -6,11 +6,11 @@ import io.tidemark.protocol.HeapBuffer;
 import org.agrona.DirectBuffer;
 
 /**
- * A view of the only packet type between groups. Only leaders send it. Integers are little-endian.
+ * A view of the only packet type between groups. Followers send it only as a {@link #PRESENCE}. Integers are little-endian.
  *
  * <pre>
  *  0  uint8  version
- *  1  uint8  flags
+ *  1  uint8  flags. The two highest bits hold the {@link ChannelRoute} that the sender asks for, plus 1
  *  2  int64  the sender's term
  * 10  int64  committed position of the stream in the opposite direction: the acknowledgement
  * 18  int64  position of the payload in the sender's stream
@@ -22,21 +22,26 @@ final class ChannelPacket {
     static final int PROBE = 1;
     /** Reports a gap: the receiver of this packet must send again from the acknowledged position. */
     static final int REWIND = 2;
+    /** Marks a probe that was sent on all routes, and requests a response on all routes. */
+    static final int SURVEY = 4;
+    /** Marks a follower's response to a survey. It shows that the group runs, and its other fields mean nothing. */
+    static final int PRESENCE = 8;
 
     static final int HEADER_LENGTH = 26;
     static final int MAX_PAYLOAD_LENGTH = 0xFFFF;
 
     private static final byte VERSION = 1;
     private static final int FLAGS_OFFSET = 1;
+    private static final int ROUTE_SHIFT = 6;
     private static final int TERM_OFFSET = 2;
     private static final int ACK_POSITION_OFFSET = 10;
     private static final int POSITION_OFFSET = 18;
 
     private final HeapBuffer buffer = new HeapBuffer(new byte[0]);
 
-    static ChannelPacket allocate() {
+    static ChannelPacket allocate(int payloadCapacity) {
         var packet = new ChannelPacket();
-        packet.buffer.wrap(new byte[HEADER_LENGTH + MAX_PAYLOAD_LENGTH]);
+        packet.buffer.wrap(new byte[HEADER_LENGTH + payloadCapacity]);
         return packet;
     }
 
@@ -50,9 +55,9 @@ final class ChannelPacket {
                 && MessageFrames.getCompleteLength(buffer, HEADER_LENGTH, payloadLength) == payloadLength;
     }
 
-    void putHeader(int flags, long term, long ackPosition, long position) {
+    void putHeader(int flags, int requestedRoute, long term, long ackPosition, long position) {
         buffer.putByte(0, VERSION);
-        buffer.putByte(FLAGS_OFFSET, (byte) flags);
+        buffer.putByte(FLAGS_OFFSET, (byte) (flags | (requestedRoute - ChannelRoute.DIRECT) << ROUTE_SHIFT));
         buffer.putLong(TERM_OFFSET, term, LITTLE_ENDIAN);
         buffer.putLong(ACK_POSITION_OFFSET, ackPosition, LITTLE_ENDIAN);
         buffer.putLong(POSITION_OFFSET, position, LITTLE_ENDIAN);
@@ -68,6 +73,10 @@ final class ChannelPacket {
 
     boolean hasFlag(int flag) {
         return (buffer.getByte(FLAGS_OFFSET) & flag) != 0;
+    }
+
+    int getRequestedRoute() {
+        return (Byte.toUnsignedInt(buffer.getByte(FLAGS_OFFSET)) >>> ROUTE_SHIFT) + ChannelRoute.DIRECT;
     }
 
     long getTerm() {

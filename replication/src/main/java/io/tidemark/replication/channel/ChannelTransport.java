@@ -1,10 +1,13 @@
 package io.tidemark.replication.channel;
 
 import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.PeerWatcher;
 import io.tidemark.replication.io.Network;
+import io.tidemark.replication.log.ReplicatedLog;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,33 +17,52 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Discovery does not wait for a timeout. A new leader probes all three nodes of every group that it has exchanged
  * packets or messages with. The peer's leader redirects its traffic on seeing the higher term, and its followers note
- * the sender in case they are elected. Probing on a timeout only recovers from the loss of these packets.
+ * the sender in case they are elected. Probing on a timeout recovers from the loss of these packets.
+ *
+ * <p>A follower relays every packet to its leader, which gives each link three {@linkplain ChannelRoute routes}.
  */
 public final class ChannelTransport implements Network.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChannelTransport.class);
     private static final long MAX_ROUND_INTERVAL_NS = 10_000_000;
 
+    /** Far longer than an election. A group that has no leader for longer has lost its majority, and counts as lost. */
+    private static final long MAX_LEADERLESS_NS = 2_000_000_000;
+
+    private final int localNode;
     private final int localGroup;
     private final ChannelConfig config;
     private final Network network;
+    private final NanoClock clock;
     private final IntConsumer onUnsentAcknowledged;
     private final ChannelCounters counters = new ChannelCounters();
     private final ChannelPacket receivedPacket = new ChannelPacket();
+    private final ChannelPacket presencePacket = ChannelPacket.allocate(0);
+    private final RelayEnvelope relayEnvelope = new RelayEnvelope();
     private final boolean[] opened;
     private final boolean[] paced;
     private final @Nullable PeerLeader[] peerLeaders;
     private final @Nullable ChannelLink[] links;
     private @Nullable LeaderContext context;
+    private int leaderReplica = ReplicatedLog.NO_LEADER;
+    private long presenceEndNs = Long.MIN_VALUE;
     private long loopbackPosition;
     private long nextRoundNs = Long.MIN_VALUE;
 
     /** {@code onUnsentAcknowledged} receives a group that acknowledges more than this leader's log has sent to it. */
     public ChannelTransport(
-            int localGroup, int groupCount, ChannelConfig config, Network network, IntConsumer onUnsentAcknowledged) {
+            int localNode,
+            int groupCount,
+            ChannelConfig config,
+            Network network,
+            NanoClock clock,
+            IntConsumer onUnsentAcknowledged) {
         this.onUnsentAcknowledged = onUnsentAcknowledged;
-        this.localGroup = localGroup;
+        this.localNode = localNode;
+        localGroup = NodeIds.getGroup(localNode);
         this.config = config;
         this.network = network;
+        this.clock = clock;
+        presencePacket.putHeader(ChannelPacket.PRESENCE, ChannelRoute.DIRECT, 0, 0, 0);
         opened = new boolean[groupCount];
         paced = new boolean[groupCount];
         peerLeaders = new PeerLeader[groupCount];
@@ -72,9 +94,18 @@ public final class ChannelTransport implements Network.Listener {
         paced[group] = true;
     }
 
+    /** Sets the replica of this group to which packets are relayed, or {@link ReplicatedLog#NO_LEADER}. */
+    public void setLeaderReplica(int leaderReplica) {
+        if (this.leaderReplica != ReplicatedLog.NO_LEADER) {
+            presenceEndNs = clock.nanoTime() + MAX_LEADERLESS_NS;
+        }
+        this.leaderReplica = leaderReplica;
+    }
+
     /** Starts sending and receiving. {@code state} must include every entry of the earlier terms. */
-    public void startLeading(long term, ChannelState state, ChannelInput input) {
-        context = new LeaderContext(term, config, state, input, network, ChannelPacket.allocate(), counters);
+    public void startLeading(long term, ChannelState state, ChannelInput input, PeerWatcher watcher) {
+        ChannelPacket packet = ChannelPacket.allocate(ChannelPacket.MAX_PAYLOAD_LENGTH);
+        context = new LeaderContext(term, config, state, input, watcher, network, packet, counters);
         loopbackPosition = state.getReceivedPosition(localGroup);
     }
 
@@ -117,14 +148,47 @@ public final class ChannelTransport implements Network.Listener {
         }
     }
 
+    /** Handles a packet from another group, or a {@link RelayEnvelope} from this one. */
     @Override
     public void onMessage(int node, DirectBuffer buffer, int offset, int length) {
-        if (!receivedPacket.wrap(buffer, offset, length)) {
+        boolean isRelayed = NodeIds.getGroup(node) == localGroup;
+        int sourceNode = isRelayed ? RelayEnvelope.getSourceNode(buffer, offset) : node;
+        int envelopeLength = isRelayed ? RelayEnvelope.HEADER_LENGTH : 0;
+        if (!isPeerNode(sourceNode) || !receivedPacket.wrap(buffer, offset + envelopeLength, length - envelopeLength)) {
             if (counters.malformedPacketCount++ == 0) {
                 LOGGER.warn("Dropped a malformed channel packet of {} bytes from node {}", length, node);
             }
             return;
         }
+        if (receivedPacket.hasFlag(ChannelPacket.PRESENCE)) {
+            ChannelLink link = links[NodeIds.getGroup(sourceNode)];
+            if (link != null) {
+                link.onPresence();
+            }
+            return;
+        }
+        if (!isRelayed && context == null) {
+            onPacketForLeader(node);
+        }
+        onPacket(sourceNode, isRelayed ? NodeIds.getReplica(node) : ChannelRoute.DIRECT);
+    }
+
+    private void onPacketForLeader(int node) {
+        boolean hasLeader = leaderReplica != ReplicatedLog.NO_LEADER;
+        if (hasLeader && leaderReplica != NodeIds.getReplica(localNode)) {
+            int leaderNode = NodeIds.getNode(localGroup, leaderReplica);
+            counters.relayedPacketCount += relayEnvelope.sendPacket(network, leaderNode, node, receivedPacket) ? 1 : 0;
+        }
+        if (receivedPacket.hasFlag(ChannelPacket.SURVEY) && (hasLeader || clock.nanoTime() < presenceEndNs)) {
+            network.send(node, presencePacket.getBuffer(), 0, ChannelPacket.HEADER_LENGTH);
+        }
+    }
+
+    private boolean isPeerNode(int node) {
+        return node >= 0 && NodeIds.getGroup(node) < links.length && NodeIds.getGroup(node) != localGroup;
+    }
+
+    private void onPacket(int node, int arrivalRoute) {
         int group = NodeIds.getGroup(node);
         if (context != null && receivedPacket.getAckPosition() > context.state().getSentPosition(group)) {
             onUnsentAcknowledged.accept(group);
@@ -136,7 +200,7 @@ public final class ChannelTransport implements Network.Listener {
             peerLeaders[group] = source;
         }
         if (context != null && receivedPacket.getTerm() == source.term()) {
-            getOrCreateLink(group, context).onPacket(source, receivedPacket);
+            getOrCreateLink(group, context).onPacket(source, arrivalRoute, receivedPacket);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.replication.channel;
 
+import io.tidemark.replication.PeerWatcher;
 import io.tidemark.replication.io.Network;
 
 /** What the links of one term of leadership share. {@code packet} is their scratch buffer for sending. */
@@ -8,6 +9,7 @@ record LeaderContext(
         ChannelConfig config,
         ChannelState state,
         ChannelInput input,
+        PeerWatcher watcher,
         Network network,
         ChannelPacket packet,
         ChannelCounters counters) {}

@@ -32,6 +32,7 @@ public final class PendingRecords implements ChannelInput {
         return commandByteCount;
     }
 
+    @Override
     public void addCommand(DirectBuffer buffer, int offset, int length) {
         int recordLength = EntryFormat.COMMAND_HEADER_LENGTH + length;
         int recordOffset = appendRecord(EntryFormat.COMMAND, recordLength);

@@ -35,7 +35,7 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
         int leader = findLeader(cluster, group);
         int peer = (group + random.nextInt(1, layout.getGroupCount())) % layout.getGroupCount();
         Kind processKind = random.nextBoolean() ? Kind.STOP : Kind.PAUSE;
-        return switch (random.nextInt(12)) {
+        return switch (random.nextInt(14)) {
             case 0, 1, 2 -> new LongFault(processKind, nodes, List.of());
             case 3 -> new LongFault(processKind, listNodes(layout.listGroups(layout.getRole(group))), List.of());
             case 4 -> new LongFault(processKind, List.of(leader), List.of());
@@ -45,10 +45,16 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
                 yield drawCut(random, nodes, listOtherNodes(layout.listGroups(role), group));
             }
             case 8, 9 -> drawCut(random, nodes, listNodes(IntStream.of(peer)));
-            case 10 -> drawCut(random, List.of(leader), List.of(findLeader(cluster, peer)));
+            case 10 -> {
+                int replica = NodeIds.getReplica(leader);
+                yield drawCut(
+                        random,
+                        listHostNodes(layout, replica),
+                        listHostNodes(layout, drawOtherReplica(random, replica)));
+            }
+            case 11, 12 -> drawCut(random, List.of(leader), List.of(findLeader(cluster, peer)));
             default -> {
-                int replica =
-                        (NodeIds.getReplica(leader) + random.nextInt(1, NodeIds.REPLICA_COUNT)) % NodeIds.REPLICA_COUNT;
+                int replica = drawOtherReplica(random, NodeIds.getReplica(leader));
                 yield drawCut(random, List.of(leader), List.of(NodeIds.getNode(group, replica)));
             }
         };
@@ -58,9 +64,9 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
         return kind == Kind.CUT || kind == Kind.ONE_WAY_CUT;
     }
 
-    /** Returns whether the fault concerns single nodes, so that their groups keep a majority. */
+    /** Returns whether the fault concerns at most one node of each group, so that all keep a majority. */
     boolean isOfSingleNodes() {
-        return nodes.size() == 1;
+        return nodes.stream().map(NodeIds::getGroup).distinct().count() == nodes.size();
     }
 
     /** Returns whether the fault can change the leader of {@code group}. */
@@ -86,6 +92,17 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
         };
     }
 
+    private static int drawOtherReplica(RandomGenerator random, int replica) {
+        return (replica + random.nextInt(1, NodeIds.REPLICA_COUNT)) % NodeIds.REPLICA_COUNT;
+    }
+
+    /** Lists the nodes that share a host where three hosts run the whole cluster. */
+    private static List<Integer> listHostNodes(GroupLayout layout, int replica) {
+        return IntStream.range(0, layout.getGroupCount())
+                .mapToObj(group -> NodeIds.getNode(group, replica))
+                .toList();
+    }
+
     private static int findLeader(SimulatedCluster<?> cluster, int group) {
         return cluster.findLeader(group).map(node -> node.getId()).orElse(NodeIds.getNode(group, 0));
     }
@@ -104,10 +121,9 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
         return nodes.stream().anyMatch(node -> NodeIds.getGroup(node) == group);
     }
 
-    private static String describeNodes(List<Integer> nodes, GroupLayout layout) {
+    private String describeNodes(List<Integer> nodes, GroupLayout layout) {
         Stream<String> groupNames =
                 nodes.stream().map(NodeIds::getGroup).distinct().map(layout::getGroupName);
-        return (nodes.size() == 1 ? "node " + nodes.get(0) + " in " : "")
-                + groupNames.collect(Collectors.joining(", "));
+        return (isOfSingleNodes() ? "nodes " + nodes + " in " : "") + groupNames.collect(Collectors.joining(", "));
     }
 }

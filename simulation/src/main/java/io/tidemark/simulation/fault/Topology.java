@@ -2,6 +2,7 @@ package io.tidemark.simulation.fault;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
+import io.tidemark.replication.NodeIds;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -30,8 +31,22 @@ record Topology(GroupLayout layout, List<LongFault> faults) {
         if (cuts.stream().anyMatch(cut -> !cut.isOfSingleNodes())) {
             return Link.CUT;
         }
-        // A channel uses only the link between the two leaders, so one broken link may stop it.
-        return cuts.isEmpty() ? Link.CONNECTED : Link.UNDEFINED;
+        return cuts.isEmpty() || countBlockedRoutes(group, otherGroup) < NodeIds.REPLICA_COUNT
+                ? Link.CONNECTED
+                : Link.UNDEFINED;
+    }
+
+    /**
+     * Returns an upper bound for either direction. There is one route through each node of the receiving group. A fault
+     * can block one on its way to that node, and one between that node and the leader.
+     */
+    private long countBlockedRoutes(int group, int otherGroup) {
+        return faults.stream()
+                        .filter(fault -> fault.isBetweenGroups(group, otherGroup))
+                        .count()
+                + faults.stream()
+                        .filter(fault -> fault.isWithinGroup(group) || fault.isWithinGroup(otherGroup))
+                        .count();
     }
 
     boolean isConnected(int group, int otherGroup) {
