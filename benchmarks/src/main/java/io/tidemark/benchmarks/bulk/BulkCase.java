@@ -11,7 +11,7 @@ enum BulkCase {
     SETTLEMENT,
     QUERY,
 
-    /** A mass cancel of a fifth as many orders, each at a price of its own, which were entered from the best price down. */
+    /** A mass cancel of a fifth as many orders, each at a price of its own, which were cancelled from the worst price up. */
     PRICE_LEVELS,
 
     /** A two-thousandth as many orders, each cancelled 1,000 times while the engine is paused. */

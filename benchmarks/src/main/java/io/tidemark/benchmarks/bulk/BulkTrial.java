@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +130,7 @@ final class BulkTrial {
             case SHORTFALL -> {
                 byte[] cap = Messages.encode(
                         new ReduceFrozenEncoder(), target -> target.member(0).maxFrozen(0));
-                var input = new TimedGroup.Input(LAYOUT.getShardGroup(0), cap, exchange.nowNs);
+                var input = new TimedGroup.Input(LAYOUT.getShardGroup(0), new UnsafeBuffer(cap), exchange.nowNs);
                 IntStream.of(0, 1)
                         .forEach(gateway -> exchange.groups.get(gateway).inputs.add(input));
             }
@@ -173,7 +174,7 @@ final class BulkTrial {
 
     private void restOrders(int gateway, int orderCount) {
         submitPaced(gateway, orderCount, index -> {
-            long price = BEST_PRICE - (bulkCase == BulkCase.PRICE_LEVELS ? lastOrderId : 0);
+            long price = BEST_PRICE - (bulkCase == BulkCase.PRICE_LEVELS ? BEST_PRICE / 4 - lastOrderId : 0);
             return encodeOrder(gateway, 0, Side.BUY, 1, price, TimeInForce.DAY);
         });
     }

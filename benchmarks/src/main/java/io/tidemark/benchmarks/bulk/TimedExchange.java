@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The production state machines of two gateways, an engine and a shard in simulated time, without replication. Each group
@@ -72,7 +73,7 @@ final class TimedExchange {
     }
 
     void submitCommand(int group, byte[] command) {
-        groups.get(group).inputs.add(new TimedGroup.Input(TimedGroup.CLIENT, command, nowNs));
+        groups.get(group).inputs.add(new TimedGroup.Input(TimedGroup.CLIENT, new UnsafeBuffer(command), nowNs));
     }
 
     /** Submits one batch of client 1. */
@@ -100,7 +101,9 @@ final class TimedExchange {
         for (int offset = 0; offset < outputLength; ) {
             byte[] message = new byte[output.getInt(offset + Integer.BYTES)];
             output.getBytes(offset + Long.BYTES, message);
-            groups.get(output.getInt(offset)).inputs.add(new TimedGroup.Input(source, message, arrivalNs));
+            groups.get(output.getInt(offset))
+                    .inputs
+                    .add(new TimedGroup.Input(source, new UnsafeBuffer(message), arrivalNs));
             offset += Long.BYTES + message.length;
         }
         outputLength = 0;

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.DirectBuffer;
 
 /** One state machine with its input queue. An entry occupies it for the CPU time that the entry really takes. */
 final class TimedGroup {
@@ -16,7 +16,7 @@ final class TimedGroup {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** {@code source} is a group or {@link #CLIENT}. */
-    record Input(int source, byte[] bytes, long arrivalNs) {}
+    record Input(int source, DirectBuffer bytes, long arrivalNs) {}
 
     final StateMachine machine;
     final Queue<Input> inputs = new ArrayDeque<>();
@@ -46,14 +46,13 @@ final class TimedGroup {
     void applyEntry(long nowNs) {
         List<Input> entry = new ArrayList<>();
         for (int length = 0; length < MAX_ENTRY_BYTES && hasInput(nowNs); ) {
-            length += inputs.element().bytes().length;
+            length += inputs.element().bytes().capacity();
             entry.add(inputs.remove());
         }
         runTask(nowNs, () -> {
-            var buffer = new UnsafeBuffer();
             machine.beginEntry(nowNs, nowNs / 1_000);
             for (Input input : entry) {
-                buffer.wrap(input.bytes());
+                DirectBuffer buffer = input.bytes();
                 if (input.source() == CLIENT) {
                     machine.onCommand(buffer, 0, buffer.capacity());
                 } else {
