@@ -80,7 +80,7 @@ final class ClusterInitCommand implements Callable<Integer> {
                   chown -R %s %4$s
                   cp %4$s/systemd/* /etc/systemd/system/ && systemctl enable --now tidemark.target
                 """,
-                        cluster.topology().nodes().size(),
+                        cluster.topology().processes().size(),
                         hosts.size(),
                         access.dataDirectory.resolve(HostBundles.HOSTS_DIRECTORY),
                         stateDirectory,

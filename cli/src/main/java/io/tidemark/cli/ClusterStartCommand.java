@@ -70,7 +70,7 @@ final class ClusterStartCommand implements Callable<Integer> {
                         Locale.ROOT,
                         "Started %d of %d nodes; ready after %.1f s.%n",
                         startedCount,
-                        cluster.topology().nodes().size(),
+                        cluster.topology().processes().size(),
                         (System.nanoTime() - startNs) / 1e9);
         return ExitCode.OK;
     }

@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "status", description = "List the nodes with their state, also if some are stopped or paused.")
 final class ClusterStatusCommand implements Callable<Integer> {
-    private static final String ROW_FORMAT = "%-14s %-12s %-7s %-8s %-8s %-22s %s%n";
+    private static final String ROW_FORMAT = "%-14s %-12s %-7s %-8s %-8s %-22s %-22s %s%n";
 
     @Spec
     CommandSpec spec;
@@ -52,7 +52,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
             output.println(AdminJson.writeIndented(nodes));
             return ExitCode.OK;
         }
-        output.printf(ROW_FORMAT, "NODE", "STATE", "LEADER", "PID", "VERSION", "ADDRESS", "HTTP");
+        output.printf(ROW_FORMAT, "NODE", "STATE", "LEADER", "PID", "VERSION", "ADDRESS", "HTTP", "PROCESS");
         for (NodeReport node : nodes) {
             output.printf(
                     ROW_FORMAT,
@@ -62,7 +62,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
                     Objects.toString(node.pid(), ""),
                     Objects.toString(node.version(), ""),
                     node.address(),
-                    node.httpAddress());
+                    node.httpAddress(),
+                    node.process());
         }
         return ExitCode.OK;
     }

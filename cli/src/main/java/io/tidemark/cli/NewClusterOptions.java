@@ -1,9 +1,13 @@
 package io.tidemark.cli;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.replication.NodeIds;
 import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.ReplicaPlacement;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
@@ -38,13 +42,49 @@ public final class NewClusterOptions {
             description = "A setting of the topology file's [tuning] table. Repeatable.")
     Map<String, String> settings = new LinkedHashMap<>();
 
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "The number of processes, from 3, among which the replicas are divided. "
+                    + "Default: one for each replica on one machine, and one for each host otherwise")
+    @Nullable
+    Integer nodeCount;
+
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            description = "The cores of each host, which determine the number of event loops. Default: this machine's")
+    @Nullable
+    Integer coreCount;
+
     public ClusterPlan createPlan(Exchange exchange, List<String> hosts, boolean usesTls) {
+        GroupLayout layout = ClusterDirectory.selectLayout(exchange, shardCount);
         return new ClusterPlan(
-                ClusterDirectory.selectLayout(exchange, shardCount),
+                layout,
                 hosts,
                 Objects.requireNonNullElse(basePort, ClusterPlan.DEFAULT_BASE_PORT),
                 usesTls,
-                Tuning.parse(settings));
+                Tuning.parse(settings),
+                placeReplicas(layout, hosts.size()));
+    }
+
+    /** Returns null for one process a replica. */
+    @Nullable
+    ReplicaPlacement placeReplicas(GroupLayout layout, int hostCount) {
+        int replicaCount = layout.getGroupCount() * NodeIds.REPLICA_COUNT;
+        int processCount = Objects.requireNonNullElse(
+                nodeCount, hostCount == 1 ? replicaCount : Math.min(hostCount, replicaCount));
+        if (processCount == replicaCount) {
+            return null;
+        }
+        if (hostCount > 1 && processCount != hostCount) {
+            throw new InvalidInputException("--nodes is " + processCount + "; expected " + hostCount
+                    + " for one a host, or " + replicaCount + " for one a replica");
+        }
+        int hostCoreCount =
+                Objects.requireNonNullElse(coreCount, Runtime.getRuntime().availableProcessors());
+        Bounds.checkRange("--cores", hostCoreCount, 1, 4_096);
+        return new ReplicaPlacement(layout, processCount, hostCoreCount * hostCount / Math.max(1, processCount));
     }
 
     /** Refuses an option that contradicts an existing cluster, instead of ignoring it. */
@@ -56,6 +96,7 @@ public final class NewClusterOptions {
                 basePort,
                 topology.nodes().get(0).address().port());
         checkEqual(cluster, "--shards", shardCount, topology.layout().shardCount());
+        checkEqual(cluster, "--nodes", nodeCount, topology.processes().size());
         Tuning tuning = Tuning.parse(settings);
         for (Setting setting : tuning.overrides().keySet()) {
             checkEqual(

@@ -6,11 +6,12 @@ import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.Node;
-import io.tidemark.server.NodeSettings;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,32 +23,37 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "node",
-        description = "Run one node of a topology. On SIGTERM a leader hands its group over before it exits.")
+        description = "Run one node of a topology. On SIGTERM its leaders hand their groups over before it exits.")
 final class NodeCommand implements Callable<Integer> {
     private static final int STOP_TIMEOUT_SECONDS = 10;
 
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The topology file.")
     private Path topologyFile;
 
-    @Option(names = "--id", required = true, paramLabel = "NODE", description = "The node's name, such as gateway-0-a.")
+    @Option(
+            names = "--id",
+            required = true,
+            paramLabel = "NODE",
+            description =
+                    "The process: one with many replicas such as node-0, or a replica with its own such as gateway-0-a.")
     private String nodeName;
 
     /** Restarts a group whose third replica is gone. Off by default, because it trusts both disks (journal/log-recovery.md). */
     @Option(
             names = "--lost-node",
             paramLabel = "NODE",
-            description = "Recover without this other node of the group. "
+            description = "Recover without this other process. "
                     + "Only safe if its process is stopped and the disks of the remaining two are intact and current.")
     private @Nullable String lostNodeName;
 
     @Override
     public Integer call() throws IOException {
         Topology topology = Topology.read(topologyFile);
-        NodeConfig config = topology.getNode(nodeName);
-        var settings = new NodeSettings(topology, config, getLostReplica(topology, config));
-        WarmUp.warmUpNode(settings);
+        ProcessConfig config = topology.getProcess(nodeName);
+        Map<Integer, Integer> lostReplicas = findLostReplicas(topology, config);
+        WarmUp.warmUpProcess(topology, config);
         CompletableFuture<Boolean> isClosed = new CompletableFuture<>();
-        try (Node node = new Node(settings)) {
+        try (Node node = new Node(topology, config, group -> lostReplicas.getOrDefault(group, LogConfig.NO_REPLICA))) {
             // Moves the opening state to the old generation now, so that no collection copies it while orders wait.
             System.gc();
             Thread.setDefaultUncaughtExceptionHandler(NodeCommand::haltProcess);
@@ -65,16 +71,21 @@ final class NodeCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    private int getLostReplica(Topology topology, NodeConfig config) {
+    /** Returns, by group, the replica in the lost process. */
+    private Map<Integer, Integer> findLostReplicas(Topology topology, ProcessConfig config) {
+        Map<Integer, Integer> lostReplicas = new HashMap<>();
         if (lostNodeName == null) {
-            return LogConfig.NO_REPLICA;
+            return lostReplicas;
         }
-        NodeConfig lostNode = topology.getNode(lostNodeName);
-        if (lostNode.getGroup() != config.getGroup() || lostNode.equals(config)) {
+        for (int replicaId : topology.getProcess(lostNodeName).listReplicaIds()) {
+            lostReplicas.put(NodeIds.getGroup(replicaId), NodeIds.getReplica(replicaId));
+        }
+        if (lostNodeName.equals(nodeName)
+                || config.listReplicaIds().stream().map(NodeIds::getGroup).noneMatch(lostReplicas::containsKey)) {
             throw new InvalidInputException(
                     "--lost-node " + lostNodeName + " is not another node of the group of " + nodeName);
         }
-        return NodeIds.getReplica(lostNode.id());
+        return lostReplicas;
     }
 
     private static void runNode(Node node) {

@@ -23,12 +23,17 @@ record HostSharing(Topology topology, NodeConfig node) {
     private static final long MAX_HOST_PREALLOCATED_BYTES = 12L << 30;
     private static final int FREE_SPACE_DIVISOR = 4;
 
+    /** Returns whether the replica shares its process, whose write-ahead log makes all of the following unnecessary. */
+    boolean isShared() {
+        return topology.getProcessOf(node.id()).isShared();
+    }
+
     /**
      * An entry costs two syncs and a dozen wake-ups however small it is, so the nodes of a host must share a budget of
      * entries, or all of them queue for the disk and the cores. Engines, which no accept waits for, get the smallest share.
      */
     long getEntryIntervalNs() {
-        int nodeCount = topology.countNodesOnHost(node);
+        int nodeCount = isShared() ? 1 : topology.countProcessesOnHost(node);
         return switch (getRole(node)) {
             case GATEWAY ->
                 getIntervalNs(
@@ -52,7 +57,8 @@ record HostSharing(Topology topology, NodeConfig node) {
     }
 
     InlineSyncs selectInlineSyncs() {
-        if (!hostsWholeCluster()
+        if (isShared()
+                || !hostsWholeCluster()
                 || usesBusyWait()
                 || topology.tuning().getText(Setting.LOG_INLINE_SYNCS).equals("off")) {
             return InlineSyncs.NONE;
@@ -61,14 +67,17 @@ record HostSharing(Topology topology, NodeConfig node) {
     }
 
     boolean fillsSegments() {
+        if (isShared()) {
+            return false;
+        }
         return topology.tuning().overrides().containsKey(Setting.LOG_SEGMENTS)
                 ? topology.tuning().getText(Setting.LOG_SEGMENTS).equals("zero_filled")
-                : topology.countNodesOnHost(node) <= MAX_ZERO_FILLING_NODE_COUNT;
+                : topology.countProcessesOnHost(node) <= MAX_ZERO_FILLING_NODE_COUNT;
     }
 
     /** A small exchange on one host serves development or tests, where a quick start matters more. */
     long computePreallocatedBytes(int accountCount) {
-        if (hostsWholeCluster() && accountCount < MIN_LARGE_ACCOUNT_COUNT) {
+        if (isShared() || (hostsWholeCluster() && accountCount < MIN_LARGE_ACCOUNT_COUNT)) {
             return 0;
         }
         long hostBytes = Math.min(
@@ -93,7 +102,7 @@ record HostSharing(Topology topology, NodeConfig node) {
     }
 
     private boolean hostsWholeCluster() {
-        return topology.countNodesOnHost(node) == topology.nodes().size();
+        return topology.countProcessesOnHost(node) == topology.processes().size();
     }
 
     private Role getRole(NodeConfig anyNode) {

@@ -6,7 +6,7 @@ import io.tidemark.protocol.net.FrameHandler;
 import io.tidemark.protocol.net.FramedConnection;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.PeerHelloDecoder;
-import io.tidemark.server.loop.EventLoop;
+import io.tidemark.server.loop.LoopContext;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.SocketHandler;
 import io.tidemark.server.loop.TcpListener;
@@ -34,7 +34,7 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
     /** Small, because unsent events wait in the shared ring. It also bounds one client's share of a loop iteration. */
     private static final int SEND_BUFFER_LIMIT = 128 << 10;
 
-    private final EventLoop loop;
+    private final LoopContext loop;
     private final @Nullable SSLContext tlsContext;
     private final TcpNetwork network;
     private final ClientRegistry registry;
@@ -43,7 +43,7 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
     private final List<ClientSocket> sockets = new ArrayList<>();
     private int firstPolledIndex;
 
-    NodeListener(EventLoop loop, @Nullable SSLContext tlsContext, TcpNetwork network, ClientRegistry registry) {
+    NodeListener(LoopContext loop, @Nullable SSLContext tlsContext, TcpNetwork network, ClientRegistry registry) {
         this.loop = loop;
         this.tlsContext = tlsContext;
         this.network = network;
@@ -84,7 +84,7 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
         ClientSocket(FramedConnection connection) {
             this.connection = connection;
             client = registry.openConnection(connection, connection.describeRemoteAddress());
-            connection.attach(this);
+            connection.attach(loop.wrapHandler(this));
         }
 
         @Override

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
@@ -44,7 +43,12 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
     /** That of release 0.1.0, whose data this release upgrades. */
     static final int PREVIOUS_STATE_MACHINE_VERSION = 2;
 
-    public ServiceContext createServiceContext(Exchange exchange, NodeEnvironment environment) {
+    public NodeSettings(Topology topology, NodeConfig node) {
+        this(topology, node, LogConfig.NO_REPLICA);
+    }
+
+    /** Also checks that {@code exchange} fits the topology. */
+    public static OpeningAllocation createOpeningAllocation(Topology topology, Exchange exchange) {
         GroupLayout layout = topology.layout();
         ReferenceData referenceData = exchange.referenceData();
         if (referenceData.getGatewayCount() != layout.gatewayCount()
@@ -57,16 +61,19 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                             layout.gatewayCount(),
                             layout.engineCount()));
         }
-        AllocationPolicy policy = topology.tuning().createAllocationPolicy();
-        var opening = new OpeningAllocation(exchange, layout, policy);
+        return new OpeningAllocation(exchange, layout, topology.tuning().createAllocationPolicy());
+    }
+
+    public ServiceContext createServiceContext(
+            Exchange exchange, OpeningAllocation opening, NodeEnvironment environment) {
         return new ServiceContext(
-                layout,
+                topology.layout(),
                 exchange,
                 opening,
-                policy,
+                topology.tuning().createAllocationPolicy(),
                 topology.createPreviousRelease(),
                 topology.tuning(),
-                createReplicaConfig(referenceData.getAccountCount()),
+                createReplicaConfig(exchange.referenceData().getAccountCount()),
                 environment);
     }
 
@@ -116,7 +123,8 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                         && tuning.getText(Setting.FOLLOWER_ANSWERS).equals("auto"))
                 .setFillsSegments(host.fillsSegments())
                 .setInlineSyncs(host.selectInlineSyncs())
-                .setBatchesFollowerApplies(host.hasLongEntryInterval())
+                .setBatchesFollowerApplies(host.isShared() || host.hasLongEntryInterval())
+                .setName(node.name())
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
                 .setLostReplica(lostReplica)
                 .build();

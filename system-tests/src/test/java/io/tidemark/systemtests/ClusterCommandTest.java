@@ -112,14 +112,13 @@ class ClusterCommandTest {
                             "tls/ca.pem",
                             "tls/d.test.p12",
                             "systemd/tidemark.target",
-                            "systemd/tidemark-engine-0-a.service",
-                            "systemd/tidemark-ledger-0-b.service");
+                            "systemd/tidemark-node-3.service");
         }
         for (String secret : List.of("node-credentials.toml", "tls/d.test.p12")) {
             assertThat(Files.getPosixFilePermissions(bundle.resolve(secret)))
                     .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         }
-        assertThat(Files.readAllLines(bundle.resolve("systemd/tidemark-engine-0-a.service")))
+        assertThat(Files.readAllLines(bundle.resolve("systemd/tidemark-node-3.service")))
                 .as("the target stops after the node, and an invalid configuration is not restarted")
                 .contains(
                         "After=network-online.target tidemark.target",

@@ -75,7 +75,8 @@ public final class FixCommand implements Callable<Integer> {
         Tape otherTape = selectOrders(workload, staysBinary);
         try (LoadRun run = LoadRun.startCluster(workload, options)) {
             ClusterDirectory cluster = run.getCluster();
-            WarmUp.tradeOverFix(cluster.path().resolve("generator.warm-up"), GENERATOR_WARM_UP_CPU_TIME);
+            WarmUp.tradeOverFix(
+                    cluster.path().resolve("generator.warm-up"), GENERATOR_WARM_UP_CPU_TIME, /* isShared= */ false);
             ReplayOptions schedule =
                     options.createReplayOptions().withStartTime(Instant.now().plus(START_DELAY));
             var otherReplay = new FutureTask<>(() -> playTape(cluster, Protocol.BINARY, otherTape, schedule));

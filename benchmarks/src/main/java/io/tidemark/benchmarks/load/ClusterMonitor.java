@@ -46,6 +46,7 @@ final class ClusterMonitor implements AutoCloseable {
         processes = statuses.stream()
                 .flatMap(Optional::stream)
                 .flatMap(status -> ProcessHandle.of(status.pid()).stream())
+                .distinct()
                 .toList();
         sampleCorrections();
     }

@@ -1,10 +1,9 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.protocol.Decimals;
-import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.config.ClusterFiles;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,19 +77,18 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
     }
 
     public void writeBundles(ClusterDirectory cluster) throws IOException {
-        Map<String, List<NodeConfig>> nodesByHost = cluster.topology().nodes().stream()
-                .collect(Collectors.groupingBy(node -> node.address().host()));
-        for (Map.Entry<String, List<NodeConfig>> host : nodesByHost.entrySet()) {
+        Topology topology = cluster.topology();
+        Map<String, List<ProcessConfig>> nodesByHost = topology.processes().stream()
+                .collect(Collectors.groupingBy(process ->
+                        topology.listReplicas(process).get(0).address().host()));
+        for (Map.Entry<String, List<ProcessConfig>> host : nodesByHost.entrySet()) {
             Path bundle = cluster.path().resolve(HOSTS_DIRECTORY).resolve(host.getKey());
             for (Path file : listHostFiles(cluster, host.getKey())) {
                 Path copy = bundle.resolve(cluster.path().relativize(file));
                 Files.createDirectories(copy.getParent());
                 Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
             }
-            writeUnits(
-                    Files.createDirectories(bundle.resolve("systemd")),
-                    cluster.topology().layout(),
-                    host.getValue());
+            writeUnits(Files.createDirectories(bundle.resolve("systemd")), topology, host.getValue());
         }
     }
 
@@ -106,11 +104,11 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
         return files;
     }
 
-    private void writeUnits(Path directory, GroupLayout layout, List<NodeConfig> nodes) throws IOException {
+    private void writeUnits(Path directory, Topology topology, List<ProcessConfig> nodes) throws IOException {
         List<String> unitNames = new ArrayList<>();
-        for (NodeConfig node : nodes) {
+        for (ProcessConfig node : nodes) {
             String unitName = "tidemark-" + node.name() + ".service";
-            String javaOptions = String.join(" ", NodeJavaOptions.listOptions(layout.getRole(node.getGroup())));
+            String javaOptions = String.join(" ", NodeJavaOptions.listOptions(topology, node));
             Files.writeString(
                     directory.resolve(unitName),
                     SERVICE_UNIT.formatted(

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Starts, lists and stops the processes of a cluster. Only listing and waiting work for nodes on other hosts. */
 public final class LocalCluster {
@@ -39,8 +40,8 @@ public final class LocalCluster {
 
     public LocalCluster(ClusterDirectory cluster) {
         this.cluster = cluster;
-        nodes = cluster.topology().nodes().stream()
-                .map(node -> new NodeProcess(cluster, node))
+        nodes = cluster.topology().processes().stream()
+                .map(process -> new NodeProcess(cluster, process))
                 .toList();
     }
 
@@ -51,11 +52,10 @@ public final class LocalCluster {
         }
         Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
         List<NodeReport> reports = new ArrayList<>();
-        for (NodeProcess process : nodes) {
-            Optional<NodeStatus> status = statuses.get(process.getNode().id());
-            boolean isLeader = status.isPresent()
-                    && status.get().equals(leaders.get(process.getNode().getGroup()));
-            reports.add(createReport(process, status, isLeader));
+        for (NodeConfig node : cluster.topology().nodes()) {
+            Optional<NodeStatus> status = statuses.get(node.id());
+            boolean isLeader = status.isPresent() && status.get().equals(leaders.get(node.getGroup()));
+            reports.add(createReport(node, status, isLeader));
         }
         return reports;
     }
@@ -72,7 +72,9 @@ public final class LocalCluster {
             List<NodeProcess> missingNodes = new ArrayList<>(nodes);
             missingNodes.removeAll(findProcesses().keySet());
             for (NodeProcess node : missingNodes) {
-                awaitFreePorts(node.getNode());
+                for (NodeConfig replica : node.listReplicas()) {
+                    awaitFreePorts(replica);
+                }
             }
             Map<NodeProcess, Long> pids = new LinkedHashMap<>();
             try {
@@ -118,7 +120,7 @@ public final class LocalCluster {
 
     /** Excludes a concurrent start or stop until the returned channel is closed. */
     private FileChannel lockCluster() throws IOException {
-        if (!nodes.stream().allMatch(node -> isLocal(node.getNode()))) {
+        if (!cluster.topology().nodes().stream().allMatch(LocalCluster::isLocal)) {
             throw new InvalidInputException(
                     cluster.getTopologyFile() + " names other hosts; start and stop each node on its host");
         }
@@ -136,8 +138,9 @@ public final class LocalCluster {
         }
         List<NodeProcess> otherNodes =
                 nodes.stream().filter(node -> !processes.containsKey(node)).toList();
-        List<Endpoint> addresses =
-                otherNodes.stream().map(node -> node.getNode().address()).toList();
+        List<Endpoint> addresses = otherNodes.stream()
+                .map(node -> node.listReplicas().get(0).address())
+                .toList();
         try (var probe = new NodeProbe(cluster.createClientConfig(UserRole.OPERATOR), addresses)) {
             Iterator<Optional<NodeStatus>> statuses =
                     probe.queryStatuses(STATUS_TIMEOUT).iterator();
@@ -179,7 +182,7 @@ public final class LocalCluster {
                 if (System.nanoTime() - deadlineNs > 0) {
                     throw new CommandFailedException(
                             "not ready after " + timeout.toSeconds() + " s: " + String.join(", ", unreadyNames)
-                                    + (!isLocal(nodes.get(0).getNode())
+                                    + (!isLocal(cluster.topology().nodes().get(0))
                                             ? ""
                                             : "; see the logs in "
                                                     + nodes.get(0).getLogFile().getParent()));
@@ -193,12 +196,14 @@ public final class LocalCluster {
     private List<String> listUnready(Set<NodeProcess> awaitedNodes, List<Optional<NodeStatus>> statuses) {
         Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
         List<String> names = new ArrayList<>();
-        for (NodeProcess process : nodes) {
-            NodeConfig node = process.getNode();
+        Set<NodeConfig> awaitedReplicas = awaitedNodes.stream()
+                .flatMap(node -> node.listReplicas().stream())
+                .collect(Collectors.toSet());
+        for (NodeConfig node : cluster.topology().nodes()) {
             NodeStatus leader = leaders.get(node.getGroup());
             if (leader == null || !leader.isReady()) {
                 names.add(cluster.topology().layout().getGroupName(node.getGroup()));
-            } else if (awaitedNodes.contains(process)
+            } else if (awaitedReplicas.contains(node)
                     && statuses.get(node.id()).filter(NodeStatus::isReady).isEmpty()) {
                 names.add(node.name());
             }
@@ -210,7 +215,7 @@ public final class LocalCluster {
         for (Map.Entry<NodeProcess, Long> entry : pids.entrySet()) {
             NodeProcess node = entry.getKey();
             if (ProcessHandle.of(entry.getValue()).isEmpty()) {
-                throw new CommandFailedException("node " + node.getNode().name() + " exited with code "
+                throw new CommandFailedException("node " + node.getName() + " exited with code "
                         + launcher.awaitExitCode(entry.getValue()) + "; " + node.getLogFile() + " ends with:\n"
                         + node.readLogTail());
             }
@@ -236,9 +241,8 @@ public final class LocalCluster {
         return processes.stream().filter(NodeProcess::isRunning).toList();
     }
 
-    private NodeReport createReport(NodeProcess process, Optional<NodeStatus> status, boolean isLeader)
-            throws IOException {
-        NodeConfig node = process.getNode();
+    private NodeReport createReport(NodeConfig node, Optional<NodeStatus> status, boolean isLeader) throws IOException {
+        var process = new NodeProcess(cluster, node);
         GroupLayout layout = cluster.topology().layout();
         Long pid;
         NodeReport.State state;
@@ -251,6 +255,7 @@ public final class LocalCluster {
         }
         return new NodeReport(
                 node.name(),
+                process.getName(),
                 layout.getGroupName(node.getGroup()),
                 layout.getRole(node.getGroup()),
                 isLeader,

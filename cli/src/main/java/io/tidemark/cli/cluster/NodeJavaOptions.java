@@ -1,9 +1,13 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.protocol.Role;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The JVM options of a node. {@code journal/node-processes.md} has the measurements behind them. */
@@ -11,6 +15,7 @@ public final class NodeJavaOptions {
     /** A whole cluster on so few cores serves development or tests. */
     public static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
 
+    private static final int SHARED_HEAP_PERCENT = 66;
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
 
     private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
@@ -24,14 +29,17 @@ public final class NodeJavaOptions {
     private NodeJavaOptions() {}
 
     /**
-     * Returns the further options for {@code nodeCount} nodes on this machine. Every JVM compiles the same code by
+     * Returns the further options for a process of a cluster that runs on this machine alone. Every JVM compiles the same code by
      * itself, so with few cores for each, the optimizing compiler takes more time than its code saves.
      *
      * @param directivesFile is written for a ledger node
      */
-    static List<String> prepareSharedMachineOptions(int nodeCount, Role role, Path directivesFile) throws IOException {
+    static List<String> prepareSharedMachineOptions(Topology topology, ProcessConfig process, Path directivesFile)
+            throws IOException {
+        int nodeCount = topology.processes().size();
+        Role role = getRole(topology, process);
         int coreCount = Runtime.getRuntime().availableProcessors();
-        if (nodeCount <= MAX_OPTIMIZED_NODES_PER_CORE * coreCount) {
+        if (process.isShared() || nodeCount <= MAX_OPTIMIZED_NODES_PER_CORE * coreCount) {
             return List.of();
         }
         if (coreCount <= MAX_DEVELOPMENT_CORE_COUNT) {
@@ -46,8 +54,28 @@ public final class NodeJavaOptions {
         return List.of(lowThresholds, "-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + directivesFile);
     }
 
+    static List<String> listOptions(Topology topology, ProcessConfig process) {
+        List<String> options = new ArrayList<>(
+                process.isShared()
+                        ? listSharedOptions(topology, process)
+                        : listSingleOptions(getRole(topology, process)));
+        options.addAll(List.of(
+                // The state is read at random, so most cache misses would also be TLB misses.
+                "-XX:+UseTransparentHugePages",
+                // Code that runs once for each log entry would otherwise be compiled after the warm-up.
+                "-XX:CompileThresholdScaling=0.3",
+                // A branch that the warm-up did not take would otherwise discard its compiled method at the open.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
+                "-XX:-UseTypeSpeculation",
+                // The counters wake a thread 20 times a second, and their mapped file can stall a safepoint.
+                "-XX:-UsePerfData",
+                "-XX:+ExitOnOutOfMemoryError"));
+        return options;
+    }
+
     /** The maximum heap stays at the JVM's default, a quarter of the memory, and is used only if the state needs it. */
-    static List<String> listOptions(Role role) {
+    private static List<String> listSingleOptions(Role role) {
         return List.of(
                 // The order path does not allocate, so the collector without threads or a remembered set is enough.
                 "-XX:+UseSerialGC",
@@ -57,17 +85,19 @@ public final class NodeJavaOptions {
                 // What survives one collection is a pooled object, so copying it again would only lengthen the next
                 // pause.
                 "-XX:MaxTenuringThreshold=1",
-                // The state is read at random, so most cache misses would also be TLB misses.
-                "-XX:+UseTransparentHugePages",
-                "-XX:CICompilerCount=2",
-                // Code that runs once for each log entry would otherwise be compiled after the warm-up.
-                "-XX:CompileThresholdScaling=0.3",
-                // A branch that the warm-up did not take would otherwise discard its compiled method at the open.
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:PerBytecodeTrapLimit=0",
-                "-XX:-UseTypeSpeculation",
-                // The counters wake a thread 20 times a second, and their mapped file can stall a safepoint.
-                "-XX:-UsePerfData",
-                "-XX:+ExitOnOutOfMemoryError");
+                "-XX:CICompilerCount=2");
+    }
+
+    private static List<String> listSharedOptions(Topology topology, ProcessConfig process) {
+        int hostProcessCount =
+                topology.countProcessesOnHost(topology.listReplicas(process).get(0));
+        // A pause would stop every replica of the process.
+        return List.of(
+                "-XX:+UseShenandoahGC", "-XX:MaxRAMPercentage=" + Math.max(1, SHARED_HEAP_PERCENT / hostProcessCount));
+    }
+
+    private static Role getRole(Topology topology, ProcessConfig process) {
+        return topology.layout()
+                .getRole(NodeIds.getGroup(process.listReplicaIds().get(0)));
     }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.Tidemark;
-import io.tidemark.protocol.Role;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProcessConfig;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -17,26 +17,35 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The process of one node on this machine, with its pid file and its log file. */
+/** One process of a cluster on this machine, with its pid file and its log file. */
 public final class NodeProcess {
     private static final int LOG_TAIL_LINE_COUNT = 5;
     private static final long EXEC_POLL_INTERVAL_NS = 200_000;
     private static final int MAX_EXEC_POLL_COUNT = 5_000;
 
     private final ClusterDirectory cluster;
-    private final NodeConfig node;
+    private final ProcessConfig config;
 
-    public NodeProcess(ClusterDirectory cluster, NodeConfig node) {
-        this.cluster = cluster;
-        this.node = node;
+    /** Returns the process that runs {@code replica}. */
+    public NodeProcess(ClusterDirectory cluster, NodeConfig replica) {
+        this(cluster, cluster.topology().getProcessOf(replica.id()));
     }
 
-    public NodeConfig getNode() {
-        return node;
+    public NodeProcess(ClusterDirectory cluster, ProcessConfig config) {
+        this.cluster = cluster;
+        this.config = config;
+    }
+
+    public String getName() {
+        return config.name();
+    }
+
+    public List<NodeConfig> listReplicas() {
+        return cluster.topology().listReplicas(config);
     }
 
     public Path getLogFile() {
-        return cluster.path().resolve("logs").resolve(node.name() + ".log");
+        return cluster.path().resolve("logs").resolve(config.name() + ".log");
     }
 
     /** Returns the process in the pid file, unless it has exited or its pid now belongs to another program. */
@@ -65,14 +74,13 @@ public final class NodeProcess {
     long start(ProcessLauncher launcher, List<String> extraJavaOptions, List<String> nodeOptions) throws IOException {
         Files.createDirectories(getLogFile().getParent());
         Files.createDirectories(getPidFile().getParent());
-        Role role = cluster.topology().layout().getRole(node.getGroup());
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(NodeJavaOptions.listOptions(role));
+        command.addAll(NodeJavaOptions.listOptions(cluster.topology(), config));
         command.addAll(NodeJavaOptions.prepareSharedMachineOptions(
-                cluster.topology().nodes().size(),
-                role,
-                getPidFile().toAbsolutePath().resolveSibling(node.name() + ".directives")));
+                cluster.topology(),
+                config,
+                getPidFile().toAbsolutePath().resolveSibling(config.name() + ".directives")));
         command.add("--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED");
         command.addAll(extraJavaOptions);
         command.add(Tidemark.class.getName());
@@ -107,11 +115,11 @@ public final class NodeProcess {
     }
 
     private Path getPidFile() {
-        return cluster.path().resolve("run").resolve(node.name() + ".pid");
+        return cluster.path().resolve("run").resolve(config.name() + ".pid");
     }
 
     private List<String> listNodeArguments() {
-        return List.of("node", "--config", cluster.getTopologyFile().toString(), "--id", node.name());
+        return List.of("node", "--config", cluster.getTopologyFile().toString(), "--id", config.name());
     }
 
     private static List<String> listArguments(ProcessHandle process) {

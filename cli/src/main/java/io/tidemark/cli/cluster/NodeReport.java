@@ -6,11 +6,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One row of {@code cluster status}.
  *
+ * @param node the replica
+ * @param process its process, which has the same name unless it is shared
  * @param pid null if the node is not running
  * @param version the release that the node runs, or null if it does not respond
  */
 public record NodeReport(
         String node,
+        String process,
         String group,
         Role role,
         boolean leader,

@@ -4,12 +4,14 @@ import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.Node;
-import io.tidemark.server.NodeSettings;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaPlacement;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
@@ -22,7 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
 /**
- * A gateway, an engine and a ledger shard whose nine nodes are threads of this process. It has its own cluster id,
+ * A gateway, an engine and a ledger shard whose nine replicas are threads of this process. It has its own cluster id,
  * credentials, directory and loopback ports, so it cannot exchange a message with a real node.
  */
 final class ScratchCluster implements AutoCloseable {
@@ -36,17 +38,19 @@ final class ScratchCluster implements AutoCloseable {
     private final List<Node> nodes = new ArrayList<>();
     private final List<FutureTask<Node>> loops = new ArrayList<>();
 
-    /** Starts the nodes, which elect their leaders in the background. */
-    ClusterDirectory startNodes(Path directory, Exchange exchange, boolean usesTls) throws IOException {
+    /** Starts three shared nodes or nine single ones, which elect their leaders in the background. */
+    ClusterDirectory startNodes(Path directory, Exchange exchange, boolean usesTls, boolean isShared)
+            throws IOException {
         var plan = new ClusterPlan(
                 LAYOUT,
                 List.of(ClusterPlan.LOOPBACK_HOST),
                 ClusterPlan.DEFAULT_BASE_PORT,
                 usesTls,
-                new Tuning(SETTINGS));
+                new Tuning(SETTINGS),
+                isShared ? new ReplicaPlacement(LAYOUT, NodeIds.REPLICA_COUNT, 1) : null);
         Topology topology = assignFreePorts(ClusterFiles.generate(directory, plan, exchange));
-        for (NodeConfig config : topology.nodes()) {
-            Node node = new Node(new NodeSettings(topology, config, LogConfig.NO_REPLICA));
+        for (ProcessConfig config : topology.processes()) {
+            Node node = new Node(topology, config, group -> LogConfig.NO_REPLICA);
             var loop = new FutureTask<>(() -> {
                 node.run();
                 return node;
@@ -89,6 +93,7 @@ final class ScratchCluster implements AutoCloseable {
                 planned.clusterId(),
                 LAYOUT,
                 configs,
+                planned.processes(),
                 planned.exchangeFile(),
                 planned.nodeCredentialsFile(),
                 planned.tlsDirectory(),

@@ -12,6 +12,7 @@ import io.tidemark.server.DataDirectoryLock;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeSettings;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
@@ -25,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -73,9 +75,9 @@ public final class WarmUp {
      * Warms up this process for a node, unless the node rejoins a running group: that group needs its third
      * replica more. A failure costs only speed, so it is logged and the node starts anyway.
      */
-    public static void warmUpNode(NodeSettings settings) throws IOException {
-        Topology topology = settings.topology();
-        NodeConfig node = settings.node();
+    public static void warmUpProcess(Topology topology, ProcessConfig process) throws IOException {
+        List<NodeConfig> replicas = topology.listReplicas(process);
+        NodeConfig node = replicas.get(0);
         int accountCount =
                 Exchange.readBinaryFile(topology.exchangeFile()).referenceData().getAccountCount();
         Duration cpuBudget = computeCpuBudget(
@@ -84,19 +86,22 @@ public final class WarmUp {
             return;
         }
         CompletableFuture<Void> preallocation =
-                CompletableFuture.runAsync(() -> preallocateLog(settings, accountCount));
+                CompletableFuture.runAsync(() -> preallocateLog(new NodeSettings(topology, node), accountCount));
         try (var ports = new PortReservations()) {
-            for (Endpoint endpoint : node.listEndpoints()) {
-                ports.reservePort(node.getBindAddress(endpoint));
+            for (NodeConfig replica : replicas) {
+                for (Endpoint endpoint : replica.listEndpoints()) {
+                    ports.reservePort(replica.getBindAddress(endpoint));
+                }
             }
-            LOG.info("{} warms up for at most {} ms of CPU time", node.name(), cpuBudget.toMillis());
-            Path directory = node.dataDirectory().resolveSibling(node.name() + ".warm-up");
+            LOG.info("{} warms up for at most {} ms of CPU time", process.name(), cpuBudget.toMillis());
+            Path directory = node.dataDirectory().resolveSibling(process.name() + ".warm-up");
             Duration fixBudget = Duration.ZERO;
             if (node.fixAddress() != null && cpuBudget.compareTo(MIN_BUDGET_WITH_FIX) >= 0) {
                 fixBudget = cpuBudget.dividedBy(FIX_BUDGET_DIVISOR);
-                tradeOverFix(directory, fixBudget);
+                tradeOverFix(directory, fixBudget, process.isShared());
             }
-            tradeOverBinaryProtocol(directory, cpuBudget.minus(fixBudget), topology.tlsDirectory() != null);
+            tradeOverBinaryProtocol(
+                    directory, cpuBudget.minus(fixBudget), topology.tlsDirectory() != null, process.isShared());
             // The node then reuses the memory of the scratch cluster.
             System.gc();
         } catch (IOException | RuntimeException e) {
@@ -116,8 +121,8 @@ public final class WarmUp {
 
     /** A tiny exchange, or a whole cluster on a few cores, serves development or tests, where a quick start matters more. */
     static Duration computeCpuBudget(Topology topology, NodeConfig node, int accountCount, int coreCount) {
-        int hostNodeCount = topology.countNodesOnHost(node);
-        if (hostNodeCount == topology.nodes().size() && coreCount <= NodeJavaOptions.MAX_DEVELOPMENT_CORE_COUNT) {
+        int hostNodeCount = topology.countProcessesOnHost(node);
+        if (hostNodeCount == topology.processes().size() && coreCount <= NodeJavaOptions.MAX_DEVELOPMENT_CORE_COUNT) {
             return Duration.ZERO;
         }
         long maxSeconds = topology.tuning()
@@ -131,11 +136,13 @@ public final class WarmUp {
                 Math.min(TimeUnit.SECONDS.toMillis(maxSeconds), HOST_BUDGET.toMillis() * coreCount / hostNodeCount));
     }
 
-    static void tradeOverBinaryProtocol(Path directory, Duration cpuBudget, boolean usesTls) throws IOException {
+    static void tradeOverBinaryProtocol(Path directory, Duration cpuBudget, boolean usesTls, boolean isShared)
+            throws IOException {
         tradeOnScratchCluster(
                 directory,
                 cpuBudget,
                 usesTls,
+                isShared,
                 (cluster, tape, shouldStop) -> ClosedLoopReplay.playTape(
                         tape,
                         cluster.createClientConfig(UserRole.OPERATOR),
@@ -144,11 +151,12 @@ public final class WarmUp {
     }
 
     /** Warms up both ends of a FIX connection. It needs no TLS, because the two protocols share that code. */
-    public static void tradeOverFix(Path directory, Duration cpuBudget) throws IOException {
+    public static void tradeOverFix(Path directory, Duration cpuBudget, boolean isShared) throws IOException {
         tradeOnScratchCluster(
                 directory,
                 cpuBudget,
                 /* usesTls= */ false,
+                isShared,
                 (cluster, tape, shouldStop) -> {
                     var target = new FixTarget(cluster, tape);
                     ClosedLoopReplay.playTape(tape, target, target.getLaneCount(), shouldStop);
@@ -156,7 +164,8 @@ public final class WarmUp {
     }
 
     /** Replaces {@code directory}, and deletes it afterwards. */
-    private static void tradeOnScratchCluster(Path directory, Duration cpuBudget, boolean usesTls, TapePlayer player)
+    private static void tradeOnScratchCluster(
+            Path directory, Duration cpuBudget, boolean usesTls, boolean isShared, TapePlayer player)
             throws IOException {
 
         Workload workload = WarmUpWorkload.generateWorkload(cpuBudget);
@@ -166,7 +175,7 @@ public final class WarmUp {
         PrintStream logStream = System.err;
         System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
         try (var nodes = new ScratchCluster()) {
-            ClusterDirectory cluster = nodes.startNodes(directory, workload.exchange(), usesTls);
+            ClusterDirectory cluster = nodes.startNodes(directory, workload.exchange(), usesTls, isShared);
             player.playTape(cluster, workload.tape(), new WarmUp(cpuBudget)::yieldUnlessBudgetSpent);
         } finally {
             System.setErr(logStream);

@@ -26,7 +26,8 @@ class WarmUpTest {
 
     @Test
     void scratchClusterLeavesNoFileAndNoNodeThread() throws IOException, InterruptedException {
-        WarmUp.tradeOverBinaryProtocol(directory.resolve("scratch"), Duration.ofSeconds(1), /* usesTls= */ false);
+        WarmUp.tradeOverBinaryProtocol(
+                directory.resolve("scratch"), Duration.ofSeconds(1), /* usesTls= */ false, /* isShared= */ true);
 
         assertThat(directory).isEmptyDirectory();
         for (Thread thread : Thread.getAllStackTraces().keySet()) {

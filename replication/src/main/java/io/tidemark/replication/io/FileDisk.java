@@ -15,11 +15,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A directory of the file system. Each queue gets its own thread when it is first used. */
 public final class FileDisk implements Disk, AutoCloseable {
     private final Path directory;
+    private final @Nullable Lock syncLock;
     private final TaskRunner commitRunner;
     private final TaskRunner maintenanceRunner;
     private final TaskRunner bulkRunner;
@@ -31,11 +34,16 @@ public final class FileDisk implements Disk, AutoCloseable {
      * @param wakeUp called on a background thread when {@link #pollCompletions} has work
      */
     public FileDisk(Path directory, Runnable wakeUp) {
-        this(directory, wakeUp, /* busyWaits= */ false);
+        this(directory, wakeUp, /* busyWaits= */ false, /* syncLock= */ null);
     }
 
-    /** With {@code busyWaits}, the thread of the commit queue uses a {@link BusyWait}. */
-    public FileDisk(Path directory, Runnable wakeUp, boolean busyWaits) {
+    /**
+     * With {@code busyWaits}, the thread of the commit queue uses a {@link BusyWait}.
+     *
+     * @param syncLock if present, held during each sync of a file
+     */
+    public FileDisk(Path directory, Runnable wakeUp, boolean busyWaits, @Nullable Lock syncLock) {
+        this.syncLock = syncLock;
         this.directory = directory;
         commitRunner = createRunner(Queue.COMMIT, wakeUp, busyWaits);
         maintenanceRunner = createRunner(Queue.MAINTENANCE, wakeUp, /* busyWaits= */ false);
@@ -161,7 +169,16 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public void sync() throws IOException {
-            channel.force(false);
+            if (syncLock == null) {
+                channel.force(false);
+                return;
+            }
+            syncLock.lock();
+            try {
+                channel.force(false);
+            } finally {
+                syncLock.unlock();
+            }
         }
 
         @Override

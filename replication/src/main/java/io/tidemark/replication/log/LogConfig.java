@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The settings of one replica's log.
  *
+ * @param name of the replica, for log messages
  * @param retentionBytes the disk budget for segments and snapshots. The latest snapshot and the entries after it are kept
  *     even if they exceed it
  * @param preallocatedBytes how much of that budget a new log fills with zeros before it opens
@@ -27,6 +28,7 @@ import java.util.concurrent.TimeUnit;
  *     it. The declaration asserts that the other two disks are intact
  */
 public record LogConfig(
+        String name,
         long retentionBytes,
         long preallocatedBytes,
         int bufferBytes,
@@ -84,6 +86,7 @@ public record LogConfig(
 
     /** Sets the components of a {@link LogConfig} by name. */
     public static final class Builder {
+        private String name = "replica";
         private long retentionBytes = 256 << 20;
         private long preallocatedBytes;
         private int bufferBytes = 4 << 20;
@@ -98,6 +101,11 @@ public record LogConfig(
         private int lostReplica = NO_REPLICA;
 
         private Builder() {}
+
+        public Builder setName(String name) {
+            this.name = name;
+            return this;
+        }
 
         public Builder setRetentionBytes(long retentionBytes) {
             this.retentionBytes = retentionBytes;
@@ -161,6 +169,7 @@ public record LogConfig(
 
         public LogConfig build() {
             return new LogConfig(
+                    name,
                     retentionBytes,
                     preallocatedBytes,
                     bufferBytes,

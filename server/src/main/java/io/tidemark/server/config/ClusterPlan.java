@@ -5,16 +5,27 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.replication.NodeIds;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a new topology file is generated from. Nodes are assigned to {@code hosts} round-robin, so with three or more
- * hosts no two replicas of a group share one. The nodes of a host take three consecutive ports each (node, HTTP, FIX),
+ * What a new topology file is generated from. Processes are assigned to {@code hosts} round-robin, so with three or more
+ * hosts no two replicas of a group share one. The replicas of a host take three consecutive ports each (node, HTTP, FIX),
  * from {@code basePort} to at most {@code basePort + 999}.
+ *
+ * @param placement null for one process a replica
  */
-public record ClusterPlan(GroupLayout layout, List<String> hosts, int basePort, boolean usesTls, Tuning tuning) {
+public record ClusterPlan(
+        GroupLayout layout,
+        List<String> hosts,
+        int basePort,
+        boolean usesTls,
+        Tuning tuning,
+        @Nullable ReplicaPlacement placement) {
     public static final int DEFAULT_BASE_PORT = 7_100;
     public static final int PORTS_PER_NODE = 3;
     public static final String LOOPBACK_HOST = "127.0.0.1";
@@ -25,7 +36,11 @@ public record ClusterPlan(GroupLayout layout, List<String> hosts, int basePort, 
         if (hosts.isEmpty() || Set.copyOf(hosts).size() < hosts.size()) {
             throw new InvalidInputException("hosts must name at least one host, and none twice: " + hosts);
         }
-        int nodesPerHost = (layout.getGroupCount() * NodeIds.REPLICA_COUNT + hosts.size() - 1) / hosts.size();
+        long[] hostCounts = new long[hosts.size()];
+        for (int node = 0; node < layout.getGroupCount() * NodeIds.REPLICA_COUNT; node++) {
+            hostCounts[getHostIndex(placement, hosts, node)]++;
+        }
+        int nodesPerHost = (int) Arrays.stream(hostCounts).max().orElseThrow();
         if (nodesPerHost > MAX_NODES_PER_HOST) {
             throw new InvalidInputException(
                     nodesPerHost + " nodes on one host exceed the limit of " + MAX_NODES_PER_HOST);
@@ -34,6 +49,11 @@ public record ClusterPlan(GroupLayout layout, List<String> hosts, int basePort, 
         if (basePort < 1 || basePort > maxBasePort) {
             throw new InvalidInputException("base port " + basePort + " is not between 1 and " + maxBasePort);
         }
+    }
+
+    /** Plans one process for each replica. */
+    public ClusterPlan(GroupLayout layout, List<String> hosts, int basePort, boolean usesTls, Tuning tuning) {
+        this(layout, hosts, basePort, usesTls, tuning, null);
     }
 
     /** Plans a cluster on this machine's loopback interface, without TLS. */
@@ -64,8 +84,11 @@ public record ClusterPlan(GroupLayout layout, List<String> hosts, int basePort, 
     }
 
     private void appendNode(StringBuilder text, int node) {
-        Endpoint address =
-                new Endpoint(hosts.get(node % hosts.size()), basePort + node / hosts.size() * PORTS_PER_NODE);
+        int hostIndex = getHostIndex(placement, hosts, node);
+        long indexOnHost = IntStream.range(0, node)
+                .filter(other -> getHostIndex(placement, hosts, other) == hostIndex)
+                .count();
+        Endpoint address = new Endpoint(hosts.get(hostIndex), basePort + (int) indexOnHost * PORTS_PER_NODE);
         text.append("\n[[nodes]]\n");
         appendString(text, "name", NodeConfig.formatName(layout, node));
         appendString(text, "host", address.host());
@@ -74,6 +97,14 @@ public record ClusterPlan(GroupLayout layout, List<String> hosts, int basePort, 
         if (layout.getRole(NodeIds.getGroup(node)) == Role.GATEWAY) {
             appendKey(text, "fix_port", address.port() + 2);
         }
+        if (placement != null) {
+            appendString(text, "process", ProcessConfig.formatName(placement.getProcess(node)));
+            appendKey(text, "loop", placement.getLoop(node));
+        }
+    }
+
+    private static int getHostIndex(@Nullable ReplicaPlacement placement, List<String> hosts, int node) {
+        return (placement == null ? node : placement.getProcess(node)) % hosts.size();
     }
 
     private static void appendString(StringBuilder text, String key, String value) {

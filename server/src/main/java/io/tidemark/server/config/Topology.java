@@ -1,30 +1,35 @@
 package io.tidemark.server.config;
 
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Tls;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.upgrade.PreviousRelease;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A validated topology file. It holds no secret, and its paths are absolute.
  *
- * @param nodes indexed by node id
+ * @param nodes the replicas, indexed by id
  * @param tlsDirectory holds the certificates, or is null if TLS is off
  */
 public record Topology(
         long clusterId,
         GroupLayout layout,
         List<NodeConfig> nodes,
+        List<ProcessConfig> processes,
         Path exchangeFile,
         Path nodeCredentialsFile,
         @Nullable Path tlsDirectory,
@@ -49,28 +54,53 @@ public record Topology(
                         + nodes.get(nodes.size() - 1).name()));
     }
 
-    /** Returns how many nodes share the cores and, presumably, the disk of {@code node}, including itself. */
-    public int countNodesOnHost(NodeConfig node) {
-        return listNodesOnHost(node).size();
+    /** Returns the process that {@code tidemark node --id} starts under {@code name}. */
+    public ProcessConfig getProcess(String name) {
+        return processes.stream()
+                .filter(process -> process.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(name + " runs in the process "
+                        + getProcessOf(getNode(name).id()).name() + "; start that instead"));
+    }
+
+    public ProcessConfig getProcessOf(int replicaId) {
+        return processes.stream()
+                .filter(process -> process.loops().stream().anyMatch(loop -> loop.contains(replicaId)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public List<NodeConfig> listReplicas(ProcessConfig process) {
+        return process.listReplicaIds().stream().map(nodes::get).toList();
+    }
+
+    /** Returns how many processes share the cores and, presumably, the disk of {@code node}, including its own. */
+    public int countProcessesOnHost(NodeConfig node) {
+        return (int) processes.stream()
+                .filter(process -> isOnSameHost(nodes.get(process.loops().get(0).get(0)), node))
+                .count();
     }
 
     public List<NodeConfig> listNodesOnHost(NodeConfig node) {
-        String host = node.address().host();
-        return nodes.stream()
-                .filter(other -> other.address().host().equals(host))
-                .toList();
+        return nodes.stream().filter(other -> isOnSameHost(other, node)).toList();
     }
 
-    /** Returns the replica of {@code group} that should lead at first, so that leaders spread evenly over the hosts. */
+    /**
+     * Returns the replica of {@code group} that should lead, so that each role's leaders spread evenly over the hosts,
+     * then over their processes, and then over those processes' loops.
+     */
     public int getPreferredLeader(int group) {
-        Map<String, Integer> leaderCounts = new HashMap<>();
+        Map<Object, Integer> leaderCounts = new HashMap<>();
         NodeConfig leader = nodes.get(0);
         for (int next = 0; next <= group; next++) {
-            leader = Collections.min(
-                    nodes.subList(NodeIds.getNode(next, 0), NodeIds.getNode(next + 1, 0)),
-                    Comparator.comparing(
-                            node -> leaderCounts.getOrDefault(node.address().host(), 0)));
-            leaderCounts.merge(leader.address().host(), 1, Integer::sum);
+            Map<NodeConfig, List<Object>> scopes = new LinkedHashMap<>();
+            nodes.subList(NodeIds.getNode(next, 0), NodeIds.getNode(next + 1, 0))
+                    .forEach(node -> scopes.put(node, listLeaderScopes(node)));
+            Function<NodeConfig, int[]> counts = node -> scopes.getOrDefault(node, List.of()).stream()
+                    .mapToInt(scope -> leaderCounts.getOrDefault(scope, 0))
+                    .toArray();
+            leader = Collections.min(scopes.keySet(), Comparator.comparing(counts, Arrays::compare));
+            listLeaderScopes(leader).forEach(scope -> leaderCounts.merge(scope, 1, Integer::sum));
         }
         return NodeIds.getReplica(leader.id());
     }
@@ -88,5 +118,22 @@ public record Topology(
         return Tls.createServerContext(
                 ClusterFiles.getAuthorityFile(tlsDirectory),
                 ClusterFiles.getKeyStoreFile(tlsDirectory, node.address().host()));
+    }
+
+    /** Returns the sets of replicas in which {@code node} counts as a leader, the most important first. */
+    private List<Object> listLeaderScopes(NodeConfig node) {
+        Role role = layout.getRole(node.getGroup());
+        ProcessConfig process = getProcessOf(node.id());
+        String host = node.address().host();
+        return List.of(
+                List.of(host, role),
+                List.of(process.name(), role),
+                process.getLoop(node.id()),
+                List.of(host),
+                List.of(process.name()));
+    }
+
+    private static boolean isOnSameHost(NodeConfig first, NodeConfig second) {
+        return first.address().host().equals(second.address().host());
     }
 }

@@ -1,14 +1,22 @@
 package io.tidemark.server.config;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toUnmodifiableList;
+
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.replication.NodeIds;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -50,6 +58,7 @@ final class TopologyReader {
                 readClusterId(),
                 layout,
                 nodes,
+                readProcesses(nodes),
                 readPath(root, "exchange_file", ClusterFiles.EXCHANGE_FILE),
                 readPath(root, "node_credentials_file", ClusterFiles.NODE_CREDENTIALS_FILE),
                 usesTls ? readPath(root, "tls_directory", ClusterFiles.TLS_DIRECTORY) : null,
@@ -89,7 +98,8 @@ final class TopologyReader {
         if (table == null) {
             throw root.createError("node " + name + " is missing; each group needs the replicas a, b and c");
         }
-        table.checkKeys("name", "host", "port", "http_port", "fix_port", "bind_host", "data_directory");
+        table.checkKeys(
+                "name", "host", "port", "http_port", "fix_port", "bind_host", "data_directory", "process", "loop");
         if (table.hasKey("fix_port") && layout.getRole(NodeIds.getGroup(node)) != Role.GATEWAY) {
             throw table.createError("fix_port applies to gateways only, not to " + name);
         }
@@ -104,6 +114,39 @@ final class TopologyReader {
                 table.hasKey("fix_port") ? readEndpoint(table, "fix_port") : null,
                 table.getString("bind_host", address.host()),
                 readPath(table, "data_directory", defaultDirectory.toString()));
+    }
+
+    private List<ProcessConfig> readProcesses(List<NodeConfig> nodes) {
+        Map<String, List<NodeConfig>> replicasByProcess = new LinkedHashMap<>();
+        for (NodeConfig node : nodes) {
+            TomlTable table = requireNonNull(nodeTables.get(node.name()));
+            String name = table.getString("process", node.name());
+            if (table.hasKey("process") && !ProcessConfig.isValidName(name)) {
+                throw table.createError("process '" + name + "' must be like node-0");
+            }
+            List<NodeConfig> replicas = replicasByProcess.computeIfAbsent(name, key -> new ArrayList<>());
+            for (NodeConfig other : replicas) {
+                if (other.getGroup() == node.getGroup()
+                        || !other.address().host().equals(node.address().host())) {
+                    throw table.createError(other.name() + " and " + node.name() + " cannot share the process " + name
+                            + ": its replicas need one host and different groups");
+                }
+            }
+            replicas.add(node);
+        }
+        Path dataDirectory = readPath(root, "data_directory", ClusterFiles.DATA_DIRECTORY);
+        List<ProcessConfig> processes = new ArrayList<>();
+        replicasByProcess.forEach((name, replicas) -> {
+            Map<Integer, List<Integer>> loops = replicas.stream()
+                    .collect(groupingBy(this::readLoop, TreeMap::new, mapping(NodeConfig::id, toUnmodifiableList())));
+            processes.add(new ProcessConfig(name, List.copyOf(loops.values()), dataDirectory.resolve(name)));
+        });
+        return List.copyOf(processes);
+    }
+
+    private int readLoop(NodeConfig node) {
+        TomlTable table = requireNonNull(nodeTables.get(node.name()));
+        return table.hasKey("loop") ? table.getInt("loop") : 0;
     }
 
     private static Endpoint readEndpoint(TomlTable table, String portKey) {

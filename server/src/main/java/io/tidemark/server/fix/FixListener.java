@@ -4,7 +4,7 @@ import io.tidemark.gateway.fix.FixLimits;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.replication.Replica;
-import io.tidemark.server.loop.EventLoop;
+import io.tidemark.server.loop.LoopContext;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.ThrottledLog;
@@ -31,7 +31,7 @@ public final class FixListener implements Poller {
     /** Exceeds the shared sessions plus the unauthenticated connections, so it binds only those that are closing. */
     private static final int MAX_SOCKET_COUNT = 2_048;
 
-    private final EventLoop loop;
+    private final LoopContext loop;
     private final Endpoint address;
     private final @Nullable SSLContext tlsContext;
     private final GatewayService service;
@@ -46,7 +46,7 @@ public final class FixListener implements Poller {
     private long bindTimeNs;
 
     public FixListener(
-            EventLoop loop,
+            LoopContext loop,
             Endpoint address,
             @Nullable SSLContext tlsContext,
             GatewayService service,
@@ -105,8 +105,9 @@ public final class FixListener implements Poller {
             return;
         }
         long id = random.nextLong(1, Long.MAX_VALUE);
+        Transport transport = Transport.accept(channel, tlsContext, loop.getSelector());
         var socket = new FixSocket(
-                Transport.accept(channel, tlsContext, loop.getSelector()),
+                transport,
                 output -> new FixConnection(
                         id,
                         service,
@@ -114,6 +115,7 @@ public final class FixListener implements Poller {
                         parser,
                         cause -> log.logWarning("closed a FIX connection with {}", cause),
                         output));
+        transport.attach(loop.wrapHandler(socket));
         sockets.add(socket);
         unauthenticated.addConnection(socket, socket::isAwaitingLogon, loop.nanoTime());
     }

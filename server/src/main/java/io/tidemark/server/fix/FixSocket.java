@@ -34,7 +34,6 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     FixSocket(Transport transport, Function<ByteBuffer, FixConnection> connectionFactory) {
         this.transport = transport;
         connection = connectionFactory.apply(output);
-        transport.attach(this);
     }
 
     boolean isAwaitingLogon() {

@@ -8,7 +8,7 @@ import io.tidemark.replication.ReplicaCounters;
 import io.tidemark.replication.channel.ChannelCounters;
 import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.http.NodeMetrics.Sample;
-import io.tidemark.server.loop.EventLoop;
+import io.tidemark.server.loop.Agent;
 import io.tidemark.server.peer.TcpNetwork;
 import io.tidemark.server.session.ClientRegistry;
 import io.tidemark.server.session.GatewayService;
@@ -23,9 +23,9 @@ import java.util.stream.Stream;
 
 /** Serves {@code /health}, {@code /ready} and {@code /metrics}. */
 public record MonitoringRoutes(
-        EventLoop loop, RoleService service, TcpNetwork network, ClientRegistry clients, Path archiveDirectory) {
+        Agent agent, RoleService service, TcpNetwork network, ClientRegistry clients, Path archiveDirectory) {
     public void addRoutes(Router router, Access metricsAccess) {
-        LoopCaller caller = new LoopCaller(loop);
+        LoopCaller caller = new LoopCaller(agent);
         router.addRoute(
                 "GET",
                 "/health",
@@ -111,8 +111,11 @@ public record MonitoringRoutes(
 
     private List<Sample> readProcessSamples() {
         return List.of(
-                new Sample("loop_iterations_total", loop.getIterationCount(), "Event loop iterations"),
-                new Sample("loop_busy_seconds_total", loop.getBusyTimeNs() / 1e9, "Time that the loop did not wait"),
+                new Sample("loop_iterations_total", agent.getLoop().getIterationCount(), "Event loop iterations"),
+                new Sample(
+                        "loop_busy_seconds_total",
+                        agent.getLoop().getBusyTimeNs() / 1e9,
+                        "Time that the loop did not wait"),
                 new Sample("peer_connections", network.countConnectedPeers(), "Authenticated peers"),
                 new Sample("peer_sent_bytes_total", network.getSentByteCount(), "Bytes sent to peers"),
                 new Sample("peer_received_bytes_total", network.getReceivedByteCount(), "Bytes received from peers"),

@@ -9,22 +9,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.CloseHelper;
-import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread that owns all of a node's state. Each iteration waits for a socket, a wake-up or the earliest deadline,
+ * The thread that owns the state of its replicas. Each iteration waits for a socket, a wake-up or the earliest deadline,
  * serves the ready sockets, runs the submitted tasks and then runs the pollers in order. Only {@link #execute}, {@link
  * #wakeUp} and {@link #nanoTime} may be called from other threads.
  *
  * <p>A selector counts its timeout in whole milliseconds, so a deadline on an otherwise idle loop fires up to 1 ms late.
  */
-public final class EventLoop implements Executor, NanoClock, AutoCloseable {
+public final class EventLoop implements LoopContext, AutoCloseable {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final int MAX_TASKS_PER_ITERATION = 64;
 
@@ -62,11 +61,17 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
         busyWait = new BusyWait(busyWaits, this, this::pollForWork);
     }
 
-    /** Returns the selector. Each key's attachment must be a {@link SocketHandler}. */
+    @Override
     public Selector getSelector() {
         return selector;
     }
 
+    @Override
+    public SocketHandler wrapHandler(SocketHandler handler) {
+        return handler;
+    }
+
+    @Override
     public void addPoller(Poller poller) {
         pollers.add(poller);
     }
@@ -146,6 +151,14 @@ public final class EventLoop implements Executor, NanoClock, AutoCloseable {
     public void close() throws IOException {
         selector.keys().forEach(key -> CloseHelper.quietClose(key.channel()));
         selector.close();
+    }
+
+    /** Closes the sockets whose handlers satisfy {@code filter}, and has the selector release them. */
+    void closeSockets(Predicate<Object> filter) {
+        selector.keys().stream()
+                .filter(key -> filter.test(key.attachment()))
+                .forEach(key -> CloseHelper.quietClose(key.channel()));
+        wakeUp();
     }
 
     private void selectSockets(long timeoutNs) throws IOException {

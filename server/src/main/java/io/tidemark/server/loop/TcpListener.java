@@ -24,11 +24,11 @@ public final class TcpListener implements SocketHandler, Poller {
 
     private final SelectionKey key;
     private final ChannelHandler handler;
-    private final EventLoop loop;
+    private final LoopContext loop;
     private final ThrottledLog log;
     private long retryTimeNs = NO_DEADLINE;
 
-    private TcpListener(SelectionKey key, ChannelHandler handler, EventLoop loop) {
+    private TcpListener(SelectionKey key, ChannelHandler handler, LoopContext loop) {
         this.key = key;
         this.handler = handler;
         this.loop = loop;
@@ -36,12 +36,12 @@ public final class TcpListener implements SocketHandler, Poller {
     }
 
     /** Listens on {@code address} until the loop is closed. */
-    public static void listen(EventLoop loop, Endpoint address, ChannelHandler handler) throws IOException {
+    public static void listen(LoopContext loop, Endpoint address, ChannelHandler handler) throws IOException {
         loop.addPoller(open(loop, address, handler));
     }
 
     /** Listens on {@code address} until {@link #close}. The caller polls the listener. */
-    public static TcpListener open(EventLoop loop, Endpoint address, ChannelHandler handler) throws IOException {
+    public static TcpListener open(LoopContext loop, Endpoint address, ChannelHandler handler) throws IOException {
         ServerSocketChannel channel = ServerSocketChannel.open();
         try {
             channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
@@ -51,7 +51,7 @@ public final class TcpListener implements SocketHandler, Poller {
             throw createBindError(address, e);
         }
         var listener = new TcpListener(channel.register(loop.getSelector(), SelectionKey.OP_ACCEPT), handler, loop);
-        listener.key.attach(listener);
+        listener.key.attach(loop.wrapHandler(listener));
         return listener;
     }
 

@@ -23,7 +23,7 @@ final class PeerLink implements SocketHandler, FrameHandler {
     static final FramedConnection.Limits HANDSHAKE_LIMITS = new FramedConnection.Limits(256, 1_024);
 
     private static final FramedConnection.Limits LIMITS =
-            new FramedConnection.Limits(Network.MAX_MESSAGE_LENGTH, 1 << 20);
+            new FramedConnection.Limits(Network.MAX_MESSAGE_LENGTH, 4 << 20);
     private static final int CONNECT_TIMEOUT_TICKS = 1_000 / TICK_MS;
     private static final int HANDSHAKE_TIMEOUT_TICKS = 10_000 / TICK_MS;
     private static final int KEEPALIVE_TICKS = 1_000 / TICK_MS;

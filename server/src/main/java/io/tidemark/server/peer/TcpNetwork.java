@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.FramedConnection;
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.io.Network;
 import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.loop.Poller;
@@ -19,16 +18,19 @@ import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Network} of a real process: at most one connection to each other node, opened by whichever end first has
- * something to send. The connections within the node's own group are kept open.
+ * The connections of one event loop: at most one to each other loop, opened by whichever end first has something to send. A
+ * loop is addressed by the id of its first replica. The connections to its {@linkplain PeerRoutes partners} are kept open.
  */
 public final class TcpNetwork implements Network, Poller {
+    public static final FramedConnection.Limits HANDSHAKE_LIMITS = PeerLink.HANDSHAKE_LIMITS;
+
     private static final long MIN_RECONNECT_DELAY_NS = MILLISECONDS.toNanos(50);
     private static final long MAX_RECONNECT_DELAY_NS = MILLISECONDS.toNanos(800);
 
@@ -48,7 +50,11 @@ public final class TcpNetwork implements Network, Poller {
 
     /** {@code addresses} is indexed by node id. */
     public TcpNetwork(
-            PeerIdentity identity, List<Endpoint> addresses, @Nullable SSLContext tlsContext, EventLoop loop) {
+            PeerIdentity identity,
+            List<Endpoint> addresses,
+            IntPredicate isPartner,
+            @Nullable SSLContext tlsContext,
+            EventLoop loop) {
         this.identity = identity;
         this.tlsContext = tlsContext;
         this.loop = loop;
@@ -56,7 +62,7 @@ public final class TcpNetwork implements Network, Poller {
         log = new ThrottledLog(TcpNetwork.class, loop);
         peers = new Peer[addresses.size()];
         for (int node = 0; node < peers.length; node++) {
-            peers[node] = new Peer(node, addresses.get(node));
+            peers[node] = new Peer(node, addresses.get(node), isPartner.test(node));
         }
     }
 
@@ -148,7 +154,7 @@ public final class TcpNetwork implements Network, Poller {
     private final class Peer {
         final int node;
         final Endpoint address;
-        final boolean isInOwnGroup;
+        final boolean isPartner;
 
         @Nullable
         PeerLink link;
@@ -158,11 +164,11 @@ public final class TcpNetwork implements Network, Poller {
         long earliestConnectNs;
         long reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
 
-        Peer(int node, Endpoint address) {
+        Peer(int node, Endpoint address, boolean isPartner) {
             this.node = node;
             this.address = address;
-            isInOwnGroup = node != identity.node() && NodeIds.getGroup(node) == NodeIds.getGroup(identity.node());
-            isConnectionRequested = isInOwnGroup;
+            this.isPartner = isPartner;
+            isConnectionRequested = isPartner;
         }
 
         boolean isConnected() {
@@ -183,7 +189,7 @@ public final class TcpNetwork implements Network, Poller {
                 return;
             }
             earliestConnectNs = nowNs + reconnectDelayNs;
-            if (!isInOwnGroup) {
+            if (!isPartner) {
                 reconnectDelayNs = Math.min(2 * reconnectDelayNs, MAX_RECONNECT_DELAY_NS);
             }
             isResolving = true;
@@ -234,7 +240,7 @@ public final class TcpNetwork implements Network, Poller {
         void reportDisconnect() {
             link = null;
             isConnectionRequested = false;
-            if (isInOwnGroup) {
+            if (isPartner) {
                 requestConnection();
             }
             requireNonNull(listener).onDisconnected(node);

@@ -67,7 +67,7 @@ public final class ClientRegistry implements Poller {
     public long poll(long nowNs) {
         if (statusReporter.detectChange()) {
             connections.forEach(AuthenticatedConnection::onStatusChange);
-            LOG.info("{}", statusReporter);
+            LOG.info("{} in {}", topology.nodes().get(node).name(), statusReporter);
         }
         if (nowNs >= nextTokenCheckNs) {
             nextTokenCheckNs = nowNs + TOKEN_CHECK_INTERVAL_NS;

@@ -60,7 +60,8 @@ public final class GatewayService extends RoleService {
         eventStream = new EventStream(ring, archive, archiveWorker);
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
-        if (context.tuning().getText(Setting.SPECULATION).equals("auto")) {
+        if (context.tuning().getText(Setting.SPECULATION).equals("auto")
+                && context.environment().walWriter() == null) {
             replica.enableSpeculation(output);
         }
     }

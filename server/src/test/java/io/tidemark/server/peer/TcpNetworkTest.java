@@ -118,7 +118,12 @@ class TcpNetworkTest {
 
         TestNode(int node) throws IOException {
             peer = 1 - node;
-            network = new TcpNetwork(PeerHandshakeTest.createIdentity(node, 1, 1, "secret"), addresses, null, loop);
+            network = new TcpNetwork(
+                    PeerHandshakeTest.createIdentity(node, 1, 1, "secret"),
+                    addresses,
+                    other -> other == peer,
+                    null,
+                    loop);
             network.setListener(this);
             loop.addPoller(network);
             TcpListener.listen(

@@ -153,8 +153,11 @@ public final class SimulatedServers {
     private Replica<StateMachine> startServer(int node, NodeEnvironment environment) {
         var worker = new Worker(Runnable::run, task -> cluster.getScheduler().schedule(0, task));
         var settings = new NodeSettings(topology, topology.nodes().get(node), LogConfig.NO_REPLICA);
-        RoleService service =
-                RoleService.open(settings.createServiceContext(EXCHANGE, environment), worker, environment.disk());
+        RoleService service = RoleService.open(
+                settings.createServiceContext(
+                        EXCHANGE, NodeSettings.createOpeningAllocation(topology, EXCHANGE), environment),
+                worker,
+                environment.disk());
         var authenticator = new Authenticator(NodeCredentials.generate(credentials), service);
         servers.put(
                 node,

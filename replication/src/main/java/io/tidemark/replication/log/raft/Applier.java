@@ -10,6 +10,9 @@ final class Applier {
     /** Bounds the time of one poll, so that a replica with a backlog still acknowledges and votes promptly. */
     private static final int MAX_BYTES_PER_POLL = 32 << 10;
 
+    /** A follower in a shared process also delays the leaders on its loop. */
+    private static final int MAX_SHARED_BYTES_PER_POLL = 4 << 10;
+
     private static final long NO_TERM = -1;
 
     private final RaftContext context;
@@ -107,8 +110,8 @@ final class Applier {
 
     private void applyEntries() {
         speculativeTerm = NO_TERM;
-        long lastIndex =
-                context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), MAX_BYTES_PER_POLL, records);
+        int maxByteCount = context.sharesProcess ? MAX_SHARED_BYTES_PER_POLL : MAX_BYTES_PER_POLL;
+        long lastIndex = context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), maxByteCount, records);
         while (appliedIndex < lastIndex) {
             appliedIndex++;
             Invariant.check(

@@ -8,6 +8,8 @@ import io.tidemark.replication.log.store.SegmentStore;
 import io.tidemark.replication.log.store.SnapshotStore;
 import io.tidemark.replication.log.store.TermStore;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The identity, storage and commit index of one replica, which all roles share. */
 final class RaftContext {
@@ -16,6 +18,8 @@ final class RaftContext {
     final int self;
     final int[] peers;
     final LogConfig config;
+    final Logger logger;
+    final boolean sharesProcess;
     final long heartbeatIntervalNs;
     final DelayHistory delays;
     final RandomGenerator random;
@@ -27,6 +31,8 @@ final class RaftContext {
 
     RaftContext(int node, LogConfig config, NodeEnvironment environment) {
         this.config = config;
+        logger = LoggerFactory.getLogger(config.name());
+        sharesProcess = environment.walWriter() != null;
         self = NodeIds.getReplica(node);
         peers = new int[] {(self + 1) % NodeIds.REPLICA_COUNT, (self + 2) % NodeIds.REPLICA_COUNT};
         heartbeatIntervalNs = config.electionTimeoutNs() / HEARTBEATS_PER_TIMEOUT;
@@ -35,7 +41,7 @@ final class RaftContext {
         sender = new MessageSender(NodeIds.getGroup(node), environment.network());
         terms = new TermStore(environment.disk());
         snapshots = new SnapshotStore(environment.disk());
-        log = new SegmentStore(environment.disk(), snapshots, config);
+        log = new SegmentStore(environment.disk(), snapshots, config, environment.walWriter());
         terms.raiseTerm(log.getLastTerm());
         commitIndex = log.getRecoveredCommitIndex();
     }

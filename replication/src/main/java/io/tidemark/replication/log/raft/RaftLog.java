@@ -25,16 +25,12 @@ import io.tidemark.replication.log.raft.wire.VoteResponseDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The purpose-built {@link ReplicatedLog}. This class dispatches messages and switches roles. The safety arguments are in
  * {@link Recovery} and {@link Election}, and the commit path is in {@link Pipeline}.
  */
 public final class RaftLog implements ReplicatedLog {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RaftLog.class);
-
     private final Host host;
     private final NanoClock clock;
     private final Disk disk;
@@ -65,7 +61,7 @@ public final class RaftLog implements ReplicatedLog {
         syncScheduler = new SyncScheduler(context, clock);
         snapshotTransfer = new SnapshotTransfer(context, clock);
         if (context.log.getLastIndex() < context.log.getObservedCommitIndex()) {
-            LOGGER.warn(
+            context.logger.warn(
                     "The log in {} is damaged after entry {}. The committed entries up to {} must come from a peer",
                     disk,
                     context.log.getLastIndex(),
@@ -95,6 +91,7 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public long poll() {
         disk.pollCompletions();
+        context.log.pollSharedSyncs();
         long nowNs = clock.nanoTime();
         long deadlineNs = recovery.isTermKnown() ? pollRole(nowNs) : recovery.poll(nowNs);
         reportLeader();
@@ -244,7 +241,8 @@ public final class RaftLog implements ReplicatedLog {
                 return deadlineNs;
             }
             if (hadLiveLeader) {
-                LOGGER.info("The leader of term {} has been silent for the election timeout", context.getTerm());
+                context.logger.info(
+                        "The leader of term {} has been silent for the election timeout", context.getTerm());
                 scheduleCampaign(nowNs);
             }
         }
@@ -253,7 +251,7 @@ public final class RaftLog implements ReplicatedLog {
             if (!election.isWon()) {
                 return deadlineNs;
             }
-            LOGGER.info("Elected in term {} at index {}", context.getTerm(), context.log.getLastIndex());
+            context.logger.info("Elected in term {} at index {}", context.getTerm(), context.log.getLastIndex());
             leader = new Leader(context, recovery, applier, snapshotTransfer, nowNs);
         }
         return leader.poll(nowNs);
@@ -267,7 +265,8 @@ public final class RaftLog implements ReplicatedLog {
         long previousIndex = applier.getAppliedIndex();
         boolean hasBacklog = applier.poll();
         if (applier.getAppliedIndex() < previousIndex) {
-            LOGGER.info("Replaying the log, because entry {} was applied but did not commit", previousIndex + 1);
+            context.logger.info(
+                    "Replaying the log, because entry {} was applied but did not commit", previousIndex + 1);
             isReplaying = true;
         }
         if (follower != null && !hasBacklog) {
@@ -288,9 +287,9 @@ public final class RaftLog implements ReplicatedLog {
     private boolean tryResign(Leader currentLeader, long nowNs) {
         int successor = currentLeader.findSuccessor(nowNs);
         if (successor != LogConfig.NO_REPLICA) {
-            LOGGER.info("Handing over to replica {} after term {}", successor, context.getTerm());
+            context.logger.info("Handing over to replica {} after term {}", successor, context.getTerm());
         } else if (currentLeader.hasLostQuorum()) {
-            LOGGER.info("Resigning from term {} because no follower answers", context.getTerm());
+            context.logger.info("Resigning from term {} because no follower answers", context.getTerm());
         } else {
             return false;
         }

@@ -7,8 +7,6 @@ import io.tidemark.replication.log.raft.wire.TermResponseDecoder;
 import io.tidemark.replication.log.raft.wire.TermResponseEncoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Makes a restart safe without trusting the disk. A replica cannot tell an intact disk from an old copy, so after every
@@ -25,7 +23,6 @@ import org.slf4j.LoggerFactory;
  * <p>Between the steps its vote counts in a unanimous election only; see {@link Election}.
  */
 final class Recovery {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
     private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
 
     private final RaftContext context;
@@ -62,7 +59,7 @@ final class Recovery {
     void markCaughtUp() {
         if (!isComplete && context.terms.isSynced()) {
             isComplete = true;
-            LOGGER.info("Recovered in term {} at index {}", context.getTerm(), context.log.getSyncedIndex());
+            context.logger.info("Recovered in term {} at index {}", context.getTerm(), context.log.getSyncedIndex());
         }
     }
 
@@ -76,7 +73,7 @@ final class Recovery {
         }
         if (nowNs >= nextWarningNs) {
             nextWarningNs = nowNs + WARNING_INTERVAL_NS;
-            LOGGER.warn(
+            context.logger.warn(
                     "Recovery is waiting for replicas {} of this group: start them, or declare one replica lost",
                     Arrays.stream(context.peers).filter(this::isAwaited).boxed().toList());
         }

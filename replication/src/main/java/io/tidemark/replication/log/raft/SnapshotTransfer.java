@@ -9,8 +9,6 @@ import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Copies snapshot files between replicas. The receiver requests one chunk at a time, so a transfer never queues much data
@@ -18,7 +16,6 @@ import org.slf4j.LoggerFactory;
  * the leader fetches from the follower that saved it, and the other follower from the leader.
  */
 final class SnapshotTransfer {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotTransfer.class);
     private static final int CHUNK_LENGTH = 64 << 10;
 
     private final RaftContext context;
@@ -111,7 +108,7 @@ final class SnapshotTransfer {
         Snapshot snapshot = context.snapshots.getLatest();
         if (!context.containsEntry(snapshot.index(), snapshot.term())) {
             // Entries up to the snapshot are covered by it, and later ones conflict with a committed entry.
-            LOGGER.info("Installing the snapshot at index {} from replica {}", snapshot.index(), source);
+            context.logger.info("Installing the snapshot at index {} from replica {}", snapshot.index(), source);
             context.log.resetTo(snapshot);
         }
         context.raiseCommitIndex(snapshot.index());

@@ -12,9 +12,13 @@ final class SyncScheduler {
     /** After a sync that outlasts a heartbeat interval, the disk's thread is used for this many intervals. */
     private static final int SUSPENSION_INTERVAL_COUNT = 40;
 
+    /** With a shared log, a replica's own files are at most this far behind, and less if it is idle: the audit reads them. */
+    private static final long MAX_CHECKPOINT_INTERVAL_NS = 2_000_000_000;
+
     private final RaftContext context;
     private final NanoClock clock;
     private long suspendedUntilNs = Long.MIN_VALUE;
+    private long nextCheckpointNs = Long.MIN_VALUE;
 
     SyncScheduler(RaftContext context, NanoClock clock) {
         this.context = context;
@@ -24,6 +28,9 @@ final class SyncScheduler {
     /** Starts a sync if one is due, and returns whether it has already completed. */
     boolean syncEntries(boolean isLeader, long nowNs) {
         SegmentStore log = context.log;
+        if (context.sharesProcess) {
+            scheduleCheckpoint(nowNs);
+        }
         InlineSyncs mode = context.config.inlineSyncs();
         boolean isAllowed = isLeader ? mode == InlineSyncs.ALL : mode != InlineSyncs.NONE;
         if (!isAllowed || nowNs < suspendedUntilNs || log.countUnsyncedBytes() > MAX_INLINE_BYTES) {
@@ -38,5 +45,14 @@ final class SyncScheduler {
             suspendedUntilNs = endNs + SUSPENSION_INTERVAL_COUNT * context.heartbeatIntervalNs;
         }
         return true;
+    }
+
+    /** An empty entry ends each period of activity. The interval is random, so that replicas do not write together. */
+    private void scheduleCheckpoint(long nowNs) {
+        if (nowNs >= nextCheckpointNs || context.log.endsWithEmptyEntry()) {
+            nextCheckpointNs =
+                    nowNs + context.random.nextLong(MAX_CHECKPOINT_INTERVAL_NS / 2, MAX_CHECKPOINT_INTERVAL_NS);
+            context.log.requestCheckpoint();
+        }
     }
 }

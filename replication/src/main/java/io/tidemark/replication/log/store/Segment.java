@@ -156,6 +156,10 @@ final class Segment {
         return Math.max(preparedSize, toFileOffset(getEndPosition()));
     }
 
+    long getSequence() {
+        return sequence;
+    }
+
     String getName() {
         return FILE_NAMES.formatName(sequence);
     }

@@ -33,7 +33,12 @@ final class SegmentFiles {
     private Segment spareSegment;
 
     /** Adopts {@code existingSegments} and deletes the other segment files, which hold no records. */
-    SegmentFiles(Disk disk, SnapshotStore snapshots, LogConfig config, List<Segment> existingSegments)
+    SegmentFiles(
+            Disk disk,
+            SnapshotStore snapshots,
+            LogConfig config,
+            List<Segment> existingSegments,
+            boolean startsAtFullSize)
             throws IOException {
         this.disk = disk;
         this.snapshots = snapshots;
@@ -42,7 +47,9 @@ final class SegmentFiles {
         isSparse = !config.fillsSegments();
         ZeroFiles.createFiles(disk, config);
         zeroFileNumbers = new ArrayDeque<>(ZeroFiles.FILE_NAMES.listNumbers(disk));
-        nextSegmentSize = zeroFileNumbers.isEmpty() ? Math.min(INITIAL_SEGMENT_SIZE, fullSegmentSize) : fullSegmentSize;
+        nextSegmentSize = zeroFileNumbers.isEmpty() && !startsAtFullSize
+                ? Math.min(INITIAL_SEGMENT_SIZE, fullSegmentSize)
+                : fullSegmentSize;
         segments = new ArrayList<>(existingSegments);
         List<String> usedNames = segments.stream().map(Segment::getName).toList();
         for (long sequence : Segment.FILE_NAMES.listNumbers(disk)) {

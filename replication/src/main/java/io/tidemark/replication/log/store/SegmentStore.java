@@ -4,6 +4,7 @@ import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.wal.WalWriter;
 import java.io.IOException;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -24,22 +25,32 @@ public final class SegmentStore {
     private long lastIndex;
     private long lastTerm;
     private long syncedIndex;
+    private boolean endsWithEmptyEntry;
 
     /** Recovers the longest valid log that continues the latest snapshot. Blocks. */
     public SegmentStore(Disk disk, SnapshotStore snapshots, LogConfig config) {
+        this(disk, snapshots, config, null);
+    }
+
+    /** With a {@code walWriter}, entries become durable in the shared log, and reach the segments later. */
+    public SegmentStore(Disk disk, SnapshotStore snapshots, LogConfig config, @Nullable WalWriter walWriter) {
         this.disk = disk;
         try {
             SegmentScanner scanner = new SegmentScanner(disk);
             recoveredLog = RecoveredLog.recover(disk, scanner, snapshots.getLatest());
-            files = new SegmentFiles(disk, snapshots, config, scanner.getSegments());
+            files = new SegmentFiles(disk, snapshots, config, scanner.getSegments(), walWriter != null);
         } catch (IOException e) {
             throw new StorageException(disk, e);
         }
-        writer = new SegmentWriter(disk, config.bufferBytes(), recoveredLog.endPosition());
+        writer = new SegmentWriter(disk, config.bufferBytes(), recoveredLog.endPosition(), walWriter);
         firstIndex = recoveredLog.firstIndex();
         lastIndex = recoveredLog.lastIndex();
         lastTerm = recoveredLog.lastTerm();
         syncedIndex = lastIndex;
+    }
+
+    public static String formatSegmentName(long sequence) {
+        return Segment.FILE_NAMES.formatName(sequence);
     }
 
     /** Returns the lowest readable index, which is {@code getLastIndex() + 1} if there is none. */
@@ -66,7 +77,7 @@ public final class SegmentStore {
 
     /** Returns the index up to which the log survives power loss. */
     public long getSyncedIndex() {
-        while (syncedIndex < lastIndex && getPosition(syncedIndex + 1) < writer.getSyncedPosition()) {
+        while (syncedIndex < lastIndex && getEndPosition(syncedIndex + 1) <= writer.getSyncedPosition()) {
             syncedIndex++;
         }
         return syncedIndex;
@@ -120,6 +131,7 @@ public final class SegmentStore {
         writer.appendRecord(segment, record);
         files.fillSpare(segment);
         lastIndex++;
+        endsWithEmptyEntry = record.getPayloadLength() == 0;
         lastTerm = record.getTerm();
     }
 
@@ -155,6 +167,21 @@ public final class SegmentStore {
         } catch (IOException e) {
             throw new StorageException(disk, e);
         }
+    }
+
+    /** Notes what the shared log, if there is one, has synced. */
+    public void pollSharedSyncs() {
+        writer.pollSharedSyncs();
+    }
+
+    /** Makes {@link #startSync} bring the segments up to the current end of the log, even if the shared log has it. */
+    public void requestCheckpoint() {
+        writer.requestCheckpoint();
+    }
+
+    /** Returns whether the entry that this process appended last has no payload. */
+    public boolean endsWithEmptyEntry() {
+        return endsWithEmptyEntry;
     }
 
     public long countUnsyncedBytes() {
@@ -207,6 +234,10 @@ public final class SegmentStore {
         } catch (IOException e) {
             throw new StorageException(disk, e);
         }
+    }
+
+    private long getEndPosition(long index) {
+        return files.findSegment(index).getPosition(index + 1);
     }
 
     private long getPosition(long index) {

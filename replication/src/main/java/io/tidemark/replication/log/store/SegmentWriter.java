@@ -3,6 +3,7 @@ package io.tidemark.replication.log.store;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.log.wal.WalWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -12,30 +13,46 @@ import org.jspecify.annotations.Nullable;
 /**
  * A ring buffer of the most recent records, and the group commit that moves them to disk. One task at a time writes and
  * syncs all buffered records of one segment, so a segment is durable before its successor is written. The event loop never
- * modifies the bytes between the synced position and the end, which are the only ones that the task reads.
+ * modifies the bytes between the file position and the end, which are the only ones that the task reads.
+ *
+ * <p>With a shared write-ahead log, records are durable as soon as that has synced them. The task is then a <em>checkpoint</em>,
+ * which runs rarely, or when the shared log refuses a record.
  */
 final class SegmentWriter implements Disk.Task {
+    /** A sync costs as much as 250 KiB more in one write, and delays the shared log meanwhile (journal/shared-nodes.md). */
+    private static final int CHECKPOINT_BYTES = Integer.getInteger("x.checkpoint", 512) << 10;
+
+    private static final int MAX_FRAME_BYTES = 64 << 10;
+
     private final Disk disk;
+    private final @Nullable WalWriter walWriter;
     private final byte[] ring;
     private final ByteBuffer taskView;
     private final long initialPosition;
     private final ArrayDeque<Segment> unsyncedSegments = new ArrayDeque<>();
     private long endPosition;
-    private long syncedPosition;
+
+    /** Up to here the records are synced in their segments. */
+    private long filePosition;
+
+    private long sharedSyncedPosition;
+    private long requestedPosition;
+    private boolean isCheckpointComplete;
     private @Nullable Segment taskSegment;
     private long taskEndPosition;
 
-    SegmentWriter(Disk disk, int capacity, long initialPosition) {
+    SegmentWriter(Disk disk, int capacity, long initialPosition, @Nullable WalWriter walWriter) {
+        this.walWriter = walWriter;
         this.disk = disk;
         this.initialPosition = initialPosition;
         ring = new byte[capacity];
         taskView = ByteBuffer.wrap(ring);
         endPosition = initialPosition;
-        syncedPosition = initialPosition;
+        filePosition = initialPosition;
     }
 
     boolean hasCapacity(int length) {
-        return endPosition - syncedPosition + length <= ring.length;
+        return endPosition - filePosition + length <= ring.length;
     }
 
     void appendRecord(Segment segment, RecordBatch record) {
@@ -63,9 +80,20 @@ final class SegmentWriter implements Disk.Task {
     }
 
     void startSync() {
-        if (prepareTask()) {
+        boolean isTaskDue = walWriter == null || !appendToSharedLog(walWriter) || isCheckpointDue(walWriter);
+        if (isTaskDue && prepareTask()) {
             disk.submitTask(Disk.Queue.COMMIT, this);
         }
+    }
+
+    void pollSharedSyncs() {
+        if (walWriter != null) {
+            sharedSyncedPosition = walWriter.readSyncedLogPosition();
+        }
+    }
+
+    void requestCheckpoint() {
+        requestedPosition = endPosition;
     }
 
     boolean runSync() throws IOException {
@@ -81,7 +109,7 @@ final class SegmentWriter implements Disk.Task {
     public void run() throws IOException {
         Segment segment = Objects.requireNonNull(taskSegment);
         DiskFile file = segment.getFile();
-        long position = syncedPosition;
+        long position = filePosition;
         while (position < taskEndPosition) {
             int offset = toRingOffset(position);
             int length = computeContiguousLength(position, (int) (taskEndPosition - position));
@@ -95,15 +123,18 @@ final class SegmentWriter implements Disk.Task {
 
     @Override
     public void onComplete() {
-        syncedPosition = taskEndPosition;
+        filePosition = taskEndPosition;
         taskSegment = null;
-        if (unsyncedSegments.element().getEndPosition() == syncedPosition) {
+        if (walWriter != null && isCheckpointComplete) {
+            walWriter.endCheckpoint();
+        }
+        if (unsyncedSegments.element().getEndPosition() == filePosition) {
             unsyncedSegments.remove();
         }
     }
 
     boolean isSyncing() {
-        return taskSegment != null;
+        return walWriter == null ? taskSegment != null : getSyncedPosition() < endPosition;
     }
 
     int getUnsyncedSegmentCount() {
@@ -115,7 +146,7 @@ final class SegmentWriter implements Disk.Task {
     }
 
     long getSyncedPosition() {
-        return syncedPosition;
+        return Math.max(filePosition, sharedSyncedPosition);
     }
 
     private boolean prepareTask() {
@@ -125,7 +156,51 @@ final class SegmentWriter implements Disk.Task {
         }
         taskSegment = segment;
         taskEndPosition = segment.getEndPosition();
+        isCheckpointComplete = walWriter != null && taskEndPosition >= walWriter.getAppendedLogPosition();
+        if (walWriter != null && isCheckpointComplete) {
+            walWriter.beginCheckpoint();
+        }
         return true;
+    }
+
+    private boolean isCheckpointDue(WalWriter sharedLog) {
+        return filePosition < requestedPosition
+                || endPosition - filePosition >= Math.min(CHECKPOINT_BYTES, ring.length / 4)
+                || unsyncedSegments.size() > 1
+                || sharedLog.isCheckpointDue();
+    }
+
+    /** Returns whether the shared log has all records that the segments lack. */
+    private boolean appendToSharedLog(WalWriter sharedLog) {
+        long position = Math.max(filePosition, sharedLog.getAppendedLogPosition());
+        while (position < endPosition) {
+            Segment segment = findUnsyncedSegment(position);
+            int length = computeContiguousLength(
+                    position, (int) Math.min(MAX_FRAME_BYTES, segment.getEndPosition() - position));
+            if (!segment.isWritable()
+                    || !sharedLog.tryAppend(
+                            segment.getSequence(),
+                            segment.toFileOffset(position),
+                            ring,
+                            toRingOffset(position),
+                            length,
+                            position + length)) {
+                return false;
+            }
+            position += length;
+        }
+        return true;
+    }
+
+    private Segment findUnsyncedSegment(long position) {
+        if (unsyncedSegments.size() > 1) {
+            for (Segment segment : unsyncedSegments) {
+                if (position < segment.getEndPosition()) {
+                    return segment;
+                }
+            }
+        }
+        return unsyncedSegments.element();
     }
 
     private int toRingOffset(long position) {

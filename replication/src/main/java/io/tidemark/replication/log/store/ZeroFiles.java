@@ -34,7 +34,7 @@ public final class ZeroFiles {
         }
     }
 
-    static void writeZeros(DiskFile file, long startOffset, long endOffset) throws IOException {
+    public static void writeZeros(DiskFile file, long startOffset, long endOffset) throws IOException {
         for (long offset = startOffset; offset < endOffset; offset += ZEROS.capacity()) {
             file.write(offset, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), endOffset - offset)));
         }

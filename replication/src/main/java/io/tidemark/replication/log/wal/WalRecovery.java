@@ -1,0 +1,111 @@
+package io.tidemark.replication.log.wal;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.log.store.FileHeader;
+import io.tidemark.replication.log.store.SegmentStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the frames of a {@link WriteAheadLog} to their segment files. All methods block.
+ *
+ * <p>A byte of a segment is written once, and a generation uses a segment's name once. So frames may be copied in any order
+ * and any number of times, and the log needs no checkpoint record. A damaged frame is skipped: its replica then finds a
+ * shorter log, as on a damaged disk, and the other replicas lose nothing.
+ */
+public final class WalRecovery {
+    private static final int WINDOW_LENGTH = 4 * WriteAheadLog.MAX_BATCH_LENGTH;
+
+    private record SegmentKey(int replicaId, long sequence) {}
+
+    private final Map<Integer, Disk> replicaDisks;
+    private final Map<Integer, List<String>> fileNames = new HashMap<>();
+    private final Map<SegmentKey, @Nullable DiskFile> segments = new LinkedHashMap<>();
+
+    private WalRecovery(Map<Integer, Disk> replicaDisks) {
+        this.replicaDisks = replicaDisks;
+    }
+
+    /** Makes the frames durable in the directories of {@code replicaDisks}, by replica id, and marks the log as empty. */
+    public static void emptyLog(Disk disk, Map<Integer, Disk> replicaDisks) throws IOException {
+        try (DiskFile file = disk.openFile(WriteAheadLog.FILE_NAME)) {
+            new WalRecovery(replicaDisks).copyFrames(file);
+            FileHeader.writeFields(file, WriteAheadLog.EMPTY_GENERATION);
+            file.sync();
+        }
+    }
+
+    /** Makes the frames of one stopped replica durable in its directory, while the others use the log. */
+    public static void copyFramesOf(Disk disk, int replicaId, Disk replicaDisk) throws IOException {
+        try (DiskFile file = disk.openReadOnlyFile(WriteAheadLog.FILE_NAME)) {
+            new WalRecovery(Map.of(replicaId, replicaDisk)).copyFrames(file);
+        }
+    }
+
+    private void copyFrames(DiskFile file) throws IOException {
+        long generation = FileHeader.readFields(file).map(fields -> fields[0]).orElse(WriteAheadLog.EMPTY_GENERATION);
+        if (generation == WriteAheadLog.EMPTY_GENERATION) {
+            return;
+        }
+        long size = file.getSize();
+        ByteBuffer window =
+                ByteBuffer.allocate((int) Math.min(size, WINDOW_LENGTH)).order(LITTLE_ENDIAN);
+        try {
+            for (long start = WriteAheadLog.PAGE_LENGTH; start + WalFrame.HEADER_LENGTH < size; ) {
+                int length = file.read(start, window.clear());
+                // A frame that starts in the overlap is copied from the next window, which holds all of it.
+                int overlap = start + length < size ? WriteAheadLog.MAX_BATCH_LENGTH : WalFrame.HEADER_LENGTH;
+                start += copyWindow(window.flip(), length - overlap, generation);
+            }
+            for (DiskFile segment : segments.values()) {
+                if (segment != null) {
+                    segment.sync();
+                }
+            }
+        } finally {
+            CloseHelper.closeAll(segments.values());
+        }
+    }
+
+    /** Copies the frames that start before {@code endOffset}, and returns the offset at which to continue. */
+    private int copyWindow(ByteBuffer window, int endOffset, long generation) throws IOException {
+        int offset = 0;
+        while (offset < endOffset) {
+            if (WalFrame.isIntactAt(window, offset, generation)) {
+                WalFrame frame = WalFrame.readAt(window, offset);
+                offset += WalFrame.computeLength(frame.content().remaining());
+                DiskFile segment = findSegment(new SegmentKey(frame.replicaId(), frame.segmentSequence()));
+                if (segment != null) {
+                    segment.write(frame.fileOffset(), frame.content());
+                }
+            } else {
+                offset += WalFrame.ALIGNMENT;
+            }
+        }
+        return offset;
+    }
+
+    /** Returns null for a segment that has been trimmed or lost, and for one of another replica. */
+    private @Nullable DiskFile findSegment(SegmentKey key) throws IOException {
+        Disk disk = replicaDisks.get(key.replicaId());
+        if (disk != null && !segments.containsKey(key)) {
+            if (!fileNames.containsKey(key.replicaId())) {
+                fileNames.put(key.replicaId(), disk.listFiles());
+            }
+            String name = SegmentStore.formatSegmentName(key.sequence());
+            segments.put(
+                    key,
+                    fileNames.getOrDefault(key.replicaId(), List.of()).contains(name) ? disk.openFile(name) : null);
+        }
+        return segments.get(key);
+    }
+}

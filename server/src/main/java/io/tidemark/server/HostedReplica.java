@@ -1,0 +1,155 @@
+package io.tidemark.server;
+
+import io.tidemark.protocol.Role;
+import io.tidemark.replication.NodeEnvironment;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.io.FileDisk;
+import io.tidemark.replication.io.Network;
+import io.tidemark.replication.io.StorageException;
+import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.replication.log.wal.WalWriter;
+import io.tidemark.server.api.ApiRouter;
+import io.tidemark.server.api.StaticFiles;
+import io.tidemark.server.api.UserSessions;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.fix.FixListener;
+import io.tidemark.server.http.HttpListener;
+import io.tidemark.server.http.LoopCaller;
+import io.tidemark.server.http.MonitoringRoutes;
+import io.tidemark.server.http.Router;
+import io.tidemark.server.loop.Agent;
+import io.tidemark.server.loop.AgentListener;
+import io.tidemark.server.loop.TcpListener;
+import io.tidemark.server.loop.Worker;
+import io.tidemark.server.session.Authenticator;
+import io.tidemark.server.session.ClientRegistry;
+import io.tidemark.server.session.GatewayService;
+import io.tidemark.server.session.RoleService;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.agrona.LangUtil;
+import org.agrona.concurrent.SystemEpochMicroClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of one group with its listeners, wired to the event loop and the log that its process provides. */
+final class HostedReplica {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
+
+    private final NodeSettings settings;
+    private final NodeConfig config;
+    private final ProcessContext process;
+    private final ReplicaLoop loop;
+    private final Agent agent;
+    private final @Nullable WalWriter walWriter;
+    private final RoleService service;
+    private final Authenticator authenticator;
+
+    /** Opens the data directory, which the caller has locked, and binds the listeners. */
+    HostedReplica(NodeSettings settings, ProcessContext process, ReplicaLoop loop) throws IOException {
+        this.settings = settings;
+        this.process = process;
+        this.loop = loop;
+        config = settings.node();
+        agent = new Agent(loop.getEventLoop(), this::onFailure);
+        walWriter = process.sharedLog() == null ? null : process.sharedLog().createWriter(config.id(), agent::wakeUp);
+        service = openService(loop.getRouter().createNetwork(config.id()));
+        authenticator = new Authenticator(process.credentials(), service);
+        loop.getRouter().addReplica(config.id(), new AgentListener(agent, service.getReplica()));
+        startListeners();
+        loop.getEventLoop().addPoller(agent);
+    }
+
+    /** Starts to pass the leadership on, if this replica has it. Event-loop thread only. */
+    void startHandover() {
+        agent.runTask(service.getReplica()::startHandover);
+    }
+
+    boolean isLeader() {
+        return !agent.hasFailed() && service.getReplica().isLeader();
+    }
+
+    boolean followsAnotherLeader() {
+        int leader = service.getReplica().getLeaderReplica();
+        return leader != ReplicatedLog.NO_LEADER && leader != NodeIds.getReplica(config.id());
+    }
+
+    private RoleService openService(Network network) throws IOException {
+        FileDisk disk = openDisk(config.dataDirectory());
+        var environment = new NodeEnvironment(
+                agent, new SystemEpochMicroClock(), network, disk, new SplittableRandom(), walWriter);
+        if (settings.topology().layout().getRole(config.getGroup()) == Role.LEDGER) {
+            Files.createDirectories(config.getArchiveDirectory());
+            disk.syncDirectory();
+        }
+        return RoleService.open(
+                settings.createServiceContext(process.exchange(), process.opening(), environment),
+                Worker.create("event-archive", agent),
+                openDisk(config.getArchiveDirectory()));
+    }
+
+    private FileDisk openDisk(Path directory) {
+        return process.resources()
+                .add(new FileDisk(directory, agent::wakeUp, settings.usesBusyWait(), process.backgroundSyncLock()));
+    }
+
+    /** The pollers run in this order so that a commit reaches its clients in the same iteration. */
+    private void startListeners() throws IOException {
+        Worker worker = Worker.create("codec", agent);
+        var clients = new ClientRegistry(settings.topology(), config.id(), service, authenticator, worker, agent);
+        var nodeListener = new NodeListener(agent, process.tlsContext(), loop.getConnections(), clients);
+        Replica<?> replica = service.getReplica();
+        agent.addPoller(nowNs -> replica.poll());
+        if (walWriter == null) {
+            loop.getEventLoop().setIdleTask(() -> {
+                replica.applySpeculatively();
+                loop.getEventLoop().deferSocketsUntil(replica.getPacedUntilNs());
+            });
+        }
+        agent.addPoller(clients);
+        agent.addPoller(nodeListener);
+        if (config.fixAddress() != null && service instanceof GatewayService gateway) {
+            agent.addPoller(new FixListener(
+                    agent, config.getBindAddress(config.fixAddress()), process.tlsContext(), gateway, authenticator));
+        }
+        agent.addPoller(new CredentialsReloader(settings.topology().nodeCredentialsFile(), authenticator, worker));
+        TcpListener.listen(agent, config.getBindAddress(config.address()), nodeListener);
+        process.resources()
+                .add(new HttpListener(
+                        config.getBindAddress(config.httpAddress()), process.tlsContext(), createRouter(clients)));
+    }
+
+    private Router createRouter(ClientRegistry clients) {
+        LoopCaller caller = new LoopCaller(agent);
+        Router router = new Router(
+                token -> caller.readOnLoop(() -> Optional.ofNullable(authenticator.authenticateToken(token))));
+        new MonitoringRoutes(agent, service, loop.getConnections(), clients, config.getArchiveDirectory())
+                .addRoutes(router, settings.getMetricsAccess());
+        ApiRouter.addRoutes(
+                router, process.resources().add(new UserSessions(settings.topology(), config, process.tlsContext())));
+        StaticFiles.addRoutes(router);
+        return router;
+    }
+
+    /** The failure of one entry or one directory must not stop the other groups of a shared process. */
+    private void onFailure(Throwable cause) {
+        if (process.sharedLog() == null || walWriter == null) {
+            LangUtil.rethrowUnchecked(cause);
+            return;
+        }
+        if (cause instanceof StorageException) {
+            LOG.error("{} stops until its process is restarted: {}", config.name(), cause.getMessage());
+        } else {
+            LOG.error("{} stops until its process is restarted, after a fatal error", config.name(), cause);
+        }
+        process.sharedLog().retireReplica(config.id(), walWriter);
+        if (config.id() == loop.getAddress()) {
+            loop.listenForPeers(config.getBindAddress(config.address()));
+        }
+    }
+}

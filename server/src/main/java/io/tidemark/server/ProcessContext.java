@@ -1,0 +1,24 @@
+package io.tidemark.server;
+
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.margin.Exchange;
+import io.tidemark.server.config.NodeCredentials;
+import java.util.concurrent.locks.Lock;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the replicas of one process share.
+ *
+ * @param sharedLog null if the process runs one replica
+ * @param backgroundSyncLock held during each sync of a replica's own files, so that a sync of the shared log waits behind
+ *     one of them at most
+ */
+record ProcessContext(
+        Exchange exchange,
+        OpeningAllocation opening,
+        NodeCredentials credentials,
+        @Nullable SSLContext tlsContext,
+        @Nullable SharedLog sharedLog,
+        @Nullable Lock backgroundSyncLock,
+        Resources resources) {}

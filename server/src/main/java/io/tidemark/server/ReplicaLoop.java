@@ -1,0 +1,138 @@
+package io.tidemark.server;
+
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.net.FramedConnection;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Topology;
+import io.tidemark.server.loop.EventLoop;
+import io.tidemark.server.loop.Poller;
+import io.tidemark.server.loop.TcpListener;
+import io.tidemark.server.loop.UnauthenticatedConnections;
+import io.tidemark.server.peer.MessageRouter;
+import io.tidemark.server.peer.PeerIdentity;
+import io.tidemark.server.peer.PeerRoutes;
+import io.tidemark.server.peer.TcpNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop of a process, with its replicas and its connections to other processes. */
+final class ReplicaLoop {
+    private static final long HANDOVER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final ProcessContext process;
+    private final int address;
+    private final EventLoop loop;
+    private final TcpNetwork connections;
+    private final MessageRouter router;
+    private final List<HostedReplica> replicas = new ArrayList<>();
+    private List<HostedReplica> formerLeaders = List.of();
+    private long stopTimeNs = Poller.NO_DEADLINE;
+
+    /** Opens the replicas. {@code identity} names the first of them. */
+    ReplicaLoop(
+            List<NodeSettings> replicaSettings,
+            ProcessContext process,
+            PeerIdentity identity,
+            @Nullable MessageRouter[] routersByReplica)
+            throws IOException {
+        this.process = process;
+        address = identity.node();
+        Topology topology = replicaSettings.get(0).topology();
+        SharedLog sharedLog = process.sharedLog();
+        loop = process.resources().add(new EventLoop(replicaSettings.get(0).usesBusyWait()));
+        var routes = new PeerRoutes(
+                topology,
+                replicaSettings.stream().map(settings -> settings.node().id()).toList());
+        connections = new TcpNetwork(
+                identity,
+                topology.nodes().stream().map(NodeConfig::address).toList(),
+                routes::isPartner,
+                process.tlsContext(),
+                loop);
+        router = new MessageRouter(loop, routes, connections, routersByReplica, sharedLog != null);
+        connections.setListener(router);
+        loop.addPoller(nowNs -> {
+            router.drainInbox();
+            return Poller.NO_DEADLINE;
+        });
+        for (NodeSettings settings : replicaSettings) {
+            replicas.add(new HostedReplica(settings, process, this));
+        }
+        // What a commit waits for leaves first: the local sync, then the packets to the followers.
+        loop.addPoller(nowNs -> {
+            if (sharedLog != null) {
+                sharedLog.flush();
+            }
+            long deadlineNs = connections.poll(nowNs);
+            router.wakeReceivers();
+            return Math.min(deadlineNs, pollStop(nowNs));
+        });
+    }
+
+    /** Returns the id of the replica on whose port other processes reach this loop. */
+    int getAddress() {
+        return address;
+    }
+
+    EventLoop getEventLoop() {
+        return loop;
+    }
+
+    TcpNetwork getConnections() {
+        return connections;
+    }
+
+    MessageRouter getRouter() {
+        return router;
+    }
+
+    /** Ends the loop once its leaders have handed their groups over. Any thread may call. */
+    void requestStop() {
+        loop.execute(() -> {
+            formerLeaders = replicas.stream().filter(HostedReplica::isLeader).toList();
+            stopTimeNs = loop.nanoTime() + HANDOVER_TIMEOUT_NS;
+            replicas.forEach(HostedReplica::startHandover);
+        });
+    }
+
+    /** Takes over the port of a failed replica, because the peers of the other replicas connect to it. */
+    void listenForPeers(Endpoint bindAddress) {
+        var unauthenticated = new UnauthenticatedConnections();
+        loop.addPoller(unauthenticated);
+        long failureIteration = loop.getIterationCount();
+        boolean[] isListening = {false};
+        loop.addPoller(nowNs -> {
+            // The selector releases the closed port in the next iteration.
+            if (isListening[0] || loop.getIterationCount() == failureIteration) {
+                return Poller.NO_DEADLINE;
+            }
+            isListening[0] = true;
+            try {
+                TcpListener.listen(loop, bindAddress, channel -> {
+                    var connection = FramedConnection.accept(
+                            channel, process.tlsContext(), loop.getSelector(), TcpNetwork.HANDSHAKE_LIMITS);
+                    var isAuthenticated = connections.adoptConnection(connection);
+                    unauthenticated.addConnection(
+                            connection,
+                            () -> !isAuthenticated.getAsBoolean() && !connection.isClosed(),
+                            loop.nanoTime());
+                });
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+            return Poller.NO_DEADLINE;
+        });
+    }
+
+    private long pollStop(long nowNs) {
+        if (stopTimeNs != Poller.NO_DEADLINE
+                && (nowNs >= stopTimeNs || formerLeaders.stream().allMatch(HostedReplica::followsAnotherLeader))) {
+            loop.stop();
+        }
+        return stopTimeNs;
+    }
+}

@@ -1,0 +1,133 @@
+package io.tidemark.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.io.FileDisk;
+import io.tidemark.replication.io.StorageException;
+import io.tidemark.replication.log.wal.WalRecovery;
+import io.tidemark.replication.log.wal.WalWriter;
+import io.tidemark.replication.log.wal.WriteAheadLog;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.loop.Worker;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/** The {@link WriteAheadLog} of a process with several replicas: its directory, its thread, its recovery and its end. */
+final class SharedLog implements AutoCloseable {
+    /** In a replica's directory: the name of the process whose write-ahead log may hold entries that the directory lacks. */
+    private static final String OWNER_FILE = "write-ahead-log-owner";
+
+    private static final long BYTES_PER_REPLICA = 4 << 20;
+    private static final long MAX_CAPACITY = 256 << 20;
+
+    private final Map<Integer, Disk> replicaDisks = new HashMap<>();
+    private final FileDisk disk;
+    private final WriteAheadLog log;
+    private final Thread thread = Worker.createThreadFactory("write-ahead-log").newThread(this::writeBatches);
+    private final Consumer<Throwable> failureHandler;
+    private volatile boolean isStopped;
+    private volatile boolean hasFailed;
+
+    /** Recovers the log of an earlier process. The caller holds the locks of all directories, and has opened no replica. */
+    SharedLog(ProcessConfig process, List<NodeConfig> replicas, Consumer<Throwable> failureHandler) throws IOException {
+        this.failureHandler = failureHandler;
+        disk = new FileDisk(process.dataDirectory(), () -> {});
+        replicas.forEach(replica -> replicaDisks.put(replica.id(), new FileDisk(replica.dataDirectory(), () -> {})));
+        WalRecovery.emptyLog(disk, replicaDisks);
+        for (NodeConfig replica : replicas) {
+            writeOwner(new FileDisk(replica.dataDirectory(), () -> {}), process.name());
+        }
+        log = new WriteAheadLog(disk, Math.min(MAX_CAPACITY, BYTES_PER_REPLICA * replicas.size()), new SecureRandom());
+        thread.start();
+    }
+
+    /** Refuses a replica that has been moved to another process without the last entries of its log. */
+    static void checkOwner(ProcessConfig process, NodeConfig replica) throws IOException {
+        Path file = replica.dataDirectory().resolve(OWNER_FILE);
+        String owner = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+        // Any other content is damage, which must not prevent the replica's recovery.
+        if (ProcessConfig.isValidName(owner) && !owner.equals(process.name())) {
+            throw new InvalidInputException(replica.name() + " was last run by " + owner
+                    + ", which did not stop cleanly; start and stop " + owner + " with its former topology first");
+        }
+    }
+
+    WalWriter createWriter(int replicaId, Runnable onSynced) {
+        return log.createWriter(replicaId, onSynced);
+    }
+
+    /** Starts a sync unless one is running. A loop calls it after all its replicas have appended. */
+    void flush() {
+        if (log.hasPendingFrames()) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** Saves the last entries of a replica that has failed, in the background, so that it does not hold the log's space. */
+    void retireReplica(int replicaId, WalWriter writer) {
+        ForkJoinPool.commonPool().execute(() -> {
+            try {
+                WalRecovery.copyFramesOf(disk, replicaId, requireNonNull(replicaDisks.get(replicaId)));
+            } catch (IOException error) {
+                LoggerFactory.getLogger(SharedLog.class)
+                        .error("cannot save the last entries of a failed replica", error);
+            }
+            writer.releaseFrames();
+        });
+    }
+
+    /** Leaves every replica's directory complete by itself. The loops must have stopped. */
+    @Override
+    public void close() throws IOException {
+        isStopped = true;
+        LockSupport.unpark(thread);
+        try (disk) {
+            thread.join();
+            if (!hasFailed) {
+                WalRecovery.emptyLog(disk, replicaDisks);
+                for (Disk replicaDisk : replicaDisks.values()) {
+                    replicaDisk.deleteFile(OWNER_FILE);
+                }
+            }
+        } catch (InterruptedException interrupt) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static void writeOwner(Disk replicaDisk, String processName) throws IOException {
+        replicaDisk.deleteFile(OWNER_FILE);
+        try (DiskFile file = replicaDisk.openFile(OWNER_FILE)) {
+            file.write(0, ByteBuffer.wrap(processName.getBytes(UTF_8)));
+            file.sync();
+        }
+        replicaDisk.syncDirectory();
+    }
+
+    private void writeBatches() {
+        try {
+            while (!isStopped) {
+                if (!log.writeBatch()) {
+                    LockSupport.park(this);
+                }
+            }
+        } catch (IOException | RuntimeException | Error error) {
+            hasFailed = true;
+            failureHandler.accept(error instanceof IOException cause ? new StorageException(disk, cause) : error);
+        }
+    }
+}

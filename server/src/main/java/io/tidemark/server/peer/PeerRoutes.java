@@ -1,0 +1,57 @@
+package io.tidemark.server.peer;
+
+import io.tidemark.replication.NodeIds;
+import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.Topology;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Which connection of one event loop carries the messages for each replica. A loop's address is the lowest id of its
+ * replicas, whose port it shares.
+ *
+ * <p>A loop stays connected to its <em>partners</em>, the loops with the other replicas of its groups, so that a commit crosses
+ * no queue between threads. A message to another group shares the packets to a partner in its destination's process.
+ */
+public final class PeerRoutes {
+    /** The next hop of a replica in this process. */
+    static final int LOCAL = -1;
+
+    private final int[] nextHops;
+    private final BitSet partners = new BitSet();
+
+    /** {@code replicaIds} are those on the loop. */
+    public PeerRoutes(Topology topology, List<Integer> replicaIds) {
+        nextHops = new int[topology.nodes().size()];
+        ProcessConfig ownProcess = topology.getProcessOf(replicaIds.get(0));
+        for (int replicaId : replicaIds) {
+            for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+                int peer = NodeIds.getNode(NodeIds.getGroup(replicaId), replica);
+                partners.set(topology.getProcessOf(peer).getLoop(peer).get(0), peer != replicaId);
+            }
+        }
+        for (ProcessConfig process : topology.processes()) {
+            List<Integer> addresses =
+                    process.loops().stream().map(loop -> loop.get(0)).toList();
+            for (List<Integer> loop : process.loops()) {
+                int address = loop.get(0);
+                int nextHop = partners.get(address)
+                        ? address
+                        : addresses.stream().filter(partners::get).findFirst().orElse(address);
+                loop.forEach(replicaId -> nextHops[replicaId] = process.equals(ownProcess) ? LOCAL : nextHop);
+            }
+        }
+    }
+
+    public boolean isPartner(int address) {
+        return partners.get(address);
+    }
+
+    int getReplicaCount() {
+        return nextHops.length;
+    }
+
+    int getNextHop(int replicaId) {
+        return nextHops[replicaId];
+    }
+}
