@@ -78,6 +78,7 @@
   <sbe:message name="SetMark" id="8">
     <field name="price" id="1" type="int64"/>
     <field name="contract" id="2" type="int32"/>
+    <field name="allowOutsideLimits" id="3" type="Flag" sinceVersion="2" description="Unless TRUE, a price outside the daily limits is refused with PRICE_LIMIT"/>
   </sbe:message>
 
   <!-- Answers a request that produces no account event: a SetMark, or a request for an account that the connection

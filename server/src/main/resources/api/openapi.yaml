@@ -607,7 +607,7 @@ components:
     Member:
       type: object
       additionalProperties: false
-      required: [member, recorded_equity, marked_equity, frozen, collected, requirement, margin_call, available, pending_loss, pending_margin, cash, in_doubt]
+      required: [member, recorded_equity, marked_equity, frozen, collected, requirement, margin_call, available, pending_loss, pending_margin, cash, in_doubt, withdrawable]
       properties:
         member: { $ref: '#/components/schemas/Name' }
         recorded_equity: { $ref: '#/components/schemas/Money' }
@@ -621,6 +621,7 @@ components:
         pending_margin: { $ref: '#/components/schemas/Money' }
         cash: { $ref: '#/components/schemas/Money' }
         in_doubt: { $ref: '#/components/schemas/Money' }
+        withdrawable: { $ref: '#/components/schemas/Money' }
     Holding:
       description: What one gateway or engine has been lent, in four parts.
       type: object

@@ -38,6 +38,7 @@ function renderFigures(figures) {
     createFigure('Recorded equity', figures.recorded_equity),
     createFigure('Marked equity', figures.marked_equity),
     createFigure('Available', figures.available),
+    createFigure('Withdrawable', figures.withdrawable),
     createFigure('Requirement', figures.requirement),
     createFigure('Margin call', figures.margin_call, { isAlarm: true }),
     createFigure('Pending loss and margin', sumMoney([figures.pending_loss, figures.pending_margin]), { isAlarm: true }),

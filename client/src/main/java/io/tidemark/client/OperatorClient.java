@@ -54,6 +54,7 @@ public final class OperatorClient implements AdminCaller, AutoCloseable {
                 group, extraTimeout, core -> core.sendTransfer(group, type, member, transferId, amountCents));
     }
 
+    /** A price outside the daily limits gives {@code PRICE_LIMIT}. The risk desk's {@code SetMark} command can allow it. */
     public CompletableFuture<Reason> setMark(String contractName, BigDecimal price) {
         Directory.Contract contract = directory.resolveContract(contractName);
         int group = getLayout().getEngineGroup(contract.engine());

@@ -7,6 +7,7 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.LoggedActorDecoder;
 import io.tidemark.protocol.wire.MarkChangeEncoder;
 import io.tidemark.protocol.wire.Reason;
@@ -62,7 +63,7 @@ final class MarkRequests {
                 Messages.wrapDecoder(new RequestBatchDecoder(), buffer, offset).clientId();
         deduplicator.applyBatch(buffer, offset, length, (requestId, batch, requestOffset) -> {
             SetMarkDecoder request = Messages.wrapDecoder(new SetMarkDecoder(), batch, requestOffset);
-            listener.onRequestResult(clientId, requestId, setMark(request.contract(), request.price()));
+            listener.onRequestResult(clientId, requestId, setMark(request));
         });
     }
 
@@ -76,7 +77,9 @@ final class MarkRequests {
         actor = input.readUTF();
     }
 
-    private Reason setMark(int contract, long price) {
+    private Reason setMark(SetMarkDecoder request) {
+        int contract = request.contract();
+        long price = request.price();
         List<Contract> contracts = referenceData.get().getContracts();
         if (contract < 0
                 || contract >= contracts.size()
@@ -85,6 +88,11 @@ final class MarkRequests {
         }
         if (!contracts.get(contract).isValidMark(price)) {
             return Reason.INVALID_PRICE;
+        }
+        // The raw value, because the request is not validated and an unknown enum value would throw.
+        if (request.allowOutsideLimitsRaw() != Flag.TRUE.value()
+                && !contracts.get(contract).isWithinDailyLimits(price)) {
+            return Reason.PRICE_LIMIT;
         }
         marks.recordOperatorMark(contract, price);
         writer.send(

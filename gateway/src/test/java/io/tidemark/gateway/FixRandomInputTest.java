@@ -32,7 +32,8 @@ class FixRandomInputTest extends GatewayFixture {
             "\u00ff\0",
             "9223372036854775807",
             "-9223372036.854775807",
-            "9".repeat(256));
+            "9".repeat(256),
+            "9".repeat(257));
 
     private final FixTestConnection dropCopy = new FixTestConnection(this, MEMBER, "COPY").logOn("9406=Y|");
     private FixTestConnection trader = new FixTestConnection(this, MEMBER, "TRADER").logOn("");

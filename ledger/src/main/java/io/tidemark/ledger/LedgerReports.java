@@ -152,7 +152,8 @@ final class LedgerReports {
                 pool.getPendingCapacity(),
                 pool.getPendingSettled(),
                 pool.getFree(),
-                loans);
+                loans,
+                member.getWithdrawableEquity());
     }
 
     private ExchangeInfo.ContractInfo describeContract(int index) {

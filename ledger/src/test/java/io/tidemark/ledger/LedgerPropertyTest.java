@@ -64,13 +64,22 @@ class LedgerPropertyTest {
 
         assertThat(exchange.transferOutcomes).hasSize(transferCount);
         assertThat(commandKeys).map(key -> exchange.getChange(key).status()).doesNotContain(Change.Status.IN_PROGRESS);
+        int memberCount = exchange.getReferenceData().getMemberCount();
+        IntStream.range(0, memberCount).forEach(this::checkFigures);
+        for (int member = 0; member < memberCount; member++) {
+            LedgerFunds funds = getFunds(member);
+            checkWithdrawal(member, Math.max(0, funds.withdrawableEquity() - funds.requirement() - sumFrozen(member)));
+        }
         // An operator's mark at the same price makes the losses that trades have reversed withdrawable.
         for (int contract = 0; contract < exchange.getReferenceData().getContractCount(); contract++) {
             exchange.setMark(
                     exchange.getReferenceData().getContract(contract).name(),
                     Prices.format(cluster.getGateway(0).getView().getMark(contract)));
         }
-        IntStream.range(0, exchange.getReferenceData().getMemberCount()).forEach(this::checkMember);
+        for (int member = 0; member < memberCount; member++) {
+            checkFigures(member);
+            checkWithdrawal(member, computeAvailable(member));
+        }
     }
 
     private void performRandomAction() {
@@ -123,33 +132,44 @@ class LedgerPropertyTest {
         };
     }
 
-    private void checkMember(int member) {
+    private void checkFigures(int member) {
         Member definition = exchange.getReferenceData().getMember(member);
-        LedgerFunds funds = exchange.getFunds(definition.name());
+        LedgerFunds funds = getFunds(member);
         PlainModel.Figures expected = PlainModel.computeFigures(OPENING, exchange, member);
         long transferred = exchange.transferOutcomes.stream()
                 .filter(outcome -> outcome.member() == member && outcome.reason() == Reason.NONE)
                 .mapToLong(outcome -> outcome.type() == TransferType.DEPOSIT ? outcome.amount() : -outcome.amount())
                 .sum();
         long expectedEquity = definition.equityCents() + transferred + MarginMath.roundDownToCents(expected.profit());
-        int settlementCount = cluster.getLedger(0).getExchange().tradingDay() - 1;
-        long frozen = IntStream.range(0, cluster.layout.gatewayCount())
-                .mapToLong(gateway -> cluster.getGateway(gateway).getView().getFrozenFunds(member))
-                .sum();
 
         assertThat(funds.requirement()).isEqualTo(expected.requirement());
-        assertThat(funds.markedEquity())
-                .as("each settlement rounds down once")
-                .isBetween(expectedEquity - settlementCount, expectedEquity);
-        assertThat(frozen)
+        assertThat(funds.markedEquity()).isEqualTo(expectedEquity);
+        assertThat(sumFrozen(member))
                 .as("no shortfall remains")
                 .isLessThanOrEqualTo(Math.max(0, funds.markedEquity() - funds.requirement()));
-        long available = funds.recordedEquity() - funds.collected() - frozen;
-        assertThat(available).isNotNegative();
-        assertThat(withdrawFunds(member, available + 1)).isIn(Reason.INSUFFICIENT_FUNDS, Reason.MARGIN_CALL);
-        if (available > 0) {
-            assertThat(withdrawFunds(member, available)).isEqualTo(Reason.NONE);
+        assertThat(computeAvailable(member)).isNotNegative();
+    }
+
+    private void checkWithdrawal(int member, long maxAmount) {
+        assertThat(withdrawFunds(member, maxAmount + 1)).isIn(Reason.INSUFFICIENT_FUNDS, Reason.MARGIN_CALL);
+        if (maxAmount > 0) {
+            assertThat(withdrawFunds(member, maxAmount)).isEqualTo(Reason.NONE);
         }
+    }
+
+    private LedgerFunds getFunds(int member) {
+        return exchange.getFunds(exchange.getReferenceData().getMember(member).name());
+    }
+
+    private long computeAvailable(int member) {
+        LedgerFunds funds = getFunds(member);
+        return funds.recordedEquity() - funds.collected() - sumFrozen(member);
+    }
+
+    private long sumFrozen(int member) {
+        return IntStream.range(0, cluster.layout.gatewayCount())
+                .mapToLong(gateway -> cluster.getGateway(gateway).getView().getFrozenFunds(member))
+                .sum();
     }
 
     private Reason withdrawFunds(int member, long amount) {

@@ -19,6 +19,7 @@ import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.LoggedTransferEncoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.Reason;
@@ -146,7 +147,9 @@ final class TestExchange {
                         getReferenceData().getContract(contract).engine()),
                 Messages.encode(
                         new SetMarkEncoder(),
-                        mark -> mark.price(Prices.parse(price)).contract(contract)));
+                        mark -> mark.price(Prices.parse(price))
+                                .contract(contract)
+                                .allowOutsideLimits(Flag.TRUE)));
     }
 
     void setMark(String contract, String price) {

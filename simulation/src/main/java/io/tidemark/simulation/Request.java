@@ -8,6 +8,7 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.LoggedTransferEncoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
@@ -90,7 +91,8 @@ public sealed interface Request {
         @Override
         public byte[] encodeMessage() {
             return Messages.encode(
-                    new SetMarkEncoder(), mark -> mark.contract(contract).price(price));
+                    new SetMarkEncoder(),
+                    mark -> mark.contract(contract).price(price).allowOutsideLimits(Flag.TRUE));
         }
     }
 

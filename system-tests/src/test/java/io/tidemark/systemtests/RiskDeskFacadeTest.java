@@ -57,13 +57,16 @@ class RiskDeskFacadeTest {
                     "the orders have traded",
                     () -> !desk.listPositions("BUYER", "B").isEmpty());
             operator.setMark("X1", BigDecimal.valueOf(90)).get();
+            assertThat(operator.setMark("X1", BigDecimal.valueOf(9)).get()).isEqualTo(Reason.PRICE_LIMIT);
 
             assertThat(awaitSecuredFigures(cluster))
                     .containsExactly(
                             new MemberFigures(
-                                    "BUYER", 800_00, 800_00, 300_00, 180_00, 180_00, 0, 320_00, 0, 0, 1_000_00, 0),
+                                    "BUYER", 800_00, 800_00, 300_00, 180_00, 180_00, 0, 320_00, 0, 0, 1_000_00, 0,
+                                    320_00),
                             new MemberFigures(
-                                    "SELLER", 1_000_00, 1_200_00, 0, 180_00, 180_00, 0, 820_00, 0, 0, 1_000_00, 0));
+                                    "SELLER", 1_000_00, 1_200_00, 0, 180_00, 180_00, 0, 820_00, 0, 0, 1_000_00, 0,
+                                    820_00));
             assertThat(desk.listLimits(null, null, 10))
                     .containsExactly(
                             new LimitUsage(Scope.MEMBER, "BUYER", "X", true, 50, 2, 3),

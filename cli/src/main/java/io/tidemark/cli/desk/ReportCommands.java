@@ -51,7 +51,10 @@ final class ReportCommands {
                                     "pending_loss",
                                     "pending_margin"));
             getOutput().println();
-            printRows(figures, new Table().addNumbers("recorded_equity", "frozen", "collected", "available", "pool"));
+            printRows(
+                    figures,
+                    new Table()
+                            .addNumbers("recorded_equity", "frozen", "collected", "available", "withdrawable", "pool"));
             getOutput().println();
             printRows(
                     credit.get("holdings"),

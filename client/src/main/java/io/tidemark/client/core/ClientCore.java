@@ -1,6 +1,7 @@
 package io.tidemark.client.core;
 
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminRequest;
@@ -168,11 +169,19 @@ public final class ClientCore implements Closeable {
         return requestId;
     }
 
+    /** A price outside the daily limits is refused with {@code PRICE_LIMIT}. */
     public long sendMark(int engineGroup, int contract, long price) {
+        return sendMark(engineGroup, contract, price, /* allowOutsideLimits= */ false);
+    }
+
+    public long sendMark(int engineGroup, int contract, long price, boolean allowOutsideLimits) {
         RequestQueue queue = getRequests(engineGroup);
         long requestId = queue.reserveId();
         if (requestId != QUEUE_FULL) {
-            queue.append(setMark).price(price).contract(contract);
+            queue.append(setMark)
+                    .price(price)
+                    .contract(contract)
+                    .allowOutsideLimits(Messages.toFlag(allowOutsideLimits));
         }
         return requestId;
     }

@@ -70,7 +70,8 @@ final class CreditAggregator {
                 funds.pendingLoss(),
                 funds.pendingMargin(),
                 funds.cash(),
-                inDoubt);
+                inDoubt,
+                Math.max(0, funds.withdrawableEquity() - funds.requirement() - frozen));
         return new MemberCredit(figures, funds.pool(), holdings);
     }
 

@@ -20,4 +20,5 @@ public record MemberFigures(
         @Cents long pendingLoss,
         @Cents long pendingMargin,
         @Cents long cash,
-        @Cents long inDoubt) {}
+        @Cents long inDoubt,
+        @Cents long withdrawable) {}

@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * A member's figures as its shard knows them: {@code recordedEquity = pool + collected + sum(loans.outstanding)}.
  *
+ * @param withdrawableEquity the equity that counts toward a withdrawal: without pending losses and unconfirmed gains
  * @param loans the holders that have a nonzero amount outstanding
  */
 public record LedgerFunds(
@@ -20,7 +21,8 @@ public record LedgerFunds(
         @Cents long pendingLoss,
         @Cents long pendingMargin,
         @Cents long pool,
-        List<Loan> loans) {
+        List<Loan> loans,
+        @Cents long withdrawableEquity) {
     /**
      * What a gateway or an engine has been lent: idle, frozen or in transit.
      *

@@ -16,7 +16,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** An engine, whose sessions carry operators' marks. */
 final class EngineService extends RoleService {
 
-    private final SetMarkDecoder setMark = new SetMarkDecoder();
+    /** Version 1 ends before {@code allowOutsideLimits}. */
+    private static final MessageShape SET_MARK =
+            new MessageShape(new SetMarkDecoder(), SetMarkDecoder.allowOutsideLimitsEncodingOffset());
+
     private final Replica<Engine> replica;
 
     EngineService(ServiceContext context) {
@@ -66,7 +69,7 @@ final class EngineService extends RoleService {
             throw ProtocolViolationException.createUnexpected(
                     "templateId " + templateId + " is not a request to an engine");
         }
-        FrameChecks.wrapMessage(setMark, buffer, offset, length);
+        SET_MARK.checkMessage(buffer, offset, length);
         return Reason.NONE;
     }
 

@@ -8,7 +8,6 @@ import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Effect;
@@ -59,9 +58,14 @@ final class RecoveryCheck {
         for (int member = 0; member < exchange.getReferenceData().getMemberCount(); member++) {
             verifyFunds(member, positions);
         }
+        // Before the marks, whose correction could hide credit that a fault has left stuck.
+        for (int member = 0; member < exchange.getReferenceData().getMemberCount(); member++) {
+            LedgerFunds funds = exchange.getLedgerFunds(member);
+            verifyWithdrawal(member, Math.max(0, funds.withdrawableEquity() - funds.requirement()));
+        }
         confirmMarks();
         for (int member = 0; member < exchange.getReferenceData().getMemberCount(); member++) {
-            verifyWithdrawal(member);
+            verifyWithdrawal(member, exchange.getAvailableFunds(member));
         }
         verifyOrdersAreDecided();
         exchange.getCluster().getNodes().forEach(this::verifyReplicaState);
@@ -137,9 +141,7 @@ final class RecoveryCheck {
                     .mapToLong(account -> calculator.computeProfit(positions, account))
                     .sum();
             long equity = computeCash(member) + MarginMath.roundDownToCents(profit);
-            // Each settlement rounds a fraction of a cent down.
-            long roundingLoss = Math.min(Math.max(0, equity - funds.markedEquity()), countSettlements());
-            checkEqual("marked equity" + subject, funds.markedEquity(), equity - roundingLoss);
+            checkEqual("marked equity" + subject, funds.markedEquity(), equity);
             checkEqual(
                     "margin call" + subject,
                     exchange.getGateway(gateway).getView().isInMarginCall(member),
@@ -150,17 +152,16 @@ final class RecoveryCheck {
     }
 
     /** Credit that has leaked anywhere makes the last cent impossible to withdraw. */
-    private void verifyWithdrawal(int member) {
-        long available = exchange.getAvailableFunds(member);
+    private void verifyWithdrawal(int member, long maxAmount) {
         String subject = "answer to member " + member + " withdrawing ";
         checkEqual(
                 subject + "one cent too much",
-                transferFunds(TransferType.WITHDRAW, member, available + 1),
+                transferFunds(TransferType.WITHDRAW, member, maxAmount + 1),
                 exchange.getLedgerFunds(member).marginCall() > 0 ? Reason.MARGIN_CALL : Reason.INSUFFICIENT_FUNDS);
-        if (available > 0) {
+        if (maxAmount > 0) {
             checkEqual(
-                    subject + "all available funds",
-                    transferFunds(TransferType.WITHDRAW, member, available),
+                    subject + "all withdrawable funds",
+                    transferFunds(TransferType.WITHDRAW, member, maxAmount),
                     Reason.NONE);
         }
     }
@@ -225,13 +226,6 @@ final class RecoveryCheck {
             }
         }
         return cash;
-    }
-
-    private long countSettlements() {
-        return calls.stream()
-                .filter(call -> call.getRequest() instanceof Request.OperatorCommand request
-                        && request.command() instanceof Command.Settle)
-                .count();
     }
 
     private Reason transferFunds(TransferType type, int member, long amountCents) {

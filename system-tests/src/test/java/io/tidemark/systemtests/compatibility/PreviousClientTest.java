@@ -56,6 +56,7 @@ class PreviousClientTest {
             checkQueries(desk);
             assertThat(buyer.cancelOrder("B", 1).get().quantity()).isEqualTo(4);
             assertThat(buyer.cancelAllOrders("B").get()).isEqualTo(Reason.NONE);
+            assertThat(operator.setMark("X1", BigDecimal.valueOf(10)).get()).isEqualTo(Reason.PRICE_LIMIT);
             assertThat(operator.setMark("X1", BigDecimal.valueOf(101)).get()).isEqualTo(Reason.NONE);
             assertThat(desk.transferFunds(TransferType.DEPOSIT, "BUYER", 1, 5_00))
                     .isEqualTo(Reason.NONE);

@@ -102,7 +102,9 @@ final class TapeRoutes {
             case WITHDRAW ->
                 core.sendTransfer(
                         group, TransferType.WITHDRAW, members[tape.getMember(row)], id, tape.getAmountCents(row));
-            case MARK -> core.sendMark(group, contracts[tape.getContract(row)], tape.getPrice(row));
+            case MARK ->
+                core.sendMark(
+                        group, contracts[tape.getContract(row)], tape.getPrice(row), /* allowOutsideLimits= */ true);
         };
     }
 
