@@ -1,8 +1,12 @@
 package io.tidemark.audit.log;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.FeedProbeDecoder;
+import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.LeaseGrantDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
+import io.tidemark.protocol.wire.PeerProbeDecoder;
+import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.replication.channel.MessageFrames;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -35,9 +39,7 @@ final class ChannelDigest {
     void addMessage(DirectBuffer buffer, int offset, int length) {
         int blockIndex = (int) (position / BLOCK_BYTES - startPosition / BLOCK_BYTES);
         position += MessageFrames.HEADER_LENGTH + length;
-        int templateId = Messages.getTemplateId(buffer, offset);
-        if (templateId == LeaseRequestDecoder.TEMPLATE_ID || templateId == LeaseGrantDecoder.TEMPLATE_ID) {
-            // Leases move no credit, and an idle cluster always has some in transit.
+        if (isPeriodic(Messages.getTemplateId(buffer, offset))) {
             return;
         }
         if (length > messageBytes.length) {
@@ -53,7 +55,7 @@ final class ChannelDigest {
         digestedPosition = position;
     }
 
-    /** Returns whether both ends have seen the same messages, apart from leases. */
+    /** Returns whether both ends have seen the same messages, apart from leases and probes. */
     boolean isInSyncWith(ChannelDigest other) {
         return position >= other.digestedPosition && other.position >= digestedPosition;
     }
@@ -66,6 +68,19 @@ final class ChannelDigest {
                 .filter(block -> getDigest(block) != other.getDigest(block))
                 .map(block -> block * BLOCK_BYTES)
                 .findFirst();
+    }
+
+    /** Leases and probes move no credit, and an idle cluster always has some in transit. */
+    private static boolean isPeriodic(int templateId) {
+        return switch (templateId) {
+            case LeaseRequestDecoder.TEMPLATE_ID,
+                    LeaseGrantDecoder.TEMPLATE_ID,
+                    FeedProbeDecoder.TEMPLATE_ID,
+                    FeedProgressDecoder.TEMPLATE_ID,
+                    PeerProbeDecoder.TEMPLATE_ID,
+                    PeerReportDecoder.TEMPLATE_ID -> true;
+            default -> false;
+        };
     }
 
     private int getDigest(long block) {
