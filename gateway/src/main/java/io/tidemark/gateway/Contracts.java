@@ -42,6 +42,7 @@ final class Contracts {
     private final ExchangeSettings settings;
     private final GroupLayout layout;
     private final Row[] rows;
+    private ReferenceData appliedData;
     private PortfolioCalculator portfolio;
     private CloseCalculator closeCalculator;
 
@@ -55,6 +56,9 @@ final class Contracts {
 
     /** Copies the terms from the settings, and keeps the marks. */
     void applySettings() {
+        if (settings.getReferenceData() == appliedData) {
+            return;
+        }
         createCalculators();
         for (int contract = 0; contract < rows.length; contract++) {
             long mark = getMark(contract);
@@ -157,7 +161,8 @@ final class Contracts {
     }
 
     private void createCalculators() {
-        portfolio = new PortfolioCalculator(settings.getReferenceData());
-        closeCalculator = new CloseCalculator(settings.getReferenceData(), portfolio);
+        appliedData = settings.getReferenceData();
+        portfolio = new PortfolioCalculator(appliedData);
+        closeCalculator = new CloseCalculator(appliedData, portfolio);
     }
 }

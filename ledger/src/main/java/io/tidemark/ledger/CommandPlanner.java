@@ -90,7 +90,10 @@ final class CommandPlanner {
             SettlementPrices.checkWithinLimits("price", contract, command.price());
         }
         byte[] message = Messages.encode(
-                new SetMarkEncoder(), mark -> mark.price(command.price()).contract(index));
+                new SetMarkEncoder(),
+                mark -> mark.price(command.price())
+                        .contract(index)
+                        .allowOutsideLimits(Messages.toFlag(command.allowOutsideLimits() != null)));
         BitSet engine = new BitSet();
         engine.set(shard.layout.getEngineGroup(contract.engine()));
         return new ChangePlan(ChangePlan.Kind.MARK, List.of(message), List.of(engine));
@@ -139,11 +142,11 @@ final class CommandPlanner {
     private ChangePlan planSettlement(Command.Settle command) {
         SettlementPrices prices =
                 new SettlementPrices(command, settlement.getTradingDay(), shard.getReferenceData(), marks);
-        List<byte[]> messages = new ArrayList<>();
-        splitRows(prices.listMinMargins()).forEach(rows -> messages.add(ExchangeSettings.encodeReferenceChange(rows)));
+        List<List<ReferenceUpdate>> parts = new ArrayList<>(splitRows(prices.listMinMargins()));
         for (List<ReferenceUpdate.DailyPrices> rows : splitRows(prices.listRows())) {
-            messages.add(ExchangeSettings.encodeReferenceChange(List.of(new ReferenceUpdate.SetDailyPrices(rows))));
+            parts.add(List.of(new ReferenceUpdate.SetDailyPrices(rows)));
         }
+        List<byte[]> messages = new ArrayList<>(ExchangeSettings.encodeReferenceChanges(parts));
         messages.add(
                 Messages.encode(new CloseDayEncoder(), closeDay -> closeDay.tradingDay(settlement.getTradingDay())));
         return new ChangePlan(ChangePlan.Kind.SETTLEMENT, messages, listOrderedStages());
@@ -152,7 +155,7 @@ final class CommandPlanner {
     private ChangePlan planUpdates(List<? extends ReferenceUpdate> updates, byte[]... trailingMessages) {
         shard.getReferenceData().applyAll(updates);
         List<byte[]> messages = Stream.concat(
-                        splitRows(updates).stream().map(ExchangeSettings::encodeReferenceChange),
+                        ExchangeSettings.encodeReferenceChanges(splitRows(updates)).stream(),
                         Stream.of(trailingMessages))
                 .toList();
         boolean addsIndexes = updates.stream()

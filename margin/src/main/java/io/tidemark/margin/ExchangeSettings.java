@@ -36,10 +36,17 @@ import org.jspecify.annotations.Nullable;
 public final class ExchangeSettings {
     private static final int VERSION = 1;
 
+    /** Follows the updates in every part of a change but the last. */
+    private static final int NEXT_PART_MARKER = 1;
+
     private final BitSet blockedMembers = new BitSet();
     private final BitSet blockedGroups = new BitSet();
     private final BitSet blockedAccounts = new BitSet();
     private final Map<Integer, String> tokenHashesByMember = new TreeMap<>();
+
+    /** The updates of the parts that precede the last one of a change. */
+    private final List<ReferenceUpdate> pendingUpdates = new ArrayList<>();
+
     private ReferenceData referenceData;
 
     public ExchangeSettings(ReferenceData referenceData) {
@@ -72,27 +79,40 @@ public final class ExchangeSettings {
         return tokenHashesByMember.get(referenceData.findMember(member));
     }
 
-    /** Applies a {@code ReferenceChange} and returns its updates. Shard 0 has validated them. */
+    /**
+     * Returns the updates that a {@code ReferenceChange} puts in force. Shard 0 has validated them. Applying any update copies
+     * the reference data, so a change of several parts takes effect with its last.
+     */
     public List<ReferenceUpdate> applyReferenceChange(DirectBuffer buffer, int offset) {
-        List<ReferenceUpdate> updates = decodeReferenceChange(buffer, offset);
+        if (readPart(buffer, offset, pendingUpdates)) {
+            return List.of();
+        }
+        List<ReferenceUpdate> updates = List.copyOf(pendingUpdates);
+        pendingUpdates.clear();
         referenceData = referenceData.applyAll(updates);
         return updates;
     }
 
     public static List<ReferenceUpdate> decodeReferenceChange(DirectBuffer buffer, int offset) {
+        List<ReferenceUpdate> updates = new ArrayList<>();
+        readPart(buffer, offset, updates);
+        return updates;
+    }
+
+    /** Appends to {@code updates}, and returns whether another part follows. */
+    private static boolean readPart(DirectBuffer buffer, int offset, List<ReferenceUpdate> updates) {
         ReferenceChangeDecoder change = Messages.wrapDecoder(new ReferenceChangeDecoder(), buffer, offset);
         byte[] bytes = new byte[change.updatesLength()];
         change.getUpdates(bytes, 0, bytes.length);
-        DataInput input = new DataInputStream(new ByteArrayInputStream(bytes));
-        List<ReferenceUpdate> updates = new ArrayList<>();
+        var input = new DataInputStream(new ByteArrayInputStream(bytes));
         try {
-            while (updates.size() < change.updateCount()) {
+            for (int index = 0; index < change.updateCount(); index++) {
                 updates.add(ReferenceUpdate.readFrom(input));
             }
+            return input.read() == NEXT_PART_MARKER;
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
-        return updates;
     }
 
     public void applyKillSwitch(DirectBuffer buffer, int offset) {
@@ -121,10 +141,24 @@ public final class ExchangeSettings {
 
     /** Returns the {@code ReferenceChange} that carries {@code updates}. */
     public static byte[] encodeReferenceChange(List<? extends ReferenceUpdate> updates) {
+        return encodePart(updates, /* hasNextPart= */ false);
+    }
+
+    /** Returns one {@code ReferenceChange} for each of {@code parts}. No other may come between them. */
+    public static List<byte[]> encodeReferenceChanges(List<? extends List<? extends ReferenceUpdate>> parts) {
+        return IntStream.range(0, parts.size())
+                .mapToObj(index -> encodePart(parts.get(index), index < parts.size() - 1))
+                .toList();
+    }
+
+    private static byte[] encodePart(List<? extends ReferenceUpdate> updates, boolean hasNextPart) {
         var bytes = new ByteArrayOutputStream();
         try (var output = new DataOutputStream(bytes)) {
             for (ReferenceUpdate update : updates) {
                 update.writeTo(output);
+            }
+            if (hasNextPart) {
+                output.writeByte(NEXT_PART_MARKER);
             }
         } catch (IOException error) {
             throw new UncheckedIOException(error);
@@ -144,6 +178,7 @@ public final class ExchangeSettings {
             output.writeInt(entry.getKey());
             output.writeUTF(entry.getValue());
         });
+        Snapshots.writeEach(output, pendingUpdates, update -> update.writeTo(output));
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -153,6 +188,9 @@ public final class ExchangeSettings {
             IntStream.of(ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT)).forEach(blocked::set);
         }
         Snapshots.readEach(input, () -> tokenHashesByMember.put(input.readInt(), input.readUTF()));
+        if (Snapshots.getVersion(input) >= 2) {
+            Snapshots.readEach(input, () -> pendingUpdates.add(ReferenceUpdate.readFrom(input)));
+        }
     }
 
     private BitSet getBlocked(PartyType partyType) {

@@ -2,12 +2,14 @@ package io.tidemark.protocol.admin;
 
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -42,6 +44,23 @@ public final class AdminJson {
                             .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
                             .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
             .build();
+
+    /** Cached, because reflection on each row of a long command would stall a shard's event loop for seconds. */
+    private static final ClassValue<List<Component>> COMPONENTS = new ClassValue<>() {
+        @Override
+        protected List<Component> computeValue(Class<?> type) {
+            return Stream.of(type.getRecordComponents()).map(Component::new).toList();
+        }
+    };
+
+    private record Component(String field, Method accessor, boolean isRequired) {
+        Component(RecordComponent component) {
+            this(
+                    component.getName().replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT),
+                    component.getAccessor(),
+                    !component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+        }
+    }
 
     private AdminJson() {}
 
@@ -105,20 +124,21 @@ public final class AdminJson {
         if (value == null) {
             throw new InvalidInputException(field + " is required");
         } else if (value instanceof List<?> elements) {
-            elements.forEach(element -> checkPresent("every element of " + field, element));
+            String elementField = "every element of " + field;
+            elements.forEach(element -> checkPresent(elementField, element));
         } else if (value instanceof Record) {
-            for (RecordComponent component : value.getClass().getRecordComponents()) {
+            for (Component component : COMPONENTS.get(value.getClass())) {
                 Object child = readComponent(value, component);
-                if (child != null || !component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
-                    checkPresent(component.getName().replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT), child);
+                if (child != null || component.isRequired()) {
+                    checkPresent(component.field(), child);
                 }
             }
         }
     }
 
-    private static @Nullable Object readComponent(Object owner, RecordComponent component) {
+    private static @Nullable Object readComponent(Object owner, Component component) {
         try {
-            return component.getAccessor().invoke(owner);
+            return component.accessor().invoke(owner);
         } catch (ReflectiveOperationException error) {
             throw new LinkageError("record " + owner.getClass().getName() + " must be public", error);
         }
