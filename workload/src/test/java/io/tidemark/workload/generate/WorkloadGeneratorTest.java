@@ -96,7 +96,21 @@ class WorkloadGeneratorTest {
 
     @Test
     void drainFreezesAboutAnEvenSliceOnOneGatewayWithinFortyMilliseconds() {
-        Workload workload = generate(Scenario.MARKET_MAKER_DRAIN);
+        // One drain is about 30 quotes of heavy-tailed size, so only the mean of several is stable.
+        double meanSliceCount = IntStream.rangeClosed(1, 12)
+                .mapToObj(seed ->
+                        WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.MARKET_MAKER_DRAIN)
+                                .seed(seed)
+                                .duration(Duration.ofSeconds(4))
+                                .build()))
+                .mapToDouble(WorkloadGeneratorTest::computeDrainedSliceCount)
+                .average()
+                .orElseThrow();
+
+        assertThat(meanSliceCount).isBetween(0.75, 1.25);
+    }
+
+    private static double computeDrainedSliceCount(Workload workload) {
         ReferenceData data = workload.exchange().referenceData();
         Tape tape = workload.tape();
         long[] frozenCents = new long[data.getGatewayCount()];
@@ -106,7 +120,7 @@ class WorkloadGeneratorTest {
                         tape.getQuantity(row) * data.computeLotMargin(tape.getContract(row), tape.getPrice(row)));
 
         double sliceCents = (double) data.getMember(0).equityCents() / data.getGatewayCount();
-        assertThat(Arrays.stream(frozenCents).max().orElseThrow() / sliceCents).isBetween(0.6, 1.6);
+        return Arrays.stream(frozenCents).max().orElseThrow() / sliceCents;
     }
 
     @Test
