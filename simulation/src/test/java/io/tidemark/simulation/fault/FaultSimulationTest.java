@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class FaultSimulationTest {
     @Test
     void fixedSeedsKeepEveryPromiseAndReachHardCases() throws InterruptedException {
-        SeedSweep sweep = SeedSweep.runSeeds(1, 60, 2, 1, seed -> new FaultSimulation(seed, line -> {}));
+        int threadCount = Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+        SeedSweep sweep = SeedSweep.runSeeds(1, 60, threadCount, 1, seed -> new FaultSimulation(seed, line -> {}));
 
         assertThat(sweep.failureBySeed())
                 .as("replay with ./tidemark simulate --seed N")
