@@ -18,6 +18,9 @@ final class Bounds {
     /** The gateway's derived slice of each resource. */
     int openingSlice;
 
+    /** Whether engines hold slices of the position limit, which must be the last resource. */
+    boolean hasEngineSlices;
+
     int orderCount = 1;
     int replaceCount;
 

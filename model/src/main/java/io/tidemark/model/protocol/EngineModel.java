@@ -17,6 +17,9 @@ import java.util.List;
 
 /** An engine, which may fill one lot of a resting order or cancel it at any time. It is the authority on what is spent. */
 final class EngineModel {
+    /** Its idle lots of the position limit. */
+    final Variable idleLots;
+
     private final Context context;
     private final int index;
     private final Channel<Message> toGateway;
@@ -32,12 +35,17 @@ final class EngineModel {
         int getOpenLots() {
             return terms.quantity() - filledLots;
         }
+
+        int getEngineLots() {
+            return terms.getEngineLots(filledLots);
+        }
     }
 
     EngineModel(Context context, int index) {
         this.context = context;
         this.index = index;
         String name = Context.getEngineName(index);
+        idleLots = context.model.createVariable(0);
         firstLiveEpoch = context.model.createVariable(0);
         netLots = context.model.createVariable(0);
         netMargin = context.model.createVariable(0);
@@ -50,6 +58,14 @@ final class EngineModel {
             toShards.add(context.getChannel(name, Context.getShardName(shard)));
             context.addReceiver(Context.getShardName(shard), name, this::onMessage);
         }
+        Channel<Message> toLimitShard = toShards.get(toShards.size() - 1);
+        context.model.addAction(
+                name + " returns a lot",
+                () -> idleLots.get() > 0 && toLimitShard.size() < context.bounds.transferWindow,
+                () -> {
+                    idleLots.add(-1);
+                    toLimitShard.send(new Message.EngineReturn());
+                });
     }
 
     private void addOrder(String name, int orderKey) {
@@ -92,6 +108,8 @@ final class EngineModel {
             placeOrder(order);
         } else if (message instanceof AmendOrder amendment && isResting(amendment.orderKey())) {
             amendOrder(amendment.orderKey(), amendment.terms());
+        } else if (message instanceof Message.Allocation allocation) {
+            idleLots.add(allocation.amount());
         } else if (message instanceof Fence fence && fence.epoch() >= firstLiveEpoch.get()) {
             fenceEpoch(fence.epoch());
         }
@@ -100,6 +118,8 @@ final class EngineModel {
     private void placeOrder(PlaceOrder order) {
         if (order.epoch() < firstLiveEpoch.get() && context.hasRule(ProtocolRule.REFUSE_OLD_ORDER)) {
             removeOrder(order.orderKey());
+        } else if (!tryTakeLots(order.terms().getEngineLots(0), ProtocolRule.COVER_ORDER_AT_ENGINE)) {
+            removeOrder(order.orderKey());
         } else {
             book.get(order.orderKey()).set(new RestingOrder(order.epoch(), order.isClose(), order.terms(), 0));
         }
@@ -107,11 +127,23 @@ final class EngineModel {
 
     private void amendOrder(int orderKey, Terms terms) {
         RestingOrder order = book.get(orderKey).get();
-        boolean isApplied = terms.quantity() > order.filledLots;
+        boolean isApplied = terms.quantity() > order.filledLots
+                && tryTakeLots(
+                        terms.getEngineLots(order.filledLots) - order.getEngineLots(),
+                        ProtocolRule.COVER_REPLACE_AT_ENGINE);
         if (isApplied) {
             book.get(orderKey).set(new RestingOrder(order.epoch, order.isClose, terms, order.filledLots));
         }
         toGateway.send(new OrderAmended(orderKey, isApplied));
+    }
+
+    /** Waiting for the ledger is the same as a later arrival of the message, so a miss is refused at once. */
+    private boolean tryTakeLots(int lots, ProtocolRule rule) {
+        if (lots > idleLots.get()) {
+            return !context.hasRule(rule);
+        }
+        idleLots.add(-lots);
+        return true;
     }
 
     private void fillLot(int orderKey) {
@@ -122,10 +154,16 @@ final class EngineModel {
         netLots.add(order.isClose ? -1 : 1);
         netMargin.add(order.isClose ? -lotMargin : lotMargin);
         toGateway.send(new OrderFilled(orderKey, lotMargin));
-        toShards.forEach(channel -> channel.send(new FillReport(order.epoch, order.isClose, lotMargin)));
+        boolean isEngineLot = remainder.getEngineLots() < order.getEngineLots()
+                && context.hasRule(ProtocolRule.BOOK_FILL_TO_ITS_SOURCE);
+        toShards.forEach(channel -> channel.send(new FillReport(order.epoch, order.isClose, lotMargin, isEngineLot)));
     }
 
     private void removeOrder(int orderKey) {
+        RestingOrder order = book.get(orderKey).get();
+        if (order.epoch >= firstLiveEpoch.get() || context.hasRule(ProtocolRule.RELEASE_ENGINE_LOTS_AT_FENCE)) {
+            idleLots.add(order.getEngineLots());
+        }
         book.get(orderKey).set(RestingOrder.NONE);
         toGateway.send(new OrderRemoved(orderKey));
     }

@@ -24,7 +24,8 @@ record GatewayOrder(int engine, int epoch, boolean isClose, int filledLots, List
         int lotMargin = 0;
         for (Terms version : versions) {
             lotMargin = Math.max(coversEarlierMargins ? lotMargin : 0, version.lotMargin());
-            freeze = Math.max(freeze, (version.quantity() - filledLots) * resource.getLotCost(lotMargin));
+            int quantity = resource == Resource.FUNDS ? version.quantity() : version.gatewayQuantity();
+            freeze = Math.max(freeze, (quantity - filledLots) * resource.getLotCost(lotMargin));
         }
         return isClose ? 0 : freeze;
     }

@@ -63,7 +63,9 @@ final class GatewaySlice {
 
     void applyFill(int orderKey, GatewayOrder order, int frozenAmount) {
         if (!order.isClose()) {
-            frozenByOrder[orderKey].add(-resource.getLotCost(frozenAmount));
+            boolean isEngineLot = resource == Resource.POSITION_LIMIT
+                    && order.filledLots() >= order.versions().get(0).gatewayQuantity();
+            frozenByOrder[orderKey].add(isEngineLot ? 0 : -resource.getLotCost(frozenAmount));
         } else if (resource == Resource.POSITION_LIMIT) {
             release(1, order.epoch());
         }

@@ -14,11 +14,14 @@ sealed interface Message {
     record OrderAmended(int orderKey, boolean isApplied) implements Message {}
 
     /** Always for one lot. */
-    record FillReport(int epoch, boolean isClose, int frozenAmount) implements Message {}
+    record FillReport(int epoch, boolean isClose, int frozenAmount, boolean isEngineLot) implements Message {}
 
     record CreditReturn(int epoch, int amount) implements Message {}
 
     record Allocation(int epoch, int amount) implements Message {}
+
+    /** Always of one lot. */
+    record EngineReturn() implements Message {}
 
     record LeaseRequest(int epoch) implements Message {}
 

@@ -70,6 +70,34 @@ public enum ProtocolConfiguration {
             bounds.reductionCount = 1;
         }
     },
+    /** Orders take their lots at the gateway or at their engine, across a fence, while the limit falls. */
+    ENGINE_SLICES {
+        @Override
+        void setBounds(Bounds bounds, boolean isLarge) {
+            bounds.hasEngineSlices = true;
+            bounds.engineCount = isLarge ? 2 : 1;
+            bounds.capacity = isLarge ? 3 : 2;
+            bounds.carriedLots = 1;
+            bounds.orderCount = 2;
+            bounds.terms = List.of(Terms.ONE_LOT, new Terms(1, 1, 0));
+            bounds.fenceCount = 1;
+            bounds.reductionCount = 1;
+        }
+    },
+    /** Replaces that shift an order's lots between the two slices, crossed by partial fills; when large, by a fence too. */
+    ENGINE_REPLACES {
+        @Override
+        void setBounds(Bounds bounds, boolean isLarge) {
+            bounds.hasEngineSlices = true;
+            bounds.capacity = 3;
+            bounds.openingSlice = 1;
+            bounds.replaceCount = 2;
+            bounds.terms = isLarge
+                    ? List.of(new Terms(1, 1, 0), new Terms(2, 1, 1), new Terms(3, 1, 1), new Terms(3, 1))
+                    : List.of(new Terms(1, 1, 0), new Terms(2, 1, 1), new Terms(2, 1));
+            bounds.fenceCount = isLarge ? 1 : 0;
+        }
+    },
     /** Leases that expire, are renewed and are given up, over three epochs. */
     LEASES {
         @Override

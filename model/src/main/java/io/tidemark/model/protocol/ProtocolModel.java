@@ -74,8 +74,16 @@ final class ProtocolModel {
         return committed;
     }
 
+    private int getEngineIdle(Resource resource) {
+        return resource == Resource.FUNDS
+                ? 0
+                : engines.stream().mapToInt(engine -> engine.idleLots.get()).sum();
+    }
+
     private boolean isSpentOnce(ShardModel shard, GatewaySlice slice) {
-        return slice.idle.get() >= 0 && getCommitted(shard.resource) + shard.free.get() <= shard.capacity.get();
+        return slice.idle.get() >= 0
+                && getCommitted(shard.resource) + getEngineIdle(shard.resource) + shard.free.get()
+                        <= shard.capacity.get();
     }
 
     private boolean isQuiescent(ShardModel shard) {
@@ -83,8 +91,12 @@ final class ProtocolModel {
     }
 
     private boolean isConserved(ShardModel shard, GatewaySlice slice) {
-        int outstanding = shard.getOutstanding(gateway.epoch.get()).get();
-        return shard.capacity.get() == shard.free.get() + slice.idle.get() + getCommitted(shard.resource)
+        int outstanding = shard.getOutstanding(gateway.epoch.get()).get() + shard.engineOutstanding.get();
+        return shard.capacity.get()
+                        == shard.free.get()
+                                + slice.idle.get()
+                                + getEngineIdle(shard.resource)
+                                + getCommitted(shard.resource)
                 && shard.capacity.get() == shard.free.get() + shard.settled.get() + outstanding;
     }
 }

@@ -45,6 +45,14 @@ enum ProtocolRule {
     FREEZE_ALL_VERSIONS(REPLACES, NO_DOUBLE_SPENDING),
     /** The lots of an unconfirmed replace are frozen at the largest lot margin of the versions up to it. */
     FREEZE_AT_EARLIER_MARGINS(REPLACES, NO_DOUBLE_SPENDING),
+    /** An engine takes the lots that the gateway lacked before the order touches the book. */
+    COVER_ORDER_AT_ENGINE(ProtocolConfiguration.ENGINE_SLICES, NO_DOUBLE_SPENDING),
+    /** It does the same before it applies a replace. */
+    COVER_REPLACE_AT_ENGINE(ProtocolConfiguration.ENGINE_REPLACES, NO_DOUBLE_SPENDING),
+    /** A fill reduces the loan of the holder whose slice covered its lots. */
+    BOOK_FILL_TO_ITS_SOURCE(ProtocolConfiguration.ENGINE_SLICES, CONSERVATION),
+    /** The lots that a fenced order took from an engine's slice go back to that slice. */
+    RELEASE_ENGINE_LOTS_AT_FENCE(ProtocolConfiguration.ENGINE_SLICES, CONSERVATION),
     /** A shard reclaims only after its lease to the epoch has expired or been given up. */
     AWAIT_LEASE_EXPIRY(LEASES, LEASE_ENDS_BEFORE_RECLAIM),
 

@@ -23,6 +23,10 @@ final class ShardModel {
     final Variable settled;
     final Variable firstLiveEpoch;
     final Variable firstUnreclaimedEpoch;
+
+    /** What all engines together have outstanding. */
+    final Variable engineOutstanding;
+
     private final Context context;
     private final int index;
     private final String name;
@@ -51,6 +55,7 @@ final class ShardModel {
         settled = model.createVariable(bounds.carriedLots);
         firstLiveEpoch = model.createVariable(0);
         firstUnreclaimedEpoch = model.createVariable(0);
+        engineOutstanding = model.createVariable(0);
         outstandingByEpoch = context.createVariables(bounds.fenceCount + 1);
         outstandingByEpoch[0].set(bounds.openingSlice);
         leaseTicksByEpoch = context.createVariables(bounds.fenceCount + 1);
@@ -60,12 +65,26 @@ final class ShardModel {
         for (int engine = 0; engine < bounds.engineCount; engine++) {
             toEngines.add(context.getChannel(name, Context.getEngineName(engine)));
             context.addReceiver(Context.getEngineName(engine), name, this::onMessage);
+            if (bounds.hasEngineSlices && resource == Resource.POSITION_LIMIT) {
+                addEngineGrant(engine);
+            }
         }
         for (int epoch = 0; epoch <= bounds.fenceCount; epoch++) {
             addEpochActions(epoch);
         }
         model.addAction(name + " reclaims the oldest fenced epoch", this::canReclaimEpoch, this::reclaimEpoch);
         model.addAction(name + " lowers the capacity by 1", this::canLowerCapacity, this::lowerCapacity);
+    }
+
+    private void addEngineGrant(int engine) {
+        Channel<Message> toEngine = toEngines.get(engine);
+        context.model.addAction(
+                name + " grants a lot to " + Context.getEngineName(engine),
+                () -> free.get() > 0 && toEngine.size() < context.bounds.transferWindow,
+                () -> {
+                    moveCredit(1, free, engineOutstanding);
+                    toEngine.send(new Allocation(0, 1));
+                });
     }
 
     private void addEpochActions(int epoch) {
@@ -124,6 +143,8 @@ final class ShardModel {
             if (credit.epoch() >= firstUnreclaimedEpoch.get() || !context.hasRule(ProtocolRule.DROP_RECLAIMED_RETURN)) {
                 moveCredit(credit.amount(), getOutstanding(credit.epoch()), free);
             }
+        } else if (message instanceof Message.EngineReturn) {
+            moveCredit(1, engineOutstanding, free);
         } else if (message instanceof FillReport fill) {
             applyFill(fill);
         } else if (message instanceof Barrier barrier) {
@@ -139,7 +160,9 @@ final class ShardModel {
 
     private void applyFill(FillReport fill) {
         int amount = resource.getLotCost(fill.frozenAmount());
-        if (!fill.isClose()) {
+        if (fill.isEngineLot() && resource == Resource.POSITION_LIMIT) {
+            moveCredit(amount, engineOutstanding, settled);
+        } else if (!fill.isClose()) {
             moveCredit(amount, getOutstanding(fill.epoch()), settled);
         } else {
             moveCredit(amount, settled, resource == Resource.FUNDS ? free : getOutstanding(fill.epoch()));
