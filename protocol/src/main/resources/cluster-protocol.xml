@@ -4,7 +4,8 @@
                    package="io.tidemark.protocol.wire" id="2" version="2" byteOrder="littleEndian">
   <xi:include href="protocol-types.xml"/>
 
-  <!-- Gateway to engine: an accepted order. -->
+  <!-- Gateway to engine: an order. It is accepted already if gatewayQuantity covers it. Otherwise the first response is
+       OrderAdmitted, or OrderRemoved, which rejects it. -->
   <sbe:message name="PlaceOrder" id="100">
     <field name="orderKey" id="1" type="int64" description="Chosen by the gateway and never reused"/>
     <field name="price" id="2" type="int64" description="The daily limit for a market order"/>
@@ -16,6 +17,8 @@
     <field name="side" id="8" type="Side"/>
     <field name="effect" id="9" type="Effect" description="OPEN or CLOSE"/>
     <field name="timeInForce" id="10" type="TimeInForce"/>
+    <field name="gatewayQuantity" id="11" type="int32" sinceVersion="2" description="The order's first lots, which the gateway's limit slices cover. The engine's cover the rest. Null means all"/>
+    <field name="refusal" id="12" type="Reason" sinceVersion="2" description="Unless NONE, the order has no funds, and ends for this reason or for a limit that it exceeds"/>
   </sbe:message>
 
   <!-- Gateway to engine. Ignored if the order has ended, because its final report is already in the channel. -->
@@ -29,6 +32,8 @@
     <field name="price" id="2" type="int64"/>
     <field name="lotMargin" id="3" type="int64"/>
     <field name="quantity" id="4" type="int32" description="The new total, filled lots included"/>
+    <field name="gatewayQuantity" id="5" type="int32" sinceVersion="2" description="As in PlaceOrder, filled lots included"/>
+    <field name="refusal" id="6" type="Reason" sinceVersion="2" description="Unless NONE, the replace is refused for this reason, or for a limit that it exceeds"/>
   </sbe:message>
 
   <!-- Engine to gateway. The order ends when its fills reach its last confirmed quantity. -->
@@ -75,6 +80,7 @@
     <field name="side" id="9" type="Side"/>
     <field name="effect" id="10" type="Effect"/>
     <field name="wallTimeUs" id="11" type="int64" sinceVersion="2" description="The engine's time of the match"/>
+    <field name="engineQuantity" id="12" type="int32" sinceVersion="2" description="The lots that the engine's limit slices covered. Null means none"/>
   </sbe:message>
 
   <!-- Holder to shard. It replaces the holder's previous request. Unless a smaller claim starts to wait or the
@@ -100,6 +106,7 @@
     <field name="allowance" id="3" type="int64" description="The allowance in force, which a trim may have lowered"/>
     <field name="epoch" id="4" type="int32"/>
     <field name="allocationNumber" id="5" type="int32" description="The count of Allocations applied to the slice"/>
+    <field name="provisionalAmount" id="6" type="int64" sinceVersion="2" description="At allowance 0, what is frozen for requests that their engines may still refuse"/>
   </sbe:message>
 
   <!-- Shard to holder: a grant, a recall or both. It revokes any Denial. -->
@@ -114,6 +121,7 @@
     <field name="returnedTotal" id="8" type="int64" description="The sum of the returns of this holder that the bound includes"/>
     <field name="epoch" id="9" type="int32"/>
     <field name="requiresReturn" id="10" type="Flag" description="The holder answers with a CreditReturn, even of 0"/>
+    <field name="recallAmount" id="11" type="int64" sinceVersion="2" description="The holder returns this much, as far as it is idle"/>
   </sbe:message>
 
   <!-- Shard to holder: less than threshold is available in the whole exchange, until the next Allocation. -->
@@ -305,6 +313,22 @@
     <field name="start" id="2" type="int32"/>
     <field name="totalLength" id="3" type="int32"/>
     <data name="content" id="4" type="Bytes"/>
+  </sbe:message>
+
+  <!-- Engine to gateway: the engine's limit slices cover the lots that the gateway's did not, so the order is accepted. -->
+  <sbe:message name="OrderAdmitted" id="185" sinceVersion="2">
+    <field name="orderKey" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Engine to shard: the demand for one position limit since the last report. It has no response. -->
+  <sbe:message name="LimitDemand" id="186" sinceVersion="2">
+    <field name="resource" id="1" type="int64"/>
+    <field name="peakFrozen" id="2" type="int64" description="The most that live orders held of the engine's slice"/>
+    <group name="misses" id="3" dimensionType="GroupSize">
+      <field name="gateway" id="4" type="int32"/>
+      <field name="epoch" id="5" type="int32" description="An epoch that the gateway has reached"/>
+      <field name="missCount" id="6" type="int32" description="Its orders that needed the engine's slice"/>
+    </group>
   </sbe:message>
 
   <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->

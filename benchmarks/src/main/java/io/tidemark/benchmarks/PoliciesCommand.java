@@ -1,10 +1,9 @@
 package io.tidemark.benchmarks;
 
 import io.tidemark.audit.history.FalseRejectReport;
-import io.tidemark.audit.history.RejectCounts;
 import io.tidemark.cli.WorkloadArguments;
+import io.tidemark.simulation.policy.HindsightSplit;
 import io.tidemark.simulation.policy.PolicyTrial;
-import io.tidemark.simulation.policy.PolicyVariant;
 import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import java.io.PrintWriter;
@@ -20,7 +19,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "policies",
-        description = "Compare allocation policies on one tape, in simulated time. Prints a Markdown table.")
+        description =
+                "Count false rejects and credit messages on one tape, in simulated time. Prints a Markdown table.")
 final class PoliciesCommand implements Runnable {
     @Spec
     CommandSpec spec;
@@ -28,52 +28,56 @@ final class PoliciesCommand implements Runnable {
     @Mixin
     WorkloadArguments workloadArguments = new WorkloadArguments();
 
-    @Option(names = "--policies", split = ",", paramLabel = "NAME", description = "The policies to run.")
-    List<PolicyVariant> variants = List.of(PolicyVariant.values());
+    @Option(names = "--commit-us", split = ",", paramLabel = "N", description = "Median times of one commit.")
+    List<Long> commitTimesUs = List.of(2_000L, 6_000L);
 
-    @Option(
-            names = "--parking",
-            split = ",",
-            arity = "1",
-            paramLabel = "BOOLEAN",
-            description = "Whether a miss waits.")
-    List<Boolean> parkingModes = List.of(false, true);
-
-    @Option(names = "--round-trip-us", split = ",", paramLabel = "N", description = "Network round trip times.")
-    List<Long> roundTripTimesUs = List.of(100L, 3_000L);
+    @Option(names = "--hindsight", description = "Also estimate the misses of the best fixed split of the limits.")
+    boolean includesHindsight;
 
     @Override
     public void run() {
         Workload workload =
                 WorkloadGenerator.generate(workloadArguments.createBuilder().build());
         PrintWriter output = spec.commandLine().getOut();
-        output.println("| Round trip, us | Policy | Parking | False rejects per 100,000 | The same, market maker "
-                + "| Slice hits, % | Requests per 1,000 | p99, ms | p99.9, ms |");
-        output.println("|---:|---|---|---:|---:|---:|---:|---:|---:|");
-        for (long roundTripTimeUs : roundTripTimesUs) {
-            for (PolicyVariant variant : variants) {
-                for (boolean isParking : parkingModes) {
-                    PolicyTrial trial = PolicyTrial.runTrial(
-                            workload, variant.createPolicy(isParking), Duration.of(roundTripTimeUs, ChronoUnit.MICROS));
-                    output.printf(
-                            "| %d | %s | %s | %s |%n",
-                            roundTripTimeUs, variant, isParking ? "yes" : "no", formatFigures(trial));
-                }
-            }
+        output.println(
+                "| Commit, us | False rejects per 100,000 | The same, worst market maker | Forwarded, % | The same, second half "
+                        + "| Requests per 1,000 | The same, second half | Messages per 1,000 | p99, ms | p99.9, ms |");
+        output.println("|---:".repeat(10) + "|");
+        for (long commitTimeUs : commitTimesUs) {
+            PolicyTrial trial =
+                    PolicyTrial.runTrial(workload, Duration.of(commitTimeUs, ChronoUnit.MICROS), event -> {});
+            output.printf("| %d | %s |%n", commitTimeUs, formatFigures(trial));
+        }
+        for (long commitTimeUs : includesHindsight ? commitTimesUs : List.<Long>of()) {
+            // A cancel takes three commits and the order one, and each is preceded by half a commit of waiting.
+            Duration releaseDelay = Duration.of(3 * commitTimeUs, ChronoUnit.MICROS);
+            output.printf(
+                    Locale.ROOT,
+                    "Best fixed split with hindsight, at %d us: %.2f%% of orders miss%n",
+                    commitTimeUs,
+                    100 * HindsightSplit.computeMissRatio(workload, releaseDelay));
         }
     }
 
     private static String formatFigures(PolicyTrial trial) {
         FalseRejectReport report = trial.countFalseRejects();
-        RejectCounts marketMaker = report.countsByMember().values().iterator().next();
+        double marketMakerRatio = report.countsByMember().entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith("MAKER"))
+                .mapToDouble(entry -> entry.getValue().getFalseRejectRatio())
+                .max()
+                .orElse(0);
+        PolicyTrial.Counts counts = trial.getCounts();
         return String.format(
                 Locale.ROOT,
-                "%.1f | %.1f | %.4f | %.1f | %.1f | %.1f",
+                "%.2f | %.2f | %.2f | %.2f | %.1f | %.1f | %.1f | %.1f | %.1f",
                 1e5 * report.getTotal().getFalseRejectRatio(),
-                1e5 * marketMaker.getFalseRejectRatio(),
-                100 * trial.getSliceHitRatio(),
-                trial.getLedgerRequestsPerThousandOrders(),
-                trial.getAnswerLatency(99).toNanos() / 1e6,
-                trial.getAnswerLatency(99.9).toNanos() / 1e6);
+                1e5 * marketMakerRatio,
+                100 * counts.getForwardedRatio(),
+                100 * trial.getLaterCounts().getForwardedRatio(),
+                counts.getRequestsPerThousandOrders(),
+                trial.getLaterCounts().getRequestsPerThousandOrders(),
+                1_000.0 * counts.messageCount() / counts.orderCount(),
+                trial.getResponseLatency(99).toNanos() / 1e6,
+                trial.getResponseLatency(99.9).toNanos() / 1e6);
     }
 }

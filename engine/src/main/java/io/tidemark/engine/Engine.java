@@ -2,6 +2,7 @@ package io.tidemark.engine;
 
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.ClaimResult;
+import io.tidemark.escrow.DemandReporter;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.ResourceIds;
@@ -13,6 +14,7 @@ import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GroupView;
@@ -66,7 +68,9 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     private final OrderPrefetcher prefetcher;
     private final Reporter reporter;
     private final MarkPublisher marks;
+    private final EngineLots lots;
     private final Matcher matcher;
+    private final LimitCheck limitCheck;
     private final DayCloser dayCloser;
     private final MarkRequests requests;
     private final int[] firstUnfencedEpoch;
@@ -101,8 +105,10 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         reporter = new Reporter(layout, outbox);
         marks = new MarkPublisher(index, layout, settings::getReferenceData, outbox, writer);
         this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
+        lots = new EngineLots(settings, pool, holder, new DemandReporter(layout, opening, holder, outbox));
         matcher = new Matcher(
-                index, exchange.referenceData(), orders, books, new WaitingOrders(pool), holder, reporter, marks);
+                index, exchange.referenceData(), orders, books, new WaitingOrders(pool), holder, lots, reporter, marks);
+        limitCheck = new LimitCheck(lots, holder, matcher, reporter);
         dayCloser = new DayCloser(index, layout.gatewayCount(), orders, matcher, marks, reporter);
         firstUnfencedEpoch = new int[layout.gatewayCount()];
     }
@@ -118,6 +124,18 @@ public final class Engine implements StateMachine, GroupView.EngineView {
 
     public long getTradeCount() {
         return matcher.getTradeCount();
+    }
+
+    /** Returns the number of credit requests and reports of demand that were sent to the ledger. */
+    public long getLedgerRequestCount() {
+        return holder.getRequestCount() + lots.getReportCount();
+    }
+
+    /** Returns what the opening orders hold of the limits. */
+    public List<OrderLots> listOrderLots() {
+        return orders.selectOrders(Order::isOpening).stream()
+                .map(lots::copyLots)
+                .toList();
     }
 
     public int getLiveOrderCount() {
@@ -137,6 +155,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         nowNs = logTimeNs;
         uptime.beginEntry(logTimeNs, wallTimeUs);
         holder.beginEntry(logTimeNs);
+        lots.beginEntry(logTimeNs);
         reporter.beginEntry(wallTimeUs);
         marks.beginEntry(wallTimeUs);
     }
@@ -201,6 +220,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         marks.writeSnapshot(output);
         reporter.writeSnapshot(output);
         matcher.writeSnapshot(output);
+        lots.writeSnapshot(output);
     }
 
     @Override
@@ -218,6 +238,9 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         marks.readSnapshot(input);
         reporter.readSnapshot(input);
         matcher.readSnapshot(input);
+        if (Snapshots.getVersion(input) >= 2) {
+            lots.readSnapshot(input, orders);
+        }
     }
 
     @Override
@@ -225,7 +248,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         return new Counters(
                 Map.of(
                         Counters.LEDGER_REQUESTS,
-                        holder.getRequestCount(),
+                        getLedgerRequestCount(),
                         "trades_total",
                         getTradeCount(),
                         "book_orders",
@@ -301,6 +324,9 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         order.setContract(message.contract());
         order.setQuantity(message.quantity());
         order.setFilledQuantity(0);
+        boolean isFromFirstRelease = message.gatewayQuantity() == PlaceOrderDecoder.gatewayQuantityNullValue();
+        order.setGatewayQuantity(isFromFirstRelease ? message.quantity() : message.gatewayQuantity());
+        order.setUndecided(order.getGatewayQuantity() < order.getQuantity());
         order.setBuy(message.sideRaw() == Side.BUY.value());
         order.setOpening(message.effectRaw() == Effect.OPEN.value());
         order.setImmediateOrCancel(message.timeInForceRaw() == TimeInForce.IOC.value());
@@ -311,7 +337,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         } else if (settings.isBlocked(order.getAccount())) {
             matcher.endOrder(order, Reason.KILL_SWITCH);
         } else {
-            matcher.placeOrder(order);
+            limitCheck.placeOrder(order, isFromFirstRelease ? Reason.NONE : message.refusal());
         }
     }
 
@@ -325,8 +351,14 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     private void onAmend(int gateway, AmendOrderDecoder message) {
         Order order = orders.findOrder(gateway, message.orderKey());
         if (order != null) {
-            matcher.amendOrder(
-                    order, message.quantity(), message.price(), message.lotMargin(), nowNs + holder.getParkTimeoutNs());
+            boolean isFromFirstRelease = message.gatewayQuantity() == AmendOrderDecoder.gatewayQuantityNullValue();
+            limitCheck.submitVersion(
+                    order,
+                    message.quantity(),
+                    isFromFirstRelease ? message.quantity() : message.gatewayQuantity(),
+                    message.price(),
+                    message.lotMargin(),
+                    isFromFirstRelease ? Reason.NONE : message.refusal());
         }
     }
 
@@ -345,7 +377,11 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         reporter.sendBarriers(gateway, epoch);
     }
 
-    private void onClaimResolved(long account, ClaimResult result) {
-        matcher.onClaimResolved(Math.toIntExact(account), result);
+    private void onClaimResolved(long claimId, ClaimResult result) {
+        if (claimId < 0) {
+            limitCheck.onClaimResolved(claimId, result);
+        } else {
+            matcher.onClaimResolved(Math.toIntExact(claimId), result);
+        }
     }
 }

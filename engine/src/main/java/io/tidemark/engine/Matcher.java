@@ -28,6 +28,7 @@ final class Matcher {
     private final int engineCount;
     private final OrderTable orders;
     private final Holder holder;
+    private final EngineLots lots;
     private final Reporter reporter;
     private final MarkPublisher marks;
     private final Books books;
@@ -49,6 +50,7 @@ final class Matcher {
             Books books,
             WaitingOrders waitingOrders,
             Holder holder,
+            EngineLots lots,
             Reporter reporter,
             MarkPublisher marks) {
         this.engine = engine;
@@ -56,6 +58,7 @@ final class Matcher {
         this.referenceData = referenceData;
         this.orders = orders;
         this.holder = holder;
+        this.lots = lots;
         this.reporter = reporter;
         this.marks = marks;
         this.books = books;
@@ -80,11 +83,9 @@ final class Matcher {
         }
     }
 
+    /** {@code quantity} exceeds the filled lots. */
     void amendOrder(Order order, int quantity, long price, long lotMargin, long deadlineNs) {
-        if (quantity <= order.getFilledQuantity()) {
-            reporter.reportAmendment(order, Reason.INVALID_QUANTITY);
-            return;
-        }
+
         reporter.reportAmendment(order, Reason.NONE);
         boolean losesPriority = order.isResting() && (price != order.getPrice() || quantity > order.getQuantity());
         if (losesPriority) {
@@ -184,7 +185,7 @@ final class Matcher {
         }
         releasePinnedCredit(taker);
         if (taker.getOpenQuantity() == 0) {
-            orders.removeOrder(taker);
+            retireOrder(taker);
         } else if (outcome != Reason.NONE) {
             endOrder(taker, outcome);
         } else if (taker.isImmediateOrCancel()) {
@@ -284,13 +285,15 @@ final class Matcher {
         long tradeId = tradeCount++ * engineCount + engine + 1;
         maker.setFilledQuantity(maker.getFilledQuantity() + quantity);
         taker.setFilledQuantity(taker.getFilledQuantity() + quantity);
+        lots.spendLots(maker, quantity);
+        lots.spendLots(taker, quantity);
         reporter.reportFill(referenceData, maker, tradeId, maker.getPrice(), quantity, lotMargin);
         reporter.reportFill(referenceData, taker, tradeId, maker.getPrice(), quantity, lotMargin);
         marks.recordTrade(
                 maker.getContract(), maker.getPrice(), quantity, lotMargin, maker.getAccount(), taker.getAccount());
         if (maker.getOpenQuantity() == 0) {
             books.removeOrder(maker);
-            orders.removeOrder(maker);
+            retireOrder(maker);
         }
     }
 
@@ -312,6 +315,7 @@ final class Matcher {
 
     private boolean holdsClaim(Order order) {
         return !order.isResting()
+                && !order.isUndecided()
                 && waitingOrders.getFirstOrder(order.getAccount()).getSlot() == order.getSlot();
     }
 
@@ -327,6 +331,11 @@ final class Matcher {
     /** Ends an order that neither rests nor waits. */
     void endOrder(Order order, Reason reason) {
         reporter.reportRemoval(order, reason);
+        retireOrder(order);
+    }
+
+    private void retireOrder(Order order) {
+        lots.releaseOrder(order);
         orders.removeOrder(order);
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.engine;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -11,7 +12,7 @@ import org.agrona.UnsafeApi;
  * stays at an order. {@link #moveTo} checks the bounds for all fields.
  */
 final class Order {
-    static final int RECORD_LENGTH = 80;
+    static final int RECORD_LENGTH = 88;
 
     // The offsets of the fields.
     private static final int KEY = 0;
@@ -32,6 +33,8 @@ final class Order {
     private static final int IS_OPENING = 77;
     private static final int IS_IMMEDIATE_OR_CANCEL = 78;
     private static final int IS_RESTING = 79;
+    private static final int GATEWAY_QUANTITY = 80;
+    private static final int IS_UNDECIDED = 84;
 
     private final OrderPool pool;
     private long[] chunk;
@@ -61,7 +64,7 @@ final class Order {
         long offset = OrderPool.toOffset(slot);
         return UnsafeApi.getInt(chunk, offset)
                 + UnsafeApi.getInt(chunk, offset + DEADLINE_NS)
-                + UnsafeApi.getInt(chunk, offset + FILLED_QUANTITY);
+                + UnsafeApi.getInt(chunk, offset + GATEWAY_QUANTITY);
     }
 
     /** For prefetching: reads the links within the price level, and returns a meaningless sum. */
@@ -73,6 +76,16 @@ final class Order {
 
     int getOpenQuantity() {
         return getQuantity() - getFilledQuantity();
+    }
+
+    /** Returns the open lots that the engine's slices of the limits cover. */
+    int getEngineLots() {
+        return isUndecided() ? 0 : getQuantity() - Math.max(getGatewayQuantity(), getFilledQuantity());
+    }
+
+    /** Returns how many of the {@code quantity} lots that filled last the engine's slices covered. */
+    int countFilledEngineLots(int quantity) {
+        return Math.max(0, Math.min(quantity, getFilledQuantity() - getGatewayQuantity()));
     }
 
     long getKey() {
@@ -225,6 +238,24 @@ final class Order {
         UnsafeApi.putBoolean(getChunk(), offset + IS_RESTING, isResting);
     }
 
+    /** Returns the order's first lots, filled ones included, which need no lots from the engine's slices. */
+    int getGatewayQuantity() {
+        return UnsafeApi.getInt(getChunk(), offset + GATEWAY_QUANTITY);
+    }
+
+    void setGatewayQuantity(int gatewayQuantity) {
+        UnsafeApi.putInt(getChunk(), offset + GATEWAY_QUANTITY, gatewayQuantity);
+    }
+
+    /** Returns whether the order has yet to pass the limits, and so is not accepted. */
+    boolean isUndecided() {
+        return UnsafeApi.getBoolean(getChunk(), offset + IS_UNDECIDED);
+    }
+
+    void setUndecided(boolean isUndecided) {
+        UnsafeApi.putBoolean(getChunk(), offset + IS_UNDECIDED, isUndecided);
+    }
+
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(getGateway());
         output.writeLong(getKey());
@@ -240,6 +271,7 @@ final class Order {
         output.writeBoolean(isBuy());
         output.writeBoolean(isOpening());
         output.writeBoolean(isImmediateOrCancel());
+        output.writeInt(getGatewayQuantity());
     }
 
     static Order readSnapshot(DataInput input, OrderTable orders) throws IOException {
@@ -256,6 +288,8 @@ final class Order {
         order.setBuy(input.readBoolean());
         order.setOpening(input.readBoolean());
         order.setImmediateOrCancel(input.readBoolean());
+        order.setGatewayQuantity(Snapshots.getVersion(input) >= 2 ? input.readInt() : order.getQuantity());
+        order.setUndecided(false);
         return order;
     }
 

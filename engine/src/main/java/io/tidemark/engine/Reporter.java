@@ -12,6 +12,7 @@ import io.tidemark.protocol.wire.DayClosedEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedEncoder;
 import io.tidemark.protocol.wire.FillReportEncoder;
+import io.tidemark.protocol.wire.OrderAdmittedEncoder;
 import io.tidemark.protocol.wire.OrderAmendedEncoder;
 import io.tidemark.protocol.wire.OrderFilledEncoder;
 import io.tidemark.protocol.wire.OrderRemovedEncoder;
@@ -29,6 +30,7 @@ final class Reporter {
     private final MessageWriter writer;
     private final long[] fillCountsByShard;
     private final FixedMessage<OrderFilledEncoder> filled;
+    private final FixedMessage<OrderAdmittedEncoder> admitted;
     private final FixedMessage<OrderRemovedEncoder> removed;
     private final FixedMessage<OrderAmendedEncoder> amended;
     private final FixedMessage<FillReportEncoder> fillReport;
@@ -42,6 +44,7 @@ final class Reporter {
         this.sink = sink;
         writer = new MessageWriter(sink);
         filled = new FixedMessage<>(new OrderFilledEncoder(), sink);
+        admitted = new FixedMessage<>(new OrderAdmittedEncoder(), sink);
         removed = new FixedMessage<>(new OrderRemovedEncoder(), sink);
         amended = new FixedMessage<>(new OrderAmendedEncoder(), sink);
         fillReport = new FixedMessage<>(new FillReportEncoder(), sink);
@@ -82,6 +85,7 @@ final class Reporter {
                 .account(order.getAccount())
                 .contract(order.getContract())
                 .quantity(quantity)
+                .engineQuantity(order.countFilledEngineLots(quantity))
                 .epoch(order.getEpoch())
                 .side(order.isBuy() ? Side.BUY : Side.SELL)
                 .effect(order.isOpening() ? Effect.OPEN : Effect.CLOSE)
@@ -92,6 +96,11 @@ final class Reporter {
         if (accountGroup != ReferenceData.NO_GROUP && layout.getOwnerShard(accountGroup) != memberShard) {
             sendFillReport(layout.getOwnerShard(accountGroup));
         }
+    }
+
+    void reportAdmission(Order order) {
+        admitted.getEncoder().orderKey(order.getKey());
+        admitted.sendTo(order.getGateway());
     }
 
     void reportRemoval(Order order, Reason reason) {

@@ -17,6 +17,7 @@ import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PlaceOrderEncoder;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
@@ -73,6 +74,8 @@ final class EngineFixture implements Outbox {
                         .account(account)
                         .contract(0)
                         .quantity(quantity)
+                        .gatewayQuantity(quantity)
+                        .refusal(Reason.NONE)
                         .epoch(epoch)
                         .side(side)
                         .effect(Effect.OPEN)
@@ -86,7 +89,9 @@ final class EngineFixture implements Outbox {
                         .orderKey(key)
                         .price(price * PRICE_UNIT)
                         .lotMargin(Math.abs(price) * 10)
-                        .quantity(quantity));
+                        .quantity(quantity)
+                        .gatewayQuantity(quantity)
+                        .refusal(Reason.NONE));
     }
 
     void removeOrder(long key) {

@@ -1,43 +1,60 @@
 package io.tidemark.escrow;
 
+import io.tidemark.margin.MarginMath;
+import io.tidemark.protocol.GroupLayout;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides how much credit sits idle at each holder. Safety never depends on these amounts; false rejects and ledger load
- * do. Every node of a cluster must use the same shares, because both tiers derive the opening slices from them.
+ * Decides how much of a member's funds sits idle at each holder. Half of the free credit is spread evenly, so that a quiet
+ * holder absorbs the start of a burst. The other half is a reserve, from which a busy holder draws in proportion to its
+ * demand. Safety never depends on these amounts; false rejects and ledger load do.
+ *
+ * @param parkTimeoutNs how long an order waits for credit before it is rejected with {@code credit_unavailable}
  */
-public interface AllocationPolicy {
-    long DEFAULT_PARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+public record AllocationPolicy(long parkTimeoutNs) {
+    public static final long DEFAULT_PARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    static AllocationPolicy createDefault() {
-        return new DemandWeightedPolicy(DEFAULT_PARK_TIMEOUT_NS);
+    /** Engines pay only the difference between a freeze and a fill, so a small part of the funds is enough. */
+    private static final int ENGINE_FUNDS_DIVISOR = 32;
+
+    public static AllocationPolicy createDefault() {
+        return new AllocationPolicy(DEFAULT_PARK_TIMEOUT_NS);
     }
 
-    /** How long an order waits for credit before it is rejected with {@code credit_unavailable}. */
-    long parkTimeoutNs();
-
     /** Returns what each of {@code holderCount} holders receives of {@code free} without having asked. */
-    long getShare(long free, int holderCount);
+    long getShare(long free, int holderCount) {
+        return free / (2L * holderCount);
+    }
 
-    /** Like {@link #getShare}, for a position limit. */
-    default long getLimitShare(long free, int holderCount) {
-        return getShare(free, holderCount);
+    /** Returns the slice of the group {@code holder} at the open and after a sweep. */
+    long getShare(GroupLayout layout, long free, int gatewayCount, int holder) {
+        long enginePart = free / ENGINE_FUNDS_DIVISOR;
+        return holder < layout.gatewayCount()
+                ? getShare(free - enginePart, gatewayCount)
+                : getShare(enginePart, layout.engineCount());
     }
 
     /** Returns the idle amount to which a requesting holder is refilled, at most {@code free}. */
-    long getRefillLevel(long free, int holderCount, long expectedDemand);
-
-    /** Returns the most that a holder may keep idle after a refill to {@code level}. It is at least {@code level}. */
-    long getAllowance(long level, long claimSize);
+    long getRefillLevel(long free, int holderCount, long expectedDemand) {
+        return Math.max(
+                getShare(free, holderCount), Math.min(MarginMath.multiplySaturated(expectedDemand, 4), free / 3));
+    }
 
     /**
-     * Returns the level below which a holder asks for a refill. It applies to the idle amount less the waiting claims,
-     * so at 0 a holder asks only after a miss.
-     *
-     * @param expectedDemand what the slice is expected to need until a refill can arrive
+     * Returns the most that a holder may keep idle after a refill to {@code level}. It leaves room for a few orders even at
+     * level 0, so that a requote reuses the margin of the cancelled order.
      */
-    long getLowWaterMark(long resource, long allowance, long expectedDemand);
+    long getAllowance(long level, long claimSize) {
+        return MarginMath.multiplySaturated(Math.max(level, claimSize), 4);
+    }
+
+    /** Returns the level below which a holder asks for a refill. It applies to the idle amount less the waiting claims. */
+    long getLowWaterMark(long allowance, long expectedDemand) {
+        return Math.max(allowance / 8, expectedDemand);
+    }
 
     /** Returns whether the pool is so low that the holders' allowances are trimmed. */
-    boolean isReserveLow(long resource, long free, long allowanceTotal);
+    boolean isReserveLow(long free, long allowanceTotal) {
+        return free < allowanceTotal / 8;
+    }
 }

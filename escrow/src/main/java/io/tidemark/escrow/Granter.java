@@ -5,12 +5,12 @@ import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Divides a pool's free credit among its requests, in order of urgency: one parked claim of each holder, then the queues
+ * Divides a member's free funds among its requests, in order of urgency: one parked claim of each holder, then the queues
  * from the oldest, then the forecasts from the smallest, and last the surplus that postpones the next request.
  */
 final class Granter {
     /** After this time the claims behind a request have expired, so it no longer keeps the pool swept. */
-    private static final long REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    static final long REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A holder that still lacks credit asks again within one round trip of the answer. */
     private static final int BACK_ORDER_ROUND_TRIPS = 2;
@@ -68,24 +68,22 @@ final class Granter {
         }
         pool.requests.forEach(request -> sendGrant(pool, request, isExact, nowNs));
         pool.requests.removeIf(request -> request.isAnswered
-                && (getUnmetDemand(pool, request) == 0
-                        || nowNs >= request.getTimeAfterRoundTripsNs(BACK_ORDER_ROUND_TRIPS)));
+                && (getUnmetDemand(request) == 0 || nowNs >= request.getTimeAfterRoundTripsNs(BACK_ORDER_ROUND_TRIPS)));
     }
 
     private void withholdPriceReserve(Pool pool) {
-        if (ResourceIds.isFunds(pool.resource)) {
-            long backlog = pool.getBacklog();
-            long coveredBacklog = backlog <= unplanned ? backlog : 0;
-            long reserve = Math.min(
-                    pool.getSettled() / PRICE_RESERVE_DIVISOR,
-                    (pool.getCapacity() - pool.getSettled()) / MAX_RESERVE_DIVISOR);
-            unplanned = Math.max(coveredBacklog, unplanned - reserve);
-        }
+
+        long backlog = pool.getBacklog();
+        long coveredBacklog = backlog <= unplanned ? backlog : 0;
+        long reserve = Math.min(
+                pool.getSettled() / PRICE_RESERVE_DIVISOR,
+                (pool.getCapacity() - pool.getSettled()) / MAX_RESERVE_DIVISOR);
+        unplanned = Math.max(coveredBacklog, unplanned - reserve);
     }
 
     private void planRefills(Pool pool) {
         pool.requests.sort(SMALLEST_DEMAND_FIRST);
-        pool.requests.forEach(request -> planGrant(request, getUnmetDemand(pool, request)));
+        pool.requests.forEach(request -> planGrant(request, getUnmetDemand(request)));
         int gatewayCount = pool.countGateways(layout);
         for (WaitingRequest request : pool.requests) {
             if (!request.isAnswered && !request.isBlocked() && unplanned > 0) {
@@ -138,10 +136,9 @@ final class Granter {
      * Returns what the holder lacks for its waiting claims and its forecast. The peak claim in the forecast counts only up
      * to an even share, so that the mere chance of another large order does not empty the pool.
      */
-    private long getUnmetDemand(Pool pool, WaitingRequest request) {
+    private long getUnmetDemand(WaitingRequest request) {
         long demand = request.expectedDemand - Math.max(0, request.peakClaim - evenShare);
-        long level =
-                Math.max(request.getProjectedIdle(), policy.getLowWaterMark(pool.resource, /* allowance= */ 0, demand));
+        long level = Math.max(request.getProjectedIdle(), policy.getLowWaterMark(/* allowance= */ 0, demand));
         return SaturatingMath.add(request.getBacklog(), level - request.getProjectedIdle());
     }
 }

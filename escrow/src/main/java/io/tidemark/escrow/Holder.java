@@ -5,6 +5,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -15,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /**
@@ -39,6 +41,7 @@ public final class Holder {
     private final Queue<Slice> dirtySlices = new ArrayDeque<>();
     private final ParkedClaims parkedClaims = new ParkedClaims();
     private final RefillTime refillTime = new RefillTime();
+    private final Consumer<Slice> dirtyMarker = this::markDirty;
     private int epoch;
     private long requestCount;
 
@@ -146,16 +149,16 @@ public final class Holder {
     public void abandonClaim(long claimId) {
         Claim claim = parkedClaims.removeClaim(claimId);
         if (claim != null && claim.result == ClaimResult.GRANTED) {
-            unpinCredit(claim.slice, claim.amount, epoch);
+            unreserveCredit(claim.slice, claim.amount);
         }
     }
 
     /** Like {@link #releaseCredit}, for credit that an undecided request had taken. */
-    public void unpinCredit(Slice slice, long amount, int creditEpoch) {
+    public void unreserveCredit(Slice slice, long amount) {
         if (slice.shortage != null) {
             slice.shortage.refundClaim(amount);
         }
-        releaseCredit(slice, amount, creditEpoch);
+        releaseCredit(slice, amount, epoch);
     }
 
     /**
@@ -191,6 +194,20 @@ public final class Holder {
         }
     }
 
+    /**
+     * Adds to the funds that are frozen for requests that an engine may still refuse for a limit. The ledger delays the
+     * denial of a claim that their release would cover.
+     */
+    public void addProvisional(Slice slice, long amount, int creditEpoch) {
+        if (creditEpoch == epoch && amount != 0) {
+            slice.provisional += amount;
+            if (slice.allowance == 0 || slice.isProvisionalReported) {
+                slice.isReturnDue = true;
+                markDirty(slice);
+            }
+        }
+    }
+
     /** Makes the next miss ask the ledger, for a caller who knows that credit was freed there, as by a closing fill. */
     public void expireDenial(Slice slice) {
         slice.denialThreshold = Slice.NO_DENIAL;
@@ -209,12 +226,15 @@ public final class Holder {
 
     /** Resolves the claims that can be, and sends this entry's returns and requests. */
     public void endEntry() {
+        ledger.drainHeldBackSlices(dirtyMarker);
         do {
             for (Slice slice = dirtySlices.poll(); slice != null; slice = dirtySlices.poll()) {
                 grantParkedClaims(slice);
-                ledger.sendDueReturn(slice, epoch);
-                if (ledger.sendDueRequest(slice, epoch, nowNs)) {
-                    requestCount++;
+                if (!ledger.tryHoldBack(slice)) {
+                    ledger.sendDueReturn(slice, epoch);
+                    if (ledger.sendDueRequest(slice, epoch, nowNs)) {
+                        requestCount++;
+                    }
                 }
                 slice.isDirty = false;
             }
@@ -276,12 +296,21 @@ public final class Holder {
         return requestCount;
     }
 
+    /** Ends the changes made while a snapshot of an earlier release was read. The next entry sends their messages. */
+    public void endConversion() {
+        for (Slice slice = dirtySlices.poll(); slice != null; slice = dirtySlices.poll()) {
+            ledger.holdBack(slice);
+            slice.isDirty = false;
+        }
+    }
+
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(epoch);
         output.writeLong(requestCount);
         refillTime.writeSnapshot(output);
         slices.writeSnapshot(output);
         parkedClaims.writeSnapshot(output);
+        ledger.writeSnapshot(output);
         Invariant.check(dirtySlices.isEmpty(), "endEntry follows the last claim or release of an entry");
     }
 
@@ -291,6 +320,9 @@ public final class Holder {
         refillTime.readSnapshot(input);
         slices.readSnapshot(input);
         parkedClaims.readSnapshot(input, this::getSlice);
+        if (Snapshots.getVersion(input) >= 2) {
+            ledger.readSnapshot(input, this::getSlice);
+        }
     }
 
     private void onAllocation(AllocationDecoder allocation) {
@@ -306,6 +338,9 @@ public final class Holder {
             long expectedDemand = slice.getExpectedDemand(refillTime.getDemandWindow());
             slice.trimAllowance(
                     allocation.trimTarget(), SaturatingMath.add(parkedClaims.sumWaitingClaims(slice), expectedDemand));
+        }
+        if (allocation.recallAmount() > 0) {
+            slice.returnSurplus(Math.max(0, slice.idle - allocation.recallAmount()));
         }
         slice.enforceAllowance();
         slice.idle = Math.addExact(slice.idle, allocation.amount());
@@ -325,7 +360,9 @@ public final class Holder {
         long localAmount = slice.idle + slice.returning + slice.returnedTotal - answer.returnedTotal();
         long budget = SaturatingMath.add(answer.availableElsewhere(), localAmount);
         long oldestArrivalNs = parkedClaims.getOldestArrivalNs(slice);
-        if (oldestArrivalNs == Long.MAX_VALUE || budget >= parkedClaims.sumWaitingClaims(slice)) {
+        if (!ResourceIds.isFunds(slice.resource)
+                || oldestArrivalNs == Long.MAX_VALUE
+                || budget >= parkedClaims.sumWaitingClaims(slice)) {
             slice.shortage = null;
         } else {
             slice.shortage = Objects.requireNonNullElseGet(slice.shortage, Shortage::new);
@@ -344,7 +381,15 @@ public final class Holder {
         slice.refillCeiling = 0;
         slice.requestTimeNs = Slice.NO_REQUEST;
         grantParkedClaims(slice);
-        denyParkedClaims(slice);
+        if (ResourceIds.isFunds(slice.resource)) {
+            denyParkedClaims(slice);
+        } else {
+            // The denial of a limit leaves out this slice. It is not remembered, because a gateway can free lots and
+            // forward an order that needs them before a revocation would arrive.
+            slice.denialThreshold = SaturatingMath.add(slice.denialThreshold, slice.idle);
+            denyParkedClaims(slice);
+            expireDenial(slice);
+        }
         markDirty(slice);
     }
 

@@ -8,7 +8,6 @@ import io.tidemark.protocol.wire.DenialEncoder;
 
 /** Sends a shard's messages to the holders, and records the effect of each in its loan. */
 final class HolderChannels {
-    private static final long NO_TRIM = 0;
 
     private final MessageWriter writer;
     private final AllocationEncoder allocationEncoder = new AllocationEncoder();
@@ -25,26 +24,39 @@ final class HolderChannels {
     }
 
     void sendAllocation(Pool pool, Loan loan, long amount, long allowance) {
-        beginAllocation(pool, loan, amount, allowance, NO_TRIM);
+        beginAllocation(pool, loan, amount, allowance, /* isTrim= */ false);
         writer.send(loan.holder, allocationEncoder);
     }
 
     void sendAnswer(Pool pool, WaitingRequest request, long amount, long allowance) {
-        beginAllocation(pool, request.loan, amount, allowance, NO_TRIM)
+        beginAllocation(pool, request.loan, amount, allowance, /* isTrim= */ false)
                 .requestNumber(request.requestNumber)
                 .requestAgeNs(nowNs - request.arrivalTimeNs)
-                .availableElsewhere(pool.getAvailableBoundFor(request, nowNs));
+                .availableElsewhere(
+                        ResourceIds.isFunds(pool.resource)
+                                ? pool.getAvailableBoundFor(request, nowNs)
+                                : Long.MAX_VALUE);
         writer.send(request.loan.holder, allocationEncoder);
         request.isAnswered = true;
     }
 
+    /** Makes the holder return its idle credit, and every later release. */
+    void sendSweep(Pool pool, Loan loan) {
+        sendAllocation(pool, loan, /* amount= */ 0, /* allowance= */ 0);
+    }
+
+    void sendRecall(Pool pool, Loan loan, long recallAmount) {
+        beginAllocation(pool, loan, 0, loan.allowance, /* isTrim= */ true).recallAmount(recallAmount);
+        writer.send(loan.holder, allocationEncoder);
+    }
+
     void sendTrim(Pool pool, Loan loan, long trimTarget) {
-        beginAllocation(pool, loan, 0, loan.allowance, trimTarget);
+        beginAllocation(pool, loan, 0, loan.allowance, /* isTrim= */ true).trimTarget(trimTarget);
         writer.send(loan.holder, allocationEncoder);
     }
 
     void sendDenial(Pool pool, Loan loan, long threshold) {
-        pool.setDenialThreshold(loan, threshold);
+
         writer.begin(denialEncoder)
                 .resource(pool.resource)
                 .threshold(threshold)
@@ -53,15 +65,16 @@ final class HolderChannels {
         writer.send(loan.holder, denialEncoder);
     }
 
-    private AllocationEncoder beginAllocation(Pool pool, Loan loan, long amount, long allowance, long trimTarget) {
+    private AllocationEncoder beginAllocation(Pool pool, Loan loan, long amount, long allowance, boolean isTrim) {
         pool.lendCredit(loan, amount);
         pool.setDenialThreshold(loan, Loan.NO_DENIAL);
-        boolean requiresReturn = loan.recordAllocation(amount, allowance, /* isTrim= */ trimTarget != NO_TRIM, nowNs);
+        boolean requiresReturn = loan.recordAllocation(amount, allowance, isTrim, nowNs);
         return writer.begin(allocationEncoder)
                 .resource(pool.resource)
                 .amount(amount)
                 .allowance(allowance)
-                .trimTarget(trimTarget)
+                .trimTarget(0)
+                .recallAmount(0)
                 .requestNumber(0)
                 .requestAgeNs(0)
                 .availableElsewhere(Long.MAX_VALUE)

@@ -3,8 +3,18 @@ package io.tidemark.escrow;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CreditRequestEncoder;
 import io.tidemark.protocol.wire.CreditReturnEncoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Decides when a slice needs a return or a request, and sends it to the shard of its resource. */
 final class LedgerChannels {
@@ -15,7 +25,12 @@ final class LedgerChannels {
     private final AllocationPolicy policy;
     private final ParkedClaims parkedClaims;
     private final RefillTime refillTime;
+    private final MessageSink sink;
     private final MessageWriter writer;
+
+    /** By shard, the slices whose messages wait until its channel is no longer full. */
+    private final List<Set<Slice>> heldBackSlices;
+
     private final CreditRequestEncoder requestEncoder = new CreditRequestEncoder();
     private final CreditReturnEncoder returnEncoder = new CreditReturnEncoder();
 
@@ -29,7 +44,45 @@ final class LedgerChannels {
         this.policy = policy;
         this.parkedClaims = parkedClaims;
         this.refillTime = refillTime;
+        this.sink = sink;
         this.writer = new MessageWriter(sink);
+        heldBackSlices = Stream.<Set<Slice>>generate(LinkedHashSet::new)
+                .limit(layout.shardCount())
+                .toList();
+    }
+
+    /** Holds the slice's messages back if their channel is full. Its returns then add up to one. */
+    boolean tryHoldBack(Slice slice) {
+        boolean isFull = sink.isFull(layout.getShardGroup(getShard(slice)));
+        if (isFull) {
+            holdBack(slice);
+        }
+        return isFull;
+    }
+
+    void holdBack(Slice slice) {
+        heldBackSlices.get(getShard(slice)).add(slice);
+    }
+
+    /** Passes the held-back slices whose channel has room again to {@code consumer}. */
+    void drainHeldBackSlices(Consumer<Slice> consumer) {
+        for (int shard = 0; shard < heldBackSlices.size(); shard++) {
+            if (!heldBackSlices.get(shard).isEmpty() && !sink.isFull(layout.getShardGroup(shard))) {
+                heldBackSlices.get(shard).forEach(consumer);
+                heldBackSlices.get(shard).clear();
+            }
+        }
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeEach(
+                output,
+                heldBackSlices.stream().flatMap(Set::stream).toList(),
+                slice -> output.writeLong(slice.resource));
+    }
+
+    void readSnapshot(DataInput input, LongFunction<Slice> slices) throws IOException {
+        Snapshots.readEach(input, () -> holdBack(slices.apply(input.readLong())));
     }
 
     void sendDueReturn(Slice slice, int epoch) {
@@ -37,13 +90,15 @@ final class LedgerChannels {
         if (slice.returning == 0 && !slice.isReturnDue) {
             return;
         }
+        slice.isProvisionalReported = slice.allowance == 0 && slice.provisional > 0;
         writer.begin(returnEncoder)
                 .resource(slice.resource)
                 .amount(slice.returning)
                 .allowance(slice.allowance)
                 .epoch(epoch)
-                .allocationNumber(slice.allocationNumber);
-        writer.send(getShardGroup(slice), returnEncoder);
+                .allocationNumber(slice.allocationNumber)
+                .provisionalAmount(slice.isProvisionalReported ? slice.provisional : 0);
+        writer.send(layout.getShardGroup(getShard(slice)), returnEncoder);
         slice.returnedTotal += slice.returning;
         slice.returning = 0;
         slice.isReturnDue = false;
@@ -54,8 +109,7 @@ final class LedgerChannels {
         long requiredAmount = parkedClaims.sumWaitingClaims(slice);
         long smallestClaim = parkedClaims.getSmallestAmount(slice);
         boolean hasMissed = smallestClaim != Long.MAX_VALUE;
-        boolean needsCredit = hasMissed ? isBelowLowWaterMark(slice, requiredAmount) : needsEarlyRefill(slice);
-        if (!needsCredit) {
+        if (!hasMissed && !needsEarlyRefill(slice)) {
             return false;
         }
         long expectedDemand = slice.getExpectedDemand(refillTime.getDemandWindow());
@@ -82,20 +136,23 @@ final class LedgerChannels {
                 .claimAgeNs(hasMissed ? nowNs - parkedClaims.getOldestArrivalNs(slice) : 0)
                 .refillTimeNs(refillTime.getMeanNs())
                 .epoch(epoch);
-        writer.send(getShardGroup(slice), requestEncoder);
+        writer.send(layout.getShardGroup(getShard(slice)), requestEncoder);
         return true;
     }
 
+    /** The slices of a limit follow the reports of the engines instead. */
     boolean needsEarlyRefill(Slice slice) {
-        return slice.idle < slice.refillCeiling && isBelowLowWaterMark(slice, slice.queuedAmount);
+        return slice.idle < slice.refillCeiling
+                && ResourceIds.isFunds(slice.resource)
+                && isBelowLowWaterMark(slice, slice.queuedAmount);
     }
 
     private boolean isBelowLowWaterMark(Slice slice, long waitingAmount) {
         long expectedDemand = slice.getExpectedDemand(refillTime.getDemandWindow());
-        return slice.idle - waitingAmount < policy.getLowWaterMark(slice.resource, slice.allowance, expectedDemand);
+        return slice.idle - waitingAmount < policy.getLowWaterMark(slice.allowance, expectedDemand);
     }
 
-    private int getShardGroup(Slice slice) {
-        return layout.getShardGroup(layout.getOwnerShard(ResourceIds.getOwner(slice.resource)));
+    private int getShard(Slice slice) {
+        return layout.getOwnerShard(ResourceIds.getOwner(slice.resource));
     }
 }

@@ -7,14 +7,17 @@ import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CreditRequestDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
+import io.tidemark.protocol.wire.LimitDemandDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
@@ -30,10 +33,13 @@ public final class Lender {
     private final OpeningAllocation opening;
     private final AllocationPolicy policy;
     private final LongUnaryOperator capacityOf;
+    private final HolderChannels holders;
     private final Rebalancer rebalancer;
+    private final LimitBalancer limitBalancer;
     private final OpeningFills openingFills;
     private final CreditRequestDecoder requestDecoder = new CreditRequestDecoder();
     private final CreditReturnDecoder returnDecoder = new CreditReturnDecoder();
+    private final LimitDemandDecoder demandDecoder = new LimitDemandDecoder();
 
     private final Long2ObjectHashMap<Pool> poolsByResource = new Long2ObjectHashMap<>();
     private final List<Pool> pools = new ArrayList<>();
@@ -61,7 +67,9 @@ public final class Lender {
         this.opening = opening;
         this.policy = policy;
         this.capacityOf = capacityOf;
-        this.rebalancer = new Rebalancer(layout, policy, sink);
+        this.holders = new HolderChannels(sink);
+        this.rebalancer = new Rebalancer(layout, policy, holders);
+        this.limitBalancer = new LimitBalancer(layout, opening, holders);
         this.openingFills = new OpeningFills(opening);
         int holderCount = layout.gatewayCount() + layout.engineCount();
         firstUnfencedEpoch = new int[holderCount];
@@ -71,10 +79,11 @@ public final class Lender {
 
     public void beginEntry(long nowNs) {
         this.nowNs = nowNs;
+        holders.beginEntry(nowNs);
         rebalancer.beginEntry(nowNs);
     }
 
-    /** Applies a {@code CreditRequest} or a {@code CreditReturn} from the group {@code holder}. */
+    /** Applies a {@code CreditRequest}, a {@code CreditReturn} or a {@code LimitDemand} from the group {@code holder}. */
     public void onMessage(int holder, DirectBuffer buffer, int offset) {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
@@ -82,6 +91,8 @@ public final class Lender {
                 onRequest(holder, Messages.wrapDecoder(requestDecoder, buffer, offset));
             case CreditReturnDecoder.TEMPLATE_ID ->
                 onReturn(holder, Messages.wrapDecoder(returnDecoder, buffer, offset));
+            case LimitDemandDecoder.TEMPLATE_ID ->
+                onDemand(holder, Messages.wrapDecoder(demandDecoder, buffer, offset));
             default -> throw Invariant.createViolation("a lender cannot handle template " + templateId);
         }
     }
@@ -95,7 +106,9 @@ public final class Lender {
         }
         for (Pool pool = dirtyPools.poll(); pool != null; pool = dirtyPools.poll()) {
             pool.isDirty = false;
-            long deadlineNs = rebalancer.rebalancePool(pool);
+            long deadlineNs = ResourceIds.isFunds(pool.resource)
+                    ? rebalancer.rebalancePool(pool)
+                    : limitBalancer.rebalancePool(pool, nowNs);
             if (deadlineNs != Long.MAX_VALUE) {
                 deferredPools.add(pool);
                 deferredDeadlineNs = Math.min(deferredDeadlineNs, deadlineNs);
@@ -162,24 +175,38 @@ public final class Lender {
         Invariant.check(
                 epoch >= firstUnreclaimedEpoch[holder], "no fill follows the barriers of its epoch", holder, epoch);
         if (amount != 0) {
-            pool.settleFill(getOrAddLoan(pool, holder, epoch), amount);
-            if (pool.denialCount > 0 || !pool.requests.isEmpty()) {
+            Loan loan = getOrAddLoan(pool, holder, epoch);
+            pool.settleFill(loan, amount);
+            if (!ResourceIds.isFunds(pool.resource) && limitBalancer.isReserveDrained(pool, loan)) {
+                pool.isRestoreDue = true;
+                markDirty(pool);
+            } else if (pool.denialCount > 0 || !pool.requests.isEmpty()) {
                 markDirty(pool);
             }
         }
     }
 
     /** Like {@link #settleFill}, for a position limit. It creates no pool for a fill of an opening slice. */
-    public void settleLots(long resource, int gateway, int epoch, long weightedLots) {
-        boolean isOpeningSlice = epoch == 0 && firstUnreclaimedEpoch[gateway] == 0 && !hasPool(resource);
-        if (!isOpeningSlice || !openingFills.tryAddFill(resource, gateway, weightedLots)) {
-            settleFill(getPool(resource), gateway, epoch, weightedLots);
+    public void settleLots(long resource, int holder, int epoch, long weightedLots) {
+        if (weightedLots == 0) {
+            return;
+        }
+        boolean isOpeningSlice = epoch == 0 && firstUnreclaimedEpoch[holder] == 0 && !hasPool(resource);
+        if (!isOpeningSlice || !openingFills.tryAddFill(resource, holder, weightedLots)) {
+            settleFill(getPool(resource), holder, epoch, weightedLots);
         }
     }
 
-    /** Recalls every slice. {@link Pool#isRecallComplete} tells when all holders have answered. */
+    /**
+     * Recalls every slice of funds, or the slices of a limit if they exceed it. {@link Pool#isRecallComplete} tells when
+     * that is done.
+     */
     public void startRecall(Pool pool) {
-        rebalancer.recallSlices(pool);
+        if (ResourceIds.isFunds(pool.resource)) {
+            rebalancer.recallSlices(pool);
+        } else {
+            limitBalancer.recallSlices(pool);
+        }
         markDirty(pool);
     }
 
@@ -273,6 +300,19 @@ public final class Lender {
         markDirty(pool);
     }
 
+    private void onDemand(int engine, LimitDemandDecoder demand) {
+        Pool pool = getPool(demand.resource());
+        Loan engineLoan = getOrAddLoan(pool, engine, 0);
+        Map<Loan, Integer> missCounts = new LinkedHashMap<>();
+        for (LimitDemandDecoder.MissesDecoder misses : demand.misses()) {
+            if (misses.epoch() >= firstUnfencedEpoch[misses.gateway()]) {
+                missCounts.put(getOrAddLoan(pool, misses.gateway(), misses.epoch()), misses.missCount());
+            }
+        }
+        limitBalancer.recordDemand(pool, engineLoan, demand.peakFrozen(), missCounts);
+        markDirty(pool);
+    }
+
     private void onReturn(int holder, CreditReturnDecoder creditReturn) {
         if (creditReturn.epoch() < firstUnreclaimedEpoch[holder]) {
             // The reclaim has already moved this amount to the pool.
@@ -281,7 +321,8 @@ public final class Lender {
         Pool pool = getPool(creditReturn.resource());
         Loan loan = getOrAddLoan(pool, holder, creditReturn.epoch());
         pool.lendCredit(loan, -creditReturn.amount());
-        if (!loan.isReturnDue()) {
+        loan.provisional = loan.isFenced ? 0 : Math.max(0, creditReturn.provisionalAmount());
+        if (!loan.isReturnDue() && creditReturn.amount() > 0) {
             pool.lastReleaseTimeNs = nowNs;
         }
         loan.recordReturn(creditReturn.amount(), creditReturn.allowance(), creditReturn.allocationNumber(), nowNs);
@@ -289,14 +330,16 @@ public final class Lender {
     }
 
     private Pool derivePool(long resource) {
-        int[] holders = opening.getHolders(resource);
-        Pool pool = new Pool(resource, opening.getCommitted(resource), opening.getSettled(resource), holders.length);
-        for (int index = 0; index < holders.length; index++) {
-            Loan loan = new Loan(holders[index], 0);
+        int[] openingHolders = opening.getHolders(resource);
+        Pool pool =
+                new Pool(resource, opening.getCommitted(resource), opening.getSettled(resource), openingHolders.length);
+        for (int index = 0; index < openingHolders.length; index++) {
+            Loan loan = new Loan(openingHolders[index], 0);
             pool.loans.add(loan);
             pool.lendCredit(loan, opening.getSlice(resource, loan.holder));
             loan.allowance = policy.getAllowance(loan.outstanding, 0);
             loan.idleLimit = loan.allowance;
+            loan.share = loan.outstanding;
             pool.settleFill(loan, openingFills.getAmount(resource, index));
         }
         applyEpochs(pool);

@@ -1,5 +1,6 @@
 package io.tidemark.escrow;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -13,7 +14,7 @@ final class Loan {
     private static final long BUSY_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
     /** A holder that owes a return for this long is regarded as unreachable. */
-    private static final long RETURN_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    static final long RETURN_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     final int holder;
     final int epoch;
@@ -45,6 +46,12 @@ final class Loan {
     int awaitedNumber;
 
     boolean isFenced;
+
+    /** What the holder has frozen for requests that an engine may still refuse, as of its latest return. */
+    long provisional;
+
+    /** For a position limit: a gateway's weight among the gateways, or an engine's reserve in weighted lots. */
+    long share;
 
     Loan(int holder, int epoch) {
         this.holder = holder;
@@ -119,8 +126,12 @@ final class Loan {
         output.writeInt(epoch);
         output.writeLong(outstanding);
         output.writeLong(allowance);
-        boolean hasProtocolState =
-                allocationNumber > 0 || returnedTotal != 0 || denialThreshold != NO_DENIAL || isFenced;
+        output.writeLong(share);
+        boolean hasProtocolState = allocationNumber > 0
+                || returnedTotal != 0
+                || denialThreshold != NO_DENIAL
+                || isFenced
+                || provisional != 0;
         output.writeBoolean(hasProtocolState);
         if (hasProtocolState) {
             output.writeLong(idleLimit);
@@ -133,6 +144,7 @@ final class Loan {
             output.writeLong(returnDueSinceNs);
             output.writeInt(awaitedNumber);
             output.writeBoolean(isFenced);
+            output.writeLong(provisional);
         }
     }
 
@@ -140,6 +152,8 @@ final class Loan {
         Loan loan = new Loan(input.readUnsignedShort(), input.readInt());
         loan.outstanding = input.readLong();
         loan.allowance = input.readLong();
+        boolean hasNewFields = Snapshots.getVersion(input) >= 2;
+        loan.share = hasNewFields ? input.readLong() : Math.max(0, loan.outstanding);
         loan.idleLimit = loan.allowance;
         if (input.readBoolean()) {
             loan.idleLimit = input.readLong();
@@ -152,6 +166,7 @@ final class Loan {
             loan.returnDueSinceNs = input.readLong();
             loan.awaitedNumber = input.readInt();
             loan.isFenced = input.readBoolean();
+            loan.provisional = hasNewFields ? input.readLong() : 0;
         }
         return loan;
     }

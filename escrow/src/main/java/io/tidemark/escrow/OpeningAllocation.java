@@ -3,6 +3,7 @@ package io.tidemark.escrow;
 import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.LimitPolicy;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
@@ -24,11 +25,21 @@ import org.agrona.collections.Long2ObjectHashMap;
 public final class OpeningAllocation {
     private static final int[] NO_HOLDERS = {};
 
+    /** An engine whose contracts are small still gets this fraction of the share for the product's largest contract. */
+    private static final int BASE_WEIGHT_DIVISOR = 8;
+
     private final ReferenceData referenceData;
+    private final LimitPolicy limitPolicy;
     private final GroupLayout layout;
     private final AllocationPolicy policy;
     private final int[][] gatewaysByMember;
     private final int[][] gatewaysByGroup;
+
+    /** By product and engine, the weight in the engines' part of a limit. It is 0 without a contract of the product. */
+    private final int[][] engineWeights;
+
+    private final long[] engineWeightTotals;
+
     private final Long2LongCounterMap settledByResource = new Long2LongCounterMap(0);
 
     /** The gateways whose accounts carry a position in the product of a group's limit. They get a double share. */
@@ -40,6 +51,11 @@ public final class OpeningAllocation {
         this.policy = policy;
         gatewaysByMember = collectGateways(referenceData.getMemberCount(), referenceData::getAccountMember);
         gatewaysByGroup = collectGateways(referenceData.getGroupCount(), referenceData::getAccountGroup);
+        limitPolicy = exchange.limitPolicy();
+        engineWeights = computeEngineWeights();
+        engineWeightTotals = Arrays.stream(engineWeights)
+                .mapToLong(weights -> IntStream.of(weights).sum())
+                .toArray();
         PositionStore positions = exchange.createPositionStore(account -> true);
         PortfolioCalculator calculator = new PortfolioCalculator(referenceData);
         for (int account = 0; account < referenceData.getAccountCount(); account++) {
@@ -70,7 +86,17 @@ public final class OpeningAllocation {
                 ? referenceData.getMember(ResourceIds.getOwner(resource)).equityCents()
                 : getPositionLimit(referenceData, resource);
         long free = Math.max(0, capacity - getSettled(resource));
-        long share = Shares.getShare(layout, policy, resource, free, gateways.length, holder);
+        if (ResourceIds.isFunds(resource)) {
+            return policy.getShare(layout, free, gateways.length, holder);
+        }
+        // A sole gateway misses only if the limit is exceeded.
+        long enginePart = gateways.length == 1 ? 0 : free * limitPolicy.openingEnginePercent() / 100;
+        if (holder >= layout.gatewayCount()) {
+            return getEngineShare(resource, holder, enginePart);
+        }
+        long share = limitPolicy.openingEnginePercent() == 0 && gateways.length > 1
+                ? (free + free / 2) / (2L * gateways.length)
+                : (free - enginePart) / gateways.length;
         BitSet carriers = carriersByGroupLimit.get(resource);
         if (carriers == null) {
             return share;
@@ -89,14 +115,44 @@ public final class OpeningAllocation {
         return committed;
     }
 
-    /** Returns the gateways of the owner's accounts and, for funds, the engines. The caller must not change the array. */
+    /** Returns the gateways of the owner's accounts, then the engines that may have an opening slice. */
     int[] getHolders(long resource) {
         int[] gateways = getGateways(resource);
-        if (!ResourceIds.isFunds(resource)) {
-            return gateways;
+        int[] holders = Arrays.copyOf(gateways, gateways.length + layout.engineCount());
+        int count = gateways.length;
+        for (int engine = 0; engine < layout.engineCount(); engine++) {
+            if (ResourceIds.isFunds(resource)
+                    || (limitPolicy.openingEnginePercent() > 0
+                            && engineWeights[ResourceIds.getProduct(resource)][engine] > 0)) {
+                holders[count++] = layout.getEngineGroup(engine);
+            }
         }
-        IntStream engines = IntStream.range(0, layout.engineCount()).map(layout::getEngineGroup);
-        return IntStream.concat(Arrays.stream(gateways), engines).toArray();
+        return Arrays.copyOf(holders, count);
+    }
+
+    LimitPolicy getLimitPolicy() {
+        return limitPolicy;
+    }
+
+    /** Returns what the engine {@code holder} gets of the {@code enginePart} of a limit, by the size of its contracts. */
+    long getEngineShare(long resource, int holder, long enginePart) {
+        int product = ResourceIds.getProduct(resource);
+        int weight = engineWeights[product][layout.getIndexInRole(holder)];
+        return weight == 0 ? 0 : MarginMath.multiplyDivide(enginePart, weight, engineWeightTotals[product]);
+    }
+
+    private int[][] computeEngineWeights() {
+        int[][] weights = new int[referenceData.getProductCount()][layout.engineCount()];
+        for (Contract contract : referenceData.getContracts()) {
+            int[] productWeights = weights[contract.product()];
+            productWeights[contract.engine()] = Math.max(productWeights[contract.engine()], contract.weight());
+        }
+        for (int[] productWeights : weights) {
+            int baseWeight = IntStream.of(productWeights).max().orElse(0) / BASE_WEIGHT_DIVISOR;
+            Arrays.setAll(
+                    productWeights, engine -> productWeights[engine] == 0 ? 0 : productWeights[engine] + baseWeight);
+        }
+        return weights;
     }
 
     private int[] getGateways(long resource) {

@@ -42,7 +42,7 @@ public final class Pool {
 
     int denialCount;
 
-    /** Whether a sweep has emptied slices that have not been restored. */
+    /** Whether slices of funds await their restoration after a sweep, or those of a limit a comparison with their targets. */
     boolean isRestoreDue;
 
     boolean isDirty;
@@ -192,6 +192,11 @@ public final class Pool {
         return backlog;
     }
 
+    /** Returns what is frozen for requests that an engine may still refuse. */
+    long getProvisionalTotal() {
+        return loans.stream().mapToLong(loan -> loan.provisional).sum();
+    }
+
     long getAllowanceTotal() {
         long total = 0;
         for (Loan loan : loans) {
@@ -253,6 +258,7 @@ public final class Pool {
     /** Ends all messages to the loan's epoch. Its credit counts as spent until it is reclaimed. */
     void fenceEpoch(Loan loan) {
         loan.isFenced = true;
+        loan.provisional = 0;
         loan.allowance = 0;
         setDenialThreshold(loan, Loan.NO_DENIAL);
         requests.removeIf(request -> request.loan == loan);
@@ -322,6 +328,10 @@ public final class Pool {
         pool.lastReleaseTimeNs = input.readLong();
         pool.exhaustedUntilNs = input.readLong();
         pool.denialCount = input.readInt();
+        if (!ResourceIds.isFunds(resource)) {
+            // Release 0.1.0 remembered the denials of limits too.
+            pool.loans.forEach(loan -> pool.setDenialThreshold(loan, Loan.NO_DENIAL));
+        }
         pool.isRestoreDue = input.readBoolean();
         Snapshots.readEach(input, () -> {
             Loan loan = Objects.requireNonNull(pool.findLoan(input.readInt(), input.readInt()));

@@ -2,13 +2,12 @@ package io.tidemark.escrow;
 
 import io.tidemark.margin.MarginMath;
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.protocol.base.MessageSink;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Moves credit between a pool and its holders. It keeps no state between entries.
+ * Moves a member's funds between their pool and its holders. It keeps no state between entries.
  *
  * <p>It recalls credit in two stages. A trim takes what the holders do not need. A sweep takes everything, which makes
  * the bound on the available credit exact, but sends every order and every release through the ledger. That keeps more
@@ -19,10 +18,13 @@ final class Rebalancer {
     private static final int TRIM_FACTOR = 4;
 
     /** How long a sweep waits for the answers to a trim, or for the next release. */
-    private static final int SWEEP_DELAY_ROUND_TRIPS = 2;
+    static final int SWEEP_DELAY_ROUND_TRIPS = 2;
 
     /** How long slices stay empty after a sweep that ended in a denial, which limits the rate of sweeps. */
     private static final long EXHAUSTED_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** How long a denial waits for engines to decide the orders that hold the funds. After it they count as accepted. */
+    private static final long PROVISIONAL_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final GroupLayout layout;
     private final AllocationPolicy policy;
@@ -31,25 +33,25 @@ final class Rebalancer {
 
     private long nowNs;
 
-    Rebalancer(GroupLayout layout, AllocationPolicy policy, MessageSink sink) {
+    Rebalancer(GroupLayout layout, AllocationPolicy policy, HolderChannels holders) {
         this.layout = layout;
         this.policy = policy;
-        this.holders = new HolderChannels(sink);
+        this.holders = holders;
         this.granter = new Granter(layout, policy, holders);
     }
 
     void beginEntry(long logTimeNs) {
         nowNs = logTimeNs;
-        holders.beginEntry(logTimeNs);
     }
 
     /** Reacts to any change of the pool. Returns when it must be called again without one, or {@code Long.MAX_VALUE}. */
     long rebalancePool(Pool pool) {
         long freeBefore = pool.getFree();
         boolean isSweepDue = pool.getDeficit() > 0 || pool.getFree() < pool.hold;
+        long denialTimeNs = Long.MAX_VALUE;
         if (!pool.requests.isEmpty()) {
             long bound = pool.getAvailableBound();
-            denyRequests(pool, bound);
+            denialTimeNs = denyRequests(pool, bound);
             // A trim cannot recover that much.
             isSweepDue |= getStalledBacklog(pool) > Math.max(pool.getGrantable(), bound / 2);
             granter.grantRequests(pool, /* isExact= */ isSweepDue || nowNs < pool.exhaustedUntilNs, nowNs);
@@ -65,7 +67,7 @@ final class Rebalancer {
         if (pool.denialCount > 0) {
             listStaleDenials(pool).forEach(loan -> holders.sendAllocation(pool, loan, 0, loan.allowance));
         }
-        return sweepTimeNs <= nowNs ? Long.MAX_VALUE : sweepTimeNs;
+        return Math.min(denialTimeNs, sweepTimeNs <= nowNs ? Long.MAX_VALUE : sweepTimeNs);
     }
 
     /**
@@ -81,7 +83,7 @@ final class Rebalancer {
             } else if (loan.outstanding != 0 || loan.idleLimit > 0) {
                 long allowance = loan.isCutUnanswered() ? 0 : loan.allowance;
                 loan.awaitedNumber = loan.allocationNumber + 1;
-                emptySlice(pool, loan);
+                holders.sendSweep(pool, loan);
                 long amount = allowance == 0 ? 0 : MarginMath.multiplyDivide(budget, allowance, allowanceTotal);
                 if (amount > 0) {
                     holders.sendAllocation(pool, loan, Math.min(amount, pool.getGrantable()), allowance);
@@ -117,26 +119,36 @@ final class Rebalancer {
         return backlog;
     }
 
-    private void denyRequests(Pool pool, long bound) {
+    /** Returns when a denial that waits for provisional freezes is due, or {@code Long.MAX_VALUE}. */
+    private long denyRequests(Pool pool, long bound) {
+        long nextDenialTimeNs = Long.MAX_VALUE;
         for (Iterator<WaitingRequest> requests = pool.requests.iterator(); requests.hasNext(); ) {
             WaitingRequest request = requests.next();
-            if (request.isBlocked() && request.smallestClaim > bound) {
+            if (!request.isBlocked() || request.smallestClaim <= bound) {
+                continue;
+            }
+            long denialTimeNs = request.getTimeAfterRoundTripsNs(SWEEP_DELAY_ROUND_TRIPS) + PROVISIONAL_WAIT_NS;
+            if (nowNs < denialTimeNs && request.smallestClaim - bound <= pool.getProvisionalTotal()) {
+                nextDenialTimeNs = Math.min(nextDenialTimeNs, denialTimeNs);
+            } else {
                 requests.remove();
                 // Slack above the bound keeps small price moves from revoking the denial.
                 long threshold = Math.min(request.smallestClaim, SaturatingMath.add(bound, bound + 1));
+                pool.setDenialThreshold(request.loan, threshold);
                 holders.sendDenial(pool, request.loan, threshold);
                 if (pool.isSwept()) {
                     pool.exhaustedUntilNs = nowNs + EXHAUSTED_DURATION_NS;
                 }
             }
         }
+        return nextDenialTimeNs;
     }
 
     /** Asks the holders with large allowances for the credit that they do not need, before the pool is empty. */
     private void trimAllowances(Pool pool) {
         long allowanceTotal = pool.getAllowanceTotal();
         long reserve = Math.max(0, pool.getGrantable() - pool.getBacklog());
-        if (pool.loans.size() == 1 || !policy.isReserveLow(pool.resource, reserve, allowanceTotal)) {
+        if (pool.loans.size() == 1 || !policy.isReserveLow(reserve, allowanceTotal)) {
             return;
         }
         int gatewayCount = pool.countGateways(layout);
@@ -154,13 +166,9 @@ final class Rebalancer {
         pool.isRestoreDue = true;
         for (Loan loan : pool.loans) {
             if (loan.allowance > 0) {
-                emptySlice(pool, loan);
+                holders.sendSweep(pool, loan);
             }
         }
-    }
-
-    private void emptySlice(Pool pool, Loan loan) {
-        holders.sendAllocation(pool, loan, /* amount= */ 0, /* allowance= */ 0);
     }
 
     private void restoreSlices(Pool pool, boolean hasGranted) {
@@ -185,7 +193,7 @@ final class Rebalancer {
             return;
         }
         for (Loan loan : loans) {
-            long share = Shares.getShare(layout, policy, pool.resource, grantable, gatewayCount, loan.holder);
+            long share = policy.getShare(layout, grantable, gatewayCount, loan.holder);
             long allowance = policy.getAllowance(share, 0);
             if (loan.allowance < allowance / 2) {
                 holders.sendAllocation(pool, loan, share, allowance);

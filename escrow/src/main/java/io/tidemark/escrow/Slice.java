@@ -1,5 +1,6 @@
 package io.tidemark.escrow;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -42,6 +43,12 @@ public final class Slice {
 
     /** Credit that has left {@link #idle} and goes back to the ledger at the end of the entry. */
     long returning;
+
+    /** What is frozen for requests that an engine may still refuse. */
+    long provisional;
+
+    /** Whether the latest return stated a provisional amount, whose changes the ledger must therefore learn. */
+    boolean isProvisionalReported;
 
     long grantedTotal;
     long returnedTotal;
@@ -119,7 +126,7 @@ public final class Slice {
         returnSurplus(Math.max(demand, allowance / 2));
     }
 
-    private void returnSurplus(long level) {
+    void returnSurplus(long level) {
         if (idle > level) {
             returning += idle - level;
             idle = level;
@@ -133,6 +140,8 @@ public final class Slice {
         refillCeiling = 0;
         allowance = 0;
         returning = 0;
+        provisional = 0;
+        isProvisionalReported = false;
         grantedTotal = 0;
         returnedTotal = 0;
         denialThreshold = NO_DENIAL;
@@ -142,7 +151,6 @@ public final class Slice {
         isReturnDue = false;
     }
 
-    /** Omits the fields that are always clear between entries. */
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(resource);
         output.writeLong(idle);
@@ -164,6 +172,14 @@ public final class Slice {
         }
         output.writeInt(allocationNumber);
         output.writeLong(requestCount);
+        boolean hasRareFields = provisional != 0 || isProvisionalReported || returning != 0 || isReturnDue;
+        output.writeBoolean(hasRareFields);
+        if (hasRareFields) {
+            output.writeLong(provisional);
+            output.writeBoolean(isProvisionalReported);
+            output.writeLong(returning);
+            output.writeBoolean(isReturnDue);
+        }
     }
 
     static Slice readSnapshot(DataInput input) throws IOException {
@@ -185,6 +201,18 @@ public final class Slice {
         slice.shortage = input.readBoolean() ? Shortage.readSnapshot(input) : null;
         slice.allocationNumber = input.readInt();
         slice.requestCount = input.readLong();
+        if (Snapshots.getVersion(input) >= 2 && input.readBoolean()) {
+            slice.provisional = input.readLong();
+            slice.isProvisionalReported = input.readBoolean();
+            slice.returning = input.readLong();
+            slice.isReturnDue = input.readBoolean();
+        }
+        if (Snapshots.getVersion(input) < 2 && !ResourceIds.isFunds(slice.resource)) {
+            // Release 0.1.0 remembered these for limits too.
+            slice.denialThreshold = NO_DENIAL;
+            slice.shortage = null;
+            slice.queuedAmount = 0;
+        }
         return slice;
     }
 }

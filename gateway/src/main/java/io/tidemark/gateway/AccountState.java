@@ -20,6 +20,10 @@ final class AccountState {
     /** The id of the last accepted order. A rejected order does not use up its id. */
     long lastOrderId;
 
+    /** The end of the list of its undecided orders with a client's ids, which increase along it. */
+    @Nullable
+    Order lastUndecidedOrder;
+
     /** Owned by {@link PositionTable}. */
     int firstPositionRow = PositionTable.NO_ROW;
 
@@ -47,6 +51,34 @@ final class AccountState {
         this.group = group;
         this.groupShard = groupShard;
         this.groupLimitRow = groupLimitRow;
+    }
+
+    /** Returns the id that a new order must exceed. An undecided order uses up its id until it is rejected. */
+    long getHighestOrderId() {
+        return lastUndecidedOrder == null ? lastOrderId : Math.max(lastOrderId, lastUndecidedOrder.orderId);
+    }
+
+    void addUndecidedOrder(Order order) {
+        if (order.orderId > 0) {
+            order.previousUndecided = lastUndecidedOrder;
+            if (lastUndecidedOrder != null) {
+                lastUndecidedOrder.nextUndecided = order;
+            }
+            lastUndecidedOrder = order;
+        }
+    }
+
+    void removeUndecidedOrder(Order order) {
+        if (order.previousUndecided != null) {
+            order.previousUndecided.nextUndecided = order.nextUndecided;
+        }
+        if (order.nextUndecided != null) {
+            order.nextUndecided.previousUndecided = order.previousUndecided;
+        } else if (order.orderId > 0) {
+            lastUndecidedOrder = order.previousUndecided;
+        }
+        order.previousUndecided = null;
+        order.nextUndecided = null;
     }
 
     boolean hasGroup() {

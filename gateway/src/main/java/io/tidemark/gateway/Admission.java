@@ -55,45 +55,56 @@ final class Admission {
         if (outcome != Reason.NONE) {
             rejectRequest(request, account, outcome);
         } else if (request.hasWaitedForLedger) {
-            // It may have passed without the credit that it pinned, such as an auto order that became a close.
-            credit.abandonClaim(request.pins, account);
+            // It may have passed without the credit that it reserved, such as an auto order that became a close.
+            credit.abandonClaim(request, account);
         }
         return true;
     }
 
     /** Decides a request whose claim has failed with {@code denial}. Only a close can still pass. */
     void decideWithoutCredit(Request request, AccountState account, Reason denial) {
-        credit.abandonClaim(request.pins, account);
-        Reason outcome = isClose(request, account) ? evaluateRequest(request, account, denial) : denial;
+        credit.abandonClaim(request, account);
+        Reason outcome = denial == Reason.INSUFFICIENT_FUNDS || isClose(request, account)
+                ? evaluateRequest(request, account, denial)
+                : denial;
         if (outcome != Reason.NONE) {
             rejectRequest(request, account, outcome == Request.PARKED ? denial : outcome);
         }
     }
 
     /** Prepares the credit for a request that is queued behind another one. It decides nothing. */
-    void announceClaims(Request request, AccountState account) {
+    void announceClaim(Request request, AccountState account) {
         if (!request.isReplace && request.isOpening && validateNewOrder(request, account) == Reason.NONE) {
             long freezePrice = contracts.selectFreezePrice(request.contract, request.price);
             request.announcedCents = MarginMath.multiplySaturated(
                     request.quantity, contracts.computeLotMargin(request.contract, freezePrice));
-            credit.announceClaims(request, account, contracts.getContract(request.contract));
+            credit.announceClaim(request, account);
         }
     }
 
     /** Must be called before a queued request is decided. */
     void endAnnouncement(Request request, AccountState account) {
         if (request.announcedCents != Request.NOT_ANNOUNCED) {
-            credit.endAnnouncement(request, account, contracts.getContract(request.contract));
+            credit.endAnnouncement(request, account);
             request.announcedCents = Request.NOT_ANNOUNCED;
         }
     }
 
     void rejectRequest(Request request, AccountState account, Reason reason) {
-        credit.abandonClaim(request.pins, account);
-        if (request.isReplace) {
-            events.emitReplaceRejected(account, request, orders.findOrder(account.index, request.orderId), reason);
-        } else {
+        credit.abandonClaim(request, account);
+        if (!request.isReplace) {
             events.emitRejected(account, request, reason);
+            return;
+        }
+        Order order = orders.findOrder(account.index, request.orderId);
+        if (order != null
+                && order.isUndecided
+                && pendingRequests.hasCapacity(order)
+                && request.quantity == (int) request.quantity) {
+            // The response to an order precedes those to its replaces.
+            lifecycle.refuseReplace(request, order, reason, /* checkedQuantity= */ 0);
+        } else {
+            events.emitReplaceRejected(account, request, order, reason);
         }
     }
 
@@ -105,7 +116,7 @@ final class Admission {
         return order != null && !order.isOpening;
     }
 
-    /** {@code denial} is {@code NONE} unless the request is a close whose claim has already failed. */
+    /** {@code denial} is {@code NONE} unless the request's claim has already failed. */
     private Reason evaluateRequest(Request request, AccountState account, Reason denial) {
         request.lotLoss = 0;
         request.addedReserve = 0;
@@ -135,7 +146,7 @@ final class Admission {
             return epochOutcome;
         }
         return request.isOpening
-                ? evaluateOpeningOrder(request, account)
+                ? evaluateOpeningOrder(request, account, denial)
                 : evaluateClosingOrder(request, account, denial);
     }
 
@@ -147,7 +158,7 @@ final class Admission {
         long lossCents = MarginMath.multiplySaturated(lots, request.lotLoss);
         Reason outcome = fundClose(request, account, request.contract, request.isBuy, lots, lossCents, denial);
         if (outcome == Reason.NONE) {
-            lifecycle.acceptOrder(request, account, request.lotLoss);
+            lifecycle.startOrder(request, account, request.lotLoss, lots, Reason.NONE);
         }
         return outcome;
     }
@@ -187,7 +198,7 @@ final class Admission {
         } else if (outcome != Request.PARKED
                 && lossCents == 0
                 && reserves.tryAddStep(account, contract, isLong, extraLots, increase)) {
-            credit.abandonClaim(request.pins, account);
+            credit.abandonClaim(request, account);
             return Reason.NONE;
         }
         return outcome;
@@ -210,7 +221,7 @@ final class Admission {
         if (violation != Reason.NONE) {
             return violation;
         }
-        if (request.orderId <= account.lastOrderId && !request.isFromFix()) {
+        if (request.orderId <= account.getHighestOrderId() && !request.isFromFix()) {
             return request.orderId <= 0 ? Reason.INVALID_ORDER_ID : Reason.DUPLICATE_ORDER_ID;
         }
         if (request.quantity > contracts.getMaxOrderQuantity(request.contract)) {
@@ -223,16 +234,22 @@ final class Admission {
         return positions.getUnreservedLots(account.index, request.contract, !request.isBuy) >= request.quantity;
     }
 
-    private Reason evaluateOpeningOrder(Request request, AccountState account) {
+    private Reason evaluateOpeningOrder(Request request, AccountState account, Reason denial) {
         long lotMargin = computeOpeningFreeze(request, request.contract, request.isBuy);
         long cents = MarginMath.multiplySaturated(request.quantity, lotMargin);
         if (cents > Money.MAX_CENTS) {
             return Reason.INVALID_QUANTITY;
         }
         Contract contract = contracts.getContract(request.contract);
-        Reason outcome = credit.acquireCredit(request, account, contract, request.isBuy, (int) request.quantity, cents);
+        int lots = (int) request.quantity;
+        Reason outcome = denial != Reason.NONE
+                ? denial
+                : credit.acquireCredit(request, account, contract, request.isBuy, lots, cents);
         if (outcome == Reason.NONE) {
-            lifecycle.acceptOrder(request, account, lotMargin);
+            lifecycle.startOrder(request, account, lotMargin, request.hasLots ? lots : 0, Reason.NONE);
+        } else if (credit.needsLimitVerdict(outcome, account, contract, request.isBuy, lots)) {
+            lifecycle.startOrder(request, account, /* lotMargin= */ 0, /* gatewayQuantity= */ 0, outcome);
+            return Reason.NONE;
         }
         return outcome;
     }
@@ -253,7 +270,7 @@ final class Admission {
         }
         int extraLots = exposure.computeFigures(order).computeLotsWith((int) request.quantity) - order.heldLots;
         return order.isOpening
-                ? evaluateOpeningReplace(request, account, order, extraLots)
+                ? evaluateOpeningReplace(request, account, order, extraLots, denial)
                 : evaluateClosingReplace(request, account, order, extraLots, denial);
     }
 
@@ -303,7 +320,8 @@ final class Admission {
         return outcome;
     }
 
-    private Reason evaluateOpeningReplace(Request request, AccountState account, Order order, int extraLots) {
+    private Reason evaluateOpeningReplace(
+            Request request, AccountState account, Order order, int extraLots, Reason denial) {
         long lotMargin = computeOpeningFreeze(request, order.contract, order.isBuy);
         long cents = exposure.computeCentsWith((int) request.quantity, lotMargin);
         long extraCents = cents - order.frozen;
@@ -321,9 +339,15 @@ final class Admission {
             return Reason.ENGINE_UNAVAILABLE;
         }
         Contract contract = contracts.getContract(order.contract);
-        Reason outcome = credit.acquireCredit(request, account, contract, order.isBuy, extraLots, extraCents);
+        Reason outcome = denial != Reason.NONE
+                ? denial
+                : credit.acquireCredit(request, account, contract, order.isBuy, extraLots, extraCents);
         if (outcome == Reason.NONE) {
+            order.gatewayLots += request.hasLots ? extraLots : 0;
             lifecycle.amendOrder(request, account, order, lotMargin, extraLots, extraCents);
+        } else if (credit.needsLimitVerdict(outcome, account, contract, order.isBuy, extraLots)) {
+            lifecycle.refuseReplace(request, order, outcome, (int) request.quantity);
+            return Reason.NONE;
         }
         return outcome;
     }

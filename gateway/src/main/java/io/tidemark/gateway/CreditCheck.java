@@ -1,10 +1,5 @@
 package io.tidemark.gateway;
 
-import static io.tidemark.gateway.Pins.FUNDS;
-import static io.tidemark.gateway.Pins.GROUP_LIMIT;
-import static io.tidemark.gateway.Pins.MEMBER_LIMIT;
-import static io.tidemark.gateway.Pins.STAGE_COUNT;
-
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.Slice;
@@ -14,17 +9,14 @@ import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ObjLongConsumer;
 
 /**
- * Takes the lots and the funds of an opening request from the slices, all or nothing.
+ * Takes the funds of a request from the member's slice, and then its lots from the limits' slices if they have them.
  *
- * <p>A request that waits for one resource pins the earlier ones and none of the later ones. All requests use the same
- * order, so two of them can neither deadlock nor livelock, and the first failure is the reason that takes precedence.
- * An account has at most one pending claim, whose id is the account's index.
+ * <p>A request waits only for funds, and holds no lots meanwhile. One that lacks lots goes on to its engine with its funds.
+ * So no two requests wait for each other. An account has at most one pending claim, whose id is the account's index.
  */
 final class CreditCheck {
     /** Covers the round trip in which a new leader connects to the shards and obtains its leases. */
@@ -60,24 +52,20 @@ final class CreditCheck {
     }
 
     /**
-     * Takes {@code lots} of the position limits and {@code cents} of the funds, counting what the request has pinned.
+     * Takes {@code cents} of the funds, counting what the request has reserved. With them it takes {@code lots} of the
+     * position limits if it can, which {@link Request#hasLots} then shows.
      *
      * @return {@code NONE} if the caller now owns the credit, {@link Request#PARKED}, or the reason to reject
      */
     Reason acquireCredit(
             Request request, AccountState account, Contract contract, boolean isLong, int lots, long cents) {
-        request.pins.product = contract.product();
-        request.pins.isLong = isLong;
-        request.pins.epoch = holder.getEpoch();
-        Reason outcome = leases.areHeld(account)
-                ? pinResources(request, account, (long) lots * contract.weight(), cents)
-                : waitForLeases(request, account);
-        if (outcome == Reason.NONE) {
-            Arrays.fill(request.pins.amounts, 0);
-        }
+        Reason outcome = leases.areHeld(account) ? takeFunds(request, account, cents) : waitForLeases(request, account);
+        request.hasLots = outcome == Reason.NONE
+                && (lots == 0
+                        || limits.tryTakeLots(account, contract.product(), isLong, (long) lots * contract.weight()));
         if (!request.hasWaitedForLedger) {
             request.hasWaitedForLedger = outcome == Request.PARKED;
-            boolean isSliceHit = outcome != Request.PARKED && outcome != Reason.CREDIT_UNAVAILABLE;
+            boolean isSliceHit = outcome == Reason.NONE ? request.hasLots : isFundsDenial(outcome);
             counters.countCreditCheck(isSliceHit);
             account.member.checkCount++;
             account.member.missCount += isSliceHit ? 0 : 1;
@@ -90,19 +78,25 @@ final class CreditCheck {
         if (leases.isEpochConfirmed()) {
             return Reason.NONE;
         }
-        releasePins(request.pins, account, MEMBER_LIMIT);
+        releaseReserved(request, account);
         return leases.isConfirmationExpected(request.arrivalNs + LEASE_WAIT_TIMEOUT_NS)
                 ? Request.PARKED
                 : Reason.CREDIT_UNAVAILABLE;
     }
 
-    /** Announces the credit that a queued order will claim, so that its slices are refilled while it waits. */
-    void announceClaims(Request request, AccountState account, Contract contract) {
-        visitAnnouncedClaims(request, account, contract, holder::announceClaim);
+    /** Returns whether a request that failed with {@code outcome} may also exceed a limit, whose reason takes precedence. */
+    boolean needsLimitVerdict(Reason outcome, AccountState account, Contract contract, boolean isLong, int lots) {
+        return isFundsDenial(outcome)
+                && !limits.hasLots(account, contract.product(), isLong, (long) lots * contract.weight());
     }
 
-    void endAnnouncement(Request request, AccountState account, Contract contract) {
-        visitAnnouncedClaims(request, account, contract, holder::endAnnouncement);
+    /** Announces the funds that a queued order will claim, so that the slice is refilled while it waits. */
+    void announceClaim(Request request, AccountState account) {
+        holder.announceClaim(account.member.getFundsSlice(), request.announcedCents);
+    }
+
+    void endAnnouncement(Request request, AccountState account) {
+        holder.endAnnouncement(account.member.getFundsSlice(), request.announcedCents);
     }
 
     /** Takes {@code cents} if that is possible without waiting. */
@@ -113,28 +107,54 @@ final class CreditCheck {
     }
 
     /** Applies the result of the pending claim. Returns {@code NONE} if it was granted, else the reason to reject. */
-    Reason completeClaim(Pins pins, ClaimResult result) {
+    Reason completeClaim(Request request, ClaimResult result) {
         if (result == ClaimResult.GRANTED) {
-            pins.amounts[pins.claimedStage] = pins.claimedAmount;
+            request.reservedCents = request.claimedCents;
         }
         if (result != ClaimResult.PENDING) {
-            pins.claimedAmount = 0;
+            request.claimedCents = 0;
         }
         return switch (result) {
             case GRANTED -> Reason.NONE;
             case PENDING -> Request.PARKED;
             case UNAVAILABLE -> Reason.CREDIT_UNAVAILABLE;
-            case DENIED -> getDenialReason(pins.claimedStage);
+            case DENIED -> Reason.INSUFFICIENT_FUNDS;
         };
     }
 
-    /** Withdraws the pending claim and releases the pins, if there are any. */
-    void abandonClaim(Pins pins, AccountState account) {
-        if (pins.claimedAmount > 0) {
+    /** Withdraws the pending claim and releases what is reserved, if there is any. */
+    void abandonClaim(Request request, AccountState account) {
+        if (request.claimedCents > 0) {
             holder.abandonClaim(account.index);
-            pins.claimedAmount = 0;
+            request.claimedCents = 0;
         }
-        releasePins(pins, account, MEMBER_LIMIT);
+        releaseReserved(request, account);
+    }
+
+    /**
+     * Reads the claim of a request of release 0.1.0, which reserved and waited for the member's limit, the group's limit and
+     * the funds in turn. Gives up the lots, and returns the cents that the request claims, or 0.
+     */
+    long convertClaim(DataInput input, AccountState account) throws IOException {
+        long claimedAmount = input.readLong();
+        if (claimedAmount == 0) {
+            return 0;
+        }
+        boolean isFundsClaim = input.readInt() == 2;
+        int product = input.readInt();
+        boolean isLong = input.readBoolean();
+        int epoch = input.readInt();
+        long[] amounts = new long[3];
+        Snapshots.readLongs(input, amounts);
+        holder.releaseCredit(limits.getMemberSlice(account, product, isLong), amounts[0], epoch);
+        if (account.hasGroup()) {
+            holder.releaseCredit(limits.getGroupSlice(account, product, isLong), amounts[1], epoch);
+        }
+        if (!isFundsClaim) {
+            holder.abandonClaim(account.index);
+        }
+        holder.endConversion();
+        return isFundsClaim ? claimedAmount : 0;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -149,75 +169,41 @@ final class CreditCheck {
     }
 
     private Reason waitForLeases(Request request, AccountState account) {
-        releasePins(request.pins, account, MEMBER_LIMIT);
+        releaseReserved(request, account);
         return leases.areExpected(account, request.arrivalNs + LEASE_WAIT_TIMEOUT_NS)
                 ? Request.PARKED
                 : Reason.CREDIT_UNAVAILABLE;
     }
 
-    private Reason pinResources(Request request, AccountState account, long weightedLots, long cents) {
-        Reason outcome = pinCredit(request, account, MEMBER_LIMIT, weightedLots);
-        if (outcome == Reason.NONE && account.hasGroup()) {
-            outcome = pinCredit(request, account, GROUP_LIMIT, weightedLots);
+    /** A fill or a mark may have changed {@code cents} since the request's claim was granted. */
+    private Reason takeFunds(Request request, AccountState account, long cents) {
+        if (isInMarginCall(account.member.index)) {
+            return Reason.MARGIN_CALL;
         }
-        if (outcome != Reason.NONE) {
-            return outcome;
-        }
-        return isInMarginCall(account.member.index) ? Reason.MARGIN_CALL : pinCredit(request, account, FUNDS, cents);
-    }
-
-    /** Makes the pin of {@code stage} exactly {@code amount}, which a fill or a mark may have changed during a wait. */
-    private Reason pinCredit(Request request, AccountState account, int stage, long amount) {
-        Pins pins = request.pins;
-        Slice slice = getSlice(pins, account, stage);
-        long missingAmount = amount - pins.amounts[stage];
-        if (missingAmount <= 0) {
-            holder.unpinCredit(slice, -missingAmount, pins.epoch);
-        } else if (!holder.tryTake(slice, missingAmount, request.arrivalNs)) {
-            // Two requests that each kept a part of one resource could both be denied although one of them fits.
-            releasePins(pins, account, stage);
-            pins.claimedStage = stage;
-            pins.claimedAmount = amount;
+        Slice slice = account.member.getFundsSlice();
+        long missingCents = cents - request.reservedCents;
+        if (missingCents <= 0) {
+            holder.unreserveCredit(slice, -missingCents);
+        } else if (!holder.tryTake(slice, missingCents, request.arrivalNs)) {
+            // Two requests that each kept a part could both be denied although one of them fits.
+            releaseReserved(request, account);
+            request.claimedCents = cents;
             return completeClaim(
-                    pins,
-                    holder.claimCredit(slice, amount, account.index, request.arrivalNs, request.creditDeadlineNs));
+                    request,
+                    holder.claimCredit(slice, cents, account.index, request.arrivalNs, request.creditDeadlineNs));
         }
-        pins.amounts[stage] = amount;
+        request.reservedCents = 0;
         return Reason.NONE;
     }
 
-    private void releasePins(Pins pins, AccountState account, int firstStage) {
-        for (int stage = firstStage; stage < STAGE_COUNT; stage++) {
-            if (pins.amounts[stage] > 0) {
-                holder.unpinCredit(getSlice(pins, account, stage), pins.amounts[stage], pins.epoch);
-                pins.amounts[stage] = 0;
-            }
+    private void releaseReserved(Request request, AccountState account) {
+        if (request.reservedCents > 0) {
+            holder.unreserveCredit(account.member.getFundsSlice(), request.reservedCents);
+            request.reservedCents = 0;
         }
     }
 
-    private void visitAnnouncedClaims(
-            Request request, AccountState account, Contract contract, ObjLongConsumer<Slice> visitor) {
-        long weightedLots = request.quantity * contract.weight();
-        visitor.accept(limits.getMemberSlice(account, contract.product(), request.isBuy), weightedLots);
-        if (account.hasGroup()) {
-            visitor.accept(limits.getGroupSlice(account, contract.product(), request.isBuy), weightedLots);
-        }
-        visitor.accept(account.member.getFundsSlice(), request.announcedCents);
-    }
-
-    private Slice getSlice(Pins pins, AccountState account, int stage) {
-        return switch (stage) {
-            case MEMBER_LIMIT -> limits.getMemberSlice(account, pins.product, pins.isLong);
-            case GROUP_LIMIT -> limits.getGroupSlice(account, pins.product, pins.isLong);
-            default -> account.member.getFundsSlice();
-        };
-    }
-
-    private static Reason getDenialReason(int stage) {
-        return switch (stage) {
-            case MEMBER_LIMIT -> Reason.MEMBER_POSITION_LIMIT;
-            case GROUP_LIMIT -> Reason.GROUP_POSITION_LIMIT;
-            default -> Reason.INSUFFICIENT_FUNDS;
-        };
+    private static boolean isFundsDenial(Reason outcome) {
+        return outcome == Reason.INSUFFICIENT_FUNDS || outcome == Reason.MARGIN_CALL;
     }
 }

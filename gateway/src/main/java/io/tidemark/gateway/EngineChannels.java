@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
 import io.tidemark.protocol.wire.PlaceOrderEncoder;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
 import io.tidemark.replication.Outbox;
 
@@ -26,7 +27,7 @@ final class EngineChannels {
         return outbox.isResponsive(contracts.getEngineGroup(contract));
     }
 
-    void sendPlace(Order order) {
+    void sendPlace(Order order, Reason refusal) {
         place.getEncoder()
                 .orderKey(order.key)
                 .price(order.price)
@@ -37,16 +38,20 @@ final class EngineChannels {
                 .epoch(order.epoch)
                 .side(order.getSide())
                 .effect(order.getEffect())
-                .timeInForce(order.getTimeInForce());
+                .timeInForce(order.getTimeInForce())
+                .gatewayQuantity(order.gatewayQuantity)
+                .refusal(refusal);
         place.sendTo(contracts.getEngineGroup(order.contract));
     }
 
-    void sendAmend(Order order, PendingRequest version) {
+    void sendAmend(Order order, PendingRequest version, Reason refusal) {
         amend.getEncoder()
                 .orderKey(order.key)
                 .price(version.price)
                 .lotMargin(version.lotMargin)
-                .quantity(version.quantity);
+                .quantity(version.quantity)
+                .gatewayQuantity(version.gatewayQuantity)
+                .refusal(refusal);
         amend.sendTo(contracts.getEngineGroup(order.contract));
     }
 

@@ -31,10 +31,9 @@ final class EventWriter {
         this.fixAcceptor = fixAcceptor;
     }
 
-    /** {@code addedReserve} is what a close has added to the reserve of its account. */
-    void emitAccepted(AccountState account, Order order, long requestId, long addedReserve) {
+    void emitAccepted(AccountState account, Order order, long requestId, long frozenCents) {
         counters.acceptedCount++;
-        emitVersion(account, order, EventType.ACCEPTED, requestId, order.frozen + addedReserve);
+        emitVersion(account, order, EventType.ACCEPTED, requestId, frozenCents);
     }
 
     void emitReplaced(AccountState account, Order order, long requestId) {
@@ -70,6 +69,13 @@ final class EventWriter {
         emitEvent(account, EventType.REJECTED, request.requestId, reason);
     }
 
+    void emitRejected(AccountState account, Order undecidedOrder, Reason reason) {
+        counters.countReject(reason);
+        putOrder(undecidedOrder.orderId, undecidedOrder);
+        putValues(undecidedOrder.quantity, undecidedOrder.getLimitPrice(), 0, undecidedOrder.freezePrice);
+        emitEvent(account, EventType.REJECTED, undecidedOrder.requestId, reason);
+    }
+
     void emitReplaceRejected(AccountState account, Request request, @Nullable Order order, Reason reason) {
         putOrder(request.orderId, order);
         putValues(request.quantity, request.price, 0, request.freezePrice);
@@ -85,7 +91,8 @@ final class EventWriter {
     void emitPendingRejected(AccountState account, Order order, PendingRequest pending, Reason reason) {
         boolean isCancel = pending.kind == PendingRequest.Kind.LATE_CANCEL;
         putOrder(order.orderId, order);
-        putValues(pending.quantity, pending.price, 0, Messages.NO_PRICE);
+        boolean isTooLate = reason == Reason.UNKNOWN_ORDER || reason == Reason.INVALID_QUANTITY;
+        putValues(pending.quantity, pending.price, 0, isTooLate ? Messages.NO_PRICE : pending.freezePrice);
         emitEvent(
                 account, isCancel ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED, pending.requestId, reason);
     }

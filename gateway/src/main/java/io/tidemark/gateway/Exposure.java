@@ -21,6 +21,7 @@ final class Exposure {
     private long latestPrice;
     private long cents;
     private int lots;
+    private int gatewayQuantity;
 
     /** Computes the figures of {@code order}, which replace those of the previous call. */
     Exposure computeFigures(Order order) {
@@ -28,9 +29,11 @@ final class Exposure {
         maxLotMargin = 0;
         cents = 0;
         lots = 0;
+        gatewayQuantity = order.gatewayQuantity;
         addVersion(order.quantity, order.price, order.lotMargin, order.freezePrice);
         for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
             if (pending.kind == PendingRequest.Kind.AMENDMENT) {
+                gatewayQuantity = Math.max(gatewayQuantity, pending.gatewayQuantity);
                 addVersion(pending.quantity, pending.price, pending.lotMargin, pending.freezePrice);
             }
         }
@@ -43,6 +46,11 @@ final class Exposure {
 
     int getLots() {
         return lots;
+    }
+
+    /** Returns the most that the order can still spend of the gateway's slices of the limits. */
+    int getGatewayLots() {
+        return Math.max(0, gatewayQuantity - filledQuantity);
     }
 
     long getLatestLotMargin() {

@@ -35,6 +35,7 @@ import io.tidemark.protocol.wire.LeaseGrantDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
@@ -55,10 +56,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of one gateway: the home of its accounts' orders, positions and event sequences. It checks each
- * order against slices that it alone owns, so an order is accepted in the entry that carries it.
+ * order against slices that it alone owns, so an order that they cover is accepted in the entry that carries it. One that lacks
+ * lots of a position limit is decided by its engine.
  *
  * <p>A request passes {@link RequestDispatcher}, {@link ParkedRequests}, {@link Admission} and {@link CreditCheck}. From
- * its acceptance on, an order belongs to {@link OrderLifecycle}. Nothing is allocated unless a request has to wait.
+ * then on, an order belongs to {@link OrderLifecycle}. Nothing is allocated unless a request has to wait.
  */
 public final class Gateway implements StateMachine {
     // A slice takes 150 bytes. A gateway at full size uses a third of the base count in 25 s of peak traffic.
@@ -90,6 +92,7 @@ public final class Gateway implements StateMachine {
     private final RequestDeduplicator deduplicator = new RequestDeduplicator();
 
     private final OrderFilledDecoder filled = new OrderFilledDecoder();
+    private final OrderAdmittedDecoder admitted = new OrderAdmittedDecoder();
     private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
     private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
     private final MarkDecoder mark = new MarkDecoder();
@@ -230,6 +233,7 @@ public final class Gateway implements StateMachine {
         switch (Messages.getTemplateId(buffer, offset)) {
             case OrderRemovedDecoder.TEMPLATE_ID -> lifecycle.onRemoved(wrapDecoder(removed, buffer, offset));
             case OrderAmendedDecoder.TEMPLATE_ID -> lifecycle.onAmended(wrapDecoder(amended, buffer, offset));
+            case OrderAdmittedDecoder.TEMPLATE_ID -> lifecycle.onAdmitted(wrapDecoder(admitted, buffer, offset));
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
             case MarkDecoder.TEMPLATE_ID ->
                 contracts.setMark(wrapDecoder(mark, buffer, offset).contract(), mark.price());

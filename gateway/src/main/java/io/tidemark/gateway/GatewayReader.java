@@ -7,6 +7,7 @@ import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.CreditChecks;
 import io.tidemark.protocol.admin.GatewayQuery;
@@ -123,6 +124,38 @@ public final class GatewayReader implements GroupView.GatewayView {
                 .toList();
     }
 
+    /** Returns what the opening orders hold of the limits, the undecided ones included. */
+    public List<OrderLots> listOrderLots() {
+        return orders.listOrders().stream()
+                .filter(order -> order.isOpening)
+                .map(this::copyLots)
+                .toList();
+    }
+
+    private OrderLots copyLots(Order order) {
+        List<OrderLots.Version> versions =
+                new ArrayList<>(List.of(new OrderLots.Version(order.quantity, order.gatewayQuantity)));
+        for (PendingRequest pending = order.firstPending;
+                pending != null && pending.isAtEngine();
+                pending = pending.next) {
+            versions.add(new OrderLots.Version(pending.quantity, pending.gatewayQuantity));
+        }
+        long weightedLots = (long) order.gatewayLots * contracts.getWeight(order.contract);
+        return new OrderLots(
+                settings.getReferenceData().getAccountGateway(order.account),
+                order.key,
+                order.epoch,
+                order.account,
+                order.contract,
+                order.isBuy,
+                !order.isUndecided,
+                order.filledQuantity,
+                versions,
+                weightedLots,
+                weightedLots,
+                order.isUndecided ? order.frozen : 0);
+    }
+
     @Override
     public Counters getCounters() {
         return new Counters(
@@ -233,7 +266,7 @@ public final class GatewayReader implements GroupView.GatewayView {
         MemberState state = accounts.findMember(member);
         if (state != null) {
             for (Order order : orders.listOrders(state)) {
-                if (filter.test(order) && selection.add(order) && selection.size() > maxCount) {
+                if (!order.isUndecided && filter.test(order) && selection.add(order) && selection.size() > maxCount) {
                     selection.pollLast();
                 }
             }

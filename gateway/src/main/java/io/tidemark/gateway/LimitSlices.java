@@ -34,6 +34,30 @@ final class LimitSlices {
         return rowCount++;
     }
 
+    /** Returns whether the slices of the account's member and group both have {@code weightedLots} idle. */
+    boolean hasLots(AccountState account, int product, boolean isLong, long weightedLots) {
+        return getMemberSlice(account, product, isLong).getIdle() >= weightedLots
+                && (!account.hasGroup()
+                        || getGroupSlice(account, product, isLong).getIdle() >= weightedLots);
+    }
+
+    /** Takes {@code weightedLots} from both slices, or from neither. */
+    boolean tryTakeLots(AccountState account, int product, boolean isLong, long weightedLots) {
+        if (!account.hasGroup()) {
+            return holder.tryTake(getMemberSlice(account, product, isLong), weightedLots);
+        }
+        return hasLots(account, product, isLong, weightedLots)
+                && holder.tryTake(getMemberSlice(account, product, isLong), weightedLots)
+                && holder.tryTake(getGroupSlice(account, product, isLong), weightedLots);
+    }
+
+    void releaseLots(AccountState account, int product, boolean isLong, long weightedLots, int epoch) {
+        holder.releaseCredit(getMemberSlice(account, product, isLong), weightedLots, epoch);
+        if (account.hasGroup()) {
+            holder.releaseCredit(getGroupSlice(account, product, isLong), weightedLots, epoch);
+        }
+    }
+
     Slice getMemberSlice(AccountState account, int product, boolean isLong) {
         MemberState member = account.member;
         return getSlice(

@@ -9,7 +9,7 @@ import io.tidemark.protocol.wire.TimeInForce;
  *
  * @param price the daily limit for a market order
  * @param quantity the total, filled lots included
- * @param heldLots the lots that the order holds of the position limits if it opens, or of the position if it closes
+ * @param heldLots the open lots of its largest version, confirmed or not
  * @param frozen in cents. Like {@code heldLots}, it also covers the replaces that are not confirmed yet
  */
 public record LiveOrder(

@@ -13,7 +13,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An accepted order that has not ended. Instances are pooled and refer to each other by slot, so the order path stores
+ * An order that was sent to its engine and has not ended. Instances are pooled and refer to each other by slot, so the order path stores
  * no references that the garbage collector would have to track.
  */
 final class Order implements OrderEntry.OrderState {
@@ -37,8 +37,17 @@ final class Order implements OrderEntry.OrderState {
     /** The cents that the order holds, for the confirmed version and the unconfirmed ones. */
     long frozen;
 
-    /** The lots that the order holds: of the position limits if it opens, and of the position if it closes. */
+    /** The open lots of its largest version. A close holds them of the position. */
     int heldLots;
+
+    /** The first lots of the confirmed version, which the gateway's slices of the limits cover. The engine's cover the rest. */
+    int gatewayQuantity;
+
+    /** What an opening order holds of the gateway's slices of the limits, for all of its versions. */
+    int gatewayLots;
+
+    /** Whether the order awaits its engine's check of the limits, and so is neither accepted nor rejected. */
+    boolean isUndecided;
 
     int account;
     int contract;
@@ -60,6 +69,15 @@ final class Order implements OrderEntry.OrderState {
 
     /** A slot, owned by {@link OrderTable}. */
     int nextInBucket;
+
+    // Valid only while the order is undecided. The links are owned by AccountState.
+    long requestId;
+
+    @Nullable
+    Order previousUndecided;
+
+    @Nullable
+    Order nextUndecided;
 
     private short cancelReason;
 
@@ -160,6 +178,12 @@ final class Order implements OrderEntry.OrderState {
         output.writeBoolean(isImmediateOrCancel);
         output.writeLong(cancelRequestId);
         output.writeShort(cancelReason);
+        output.writeInt(gatewayQuantity);
+        output.writeInt(gatewayLots);
+        output.writeBoolean(isUndecided);
+        if (isUndecided) {
+            output.writeLong(requestId);
+        }
         output.writeBoolean(securesLoss);
         if (filledQuantity > 0) {
             output.writeLong(averagePriceFloor);
@@ -186,6 +210,11 @@ final class Order implements OrderEntry.OrderState {
         isImmediateOrCancel = input.readBoolean();
         cancelRequestId = input.readLong();
         cancelReason = input.readShort();
+        boolean hasEngineLots = Snapshots.getVersion(input) >= 2;
+        gatewayQuantity = hasEngineLots ? input.readInt() : quantity;
+        gatewayLots = hasEngineLots ? input.readInt() : (isOpening ? heldLots : 0);
+        isUndecided = hasEngineLots && input.readBoolean();
+        requestId = isUndecided ? input.readLong() : 0;
         securesLoss = Snapshots.getVersion(input) >= 2 && input.readBoolean();
         if (filledQuantity > 0) {
             averagePriceFloor = input.readLong();

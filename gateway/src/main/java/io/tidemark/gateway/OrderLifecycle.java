@@ -5,6 +5,7 @@ import io.tidemark.escrow.Holder;
 import io.tidemark.margin.Contract;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
@@ -12,7 +13,7 @@ import io.tidemark.protocol.wire.Reason;
 import java.util.Comparator;
 import java.util.List;
 
-/** Every change to a live order, from its acceptance to its end, with the credit and the lots that move with it. */
+/** Every change to a live order, from its departure for the engine to its end, with the credit and the lots that move with it. */
 final class OrderLifecycle {
     private final AccountTable accounts;
     private final Contracts contracts;
@@ -48,8 +49,13 @@ final class OrderLifecycle {
         this.events = events;
     }
 
-    /** Starts an order. The caller has taken the credit. */
-    void acceptOrder(Request request, AccountState account, long lotMargin) {
+    /**
+     * Sends an order to its engine. The caller has taken its funds, and {@code gatewayQuantity} lots of the limits. It is
+     * accepted now if those are all of its lots, and otherwise when the engine has covered them.
+     *
+     * @param refusal unless {@code NONE}, the reason to reject the order if it exceeds no limit
+     */
+    void startOrder(Request request, AccountState account, long lotMargin, int gatewayQuantity, Reason refusal) {
         Order order = orders.addOrder(account, request.orderId);
         order.clientId = request.clientId;
         order.contract = request.contract;
@@ -65,12 +71,20 @@ final class OrderLifecycle {
         order.quantity = (int) request.quantity;
         order.clearFills();
         order.cancelRequestId = 0;
-        order.setCancelReason(Reason.NONE);
+        order.setCancelReason(refusal);
+        order.gatewayQuantity = gatewayQuantity;
+        order.gatewayLots = order.isOpening ? gatewayQuantity : 0;
         holdExposure(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
         reserves.addReserve(account, request.addedReserve);
-        account.lastOrderId = Math.max(account.lastOrderId, request.orderId);
-        engines.sendPlace(order);
-        events.emitAccepted(account, order, request.requestId, request.addedReserve);
+        engines.sendPlace(order, refusal);
+        if (gatewayQuantity == order.quantity) {
+            acceptOrder(order, account, request.requestId, order.frozen + request.addedReserve);
+        } else {
+            order.isUndecided = true;
+            order.requestId = request.requestId;
+            account.addUndecidedOrder(order);
+            addProvisional(order, account, order.frozen);
+        }
     }
 
     /** Adds an unconfirmed version. The caller has taken the extra credit. */
@@ -83,7 +97,30 @@ final class OrderLifecycle {
         order.securesLoss |= request.lotLoss > 0;
         holdExposure(order, account, extraLots, extraCents);
         reserves.addReserve(account, request.addedReserve);
-        engines.sendAmend(order, version);
+        if (order.isOpening) {
+            version.gatewayQuantity = Math.min(version.quantity, order.filledQuantity + order.gatewayLots);
+            version.provisionalCents = version.gatewayQuantity < version.quantity ? extraCents : 0;
+            addProvisional(order, account, version.provisionalCents);
+        }
+        engines.sendAmend(order, version, Reason.NONE);
+    }
+
+    /** Has the engine reject a replace in its turn: for a limit if {@code checkedQuantity} exceeds one, else for {@code reason}. */
+    void refuseReplace(Request request, Order order, Reason reason, int checkedQuantity) {
+        boolean isLate = order.isBeingCancelled() || order.isImmediateOrCancel;
+        PendingRequest replace = pendingRequests.appendRequest(
+                order,
+                isLate ? PendingRequest.Kind.LATE_REPLACE : PendingRequest.Kind.REFUSED_REPLACE,
+                request.requestId,
+                (int) request.quantity,
+                request.price);
+        if (!isLate) {
+            replace.freezePrice = request.freezePrice;
+            replace.gatewayQuantity = checkedQuantity == 0
+                    ? replace.quantity
+                    : Math.min(checkedQuantity, order.filledQuantity + order.gatewayLots);
+            engines.sendAmend(order, replace, reason);
+        }
     }
 
     /** Asks the engine to remove the order. It keeps what it holds until the engine confirms, as it may still fill. */
@@ -118,13 +155,21 @@ final class OrderLifecycle {
         cancelUnfundedCloses(account, reserves.onClaimResolved(account, result));
     }
 
+    void onAdmitted(OrderAdmittedDecoder report) {
+        Order order = orders.getByKey(report.orderKey());
+        AccountState account = accounts.getAccount(order.account);
+        acceptOrder(order, account, order.requestId, endUndecidedState(order, account));
+    }
+
     void onAmended(OrderAmendedDecoder report) {
         Order order = orders.getByKey(report.orderKey());
         AccountState account = accounts.getAccount(order.account);
         PendingRequest version = pendingRequests.removeFirst(order);
-        Invariant.check(version.kind == PendingRequest.Kind.AMENDMENT, "an engine answers an amendment", order.key);
+        Invariant.check(version.isAtEngine(), "an engine answers an amendment", order.key);
+        addProvisional(order, account, -version.provisionalCents);
         if (report.reason() == Reason.NONE) {
             order.quantity = version.quantity;
+            order.gatewayQuantity = version.gatewayQuantity;
             order.price = version.price;
             order.freezePrice = version.freezePrice;
             order.lotMargin = version.lotMargin;
@@ -141,6 +186,8 @@ final class OrderLifecycle {
         AccountState account = accounts.getAccount(order.account);
         int lots = fill.quantity();
         Invariant.check(lots > 0 && lots <= order.getOpenQuantity(), "a fill fits the open quantity", order.key, lots);
+        order.gatewayLots -=
+                order.isOpening ? Math.min(lots, Math.max(0, order.gatewayQuantity - order.filledQuantity)) : 0;
         order.addFill(lots, fill.price());
         order.heldLots -= lots;
         addFrozen(order, account, -fill.frozenAmount());
@@ -167,13 +214,36 @@ final class OrderLifecycle {
         Order order = orders.getByKey(report.orderKey());
         AccountState account = accounts.getAccount(order.account);
         long releasedCents = releaseAll(order, account);
-        if (report.reason() == Reason.NONE) {
+        if (order.isUndecided) {
+            endUndecidedState(order, account);
+            events.emitRejected(
+                    account, order, report.reason() == Reason.NONE ? order.getCancelReason() : report.reason());
+        } else if (report.reason() == Reason.NONE) {
             events.emitCancelled(account, order, order.cancelRequestId, order.getCancelReason(), releasedCents);
             order.cancelRequestId = 0;
         } else {
             events.emitCancelled(account, order, 0, report.reason(), releasedCents);
         }
         endOrder(order, account);
+    }
+
+    private void acceptOrder(Order order, AccountState account, long requestId, long frozenCents) {
+        account.lastOrderId = Math.max(account.lastOrderId, order.orderId);
+        events.emitAccepted(account, order, requestId, frozenCents);
+    }
+
+    /** Returns the freeze of the order's first version. */
+    private long endUndecidedState(Order order, AccountState account) {
+        Invariant.check(order.isUndecided, "an engine decides an order once", order.key);
+        long frozenCents = order.lotMargin * order.quantity;
+        order.isUndecided = false;
+        account.removeUndecidedOrder(order);
+        addProvisional(order, account, -frozenCents);
+        return frozenCents;
+    }
+
+    private void addProvisional(Order order, AccountState account, long cents) {
+        holder.addProvisional(account.member.getFundsSlice(), cents, order.epoch);
     }
 
     private void cancelUnfundedCloses(AccountState account, Reason reason) {
@@ -191,13 +261,15 @@ final class OrderLifecycle {
 
     /** Returns the released cents, with those of the account's close reserve. */
     private long releaseAll(Order order, AccountState account) {
+        releaseGatewayLots(order, account, order.gatewayLots);
         return releaseExposure(order, account, order.heldLots, order.frozen);
     }
 
     /** Removes an order that holds nothing, and responds to the requests that the engine will ignore. */
     private void endOrder(Order order, AccountState account) {
         // In order of arrival: the amendments precede the first cancel, and the late requests follow it.
-        while (order.firstPending != null && order.firstPending.kind == PendingRequest.Kind.AMENDMENT) {
+        while (order.firstPending != null && order.firstPending.isAtEngine()) {
+            addProvisional(order, account, -order.firstPending.provisionalCents);
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
         if (order.cancelRequestId != 0) {
@@ -219,6 +291,9 @@ final class OrderLifecycle {
 
     private void releaseExcess(Order order, AccountState account) {
         exposure.computeFigures(order);
+        if (order.isOpening) {
+            releaseGatewayLots(order, account, order.gatewayLots - exposure.getGatewayLots());
+        }
         releaseExposure(order, account, order.heldLots - exposure.getLots(), order.frozen - exposure.getCents());
     }
 
@@ -230,23 +305,25 @@ final class OrderLifecycle {
             holder.releaseCredit(account.member.getFundsSlice(), cents, order.epoch);
         }
         if (order.isOpening) {
-            releaseLimits(order, account, lots);
             return cents;
         }
         positions.releaseLots(order, lots);
         return lots == 0 ? cents : cents + reserves.releaseExcess(account);
     }
 
+    private void releaseGatewayLots(Order order, AccountState account, int lots) {
+        order.gatewayLots -= lots;
+        releaseLimits(order, account, lots);
+    }
+
     private void releaseLimits(Order order, AccountState account, int lots) {
-        if (lots == 0) {
-            return;
-        }
-        int product = contracts.getProduct(order.contract);
-        long weightedLots = (long) lots * contracts.getWeight(order.contract);
-        boolean isLong = order.isLongSide();
-        holder.releaseCredit(limits.getMemberSlice(account, product, isLong), weightedLots, order.epoch);
-        if (account.hasGroup()) {
-            holder.releaseCredit(limits.getGroupSlice(account, product, isLong), weightedLots, order.epoch);
+        if (lots != 0) {
+            limits.releaseLots(
+                    account,
+                    contracts.getProduct(order.contract),
+                    order.isLongSide(),
+                    (long) lots * contracts.getWeight(order.contract),
+                    order.epoch);
         }
     }
 

@@ -8,6 +8,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.agrona.BitUtil;
 import org.agrona.collections.IntArrayList;
@@ -206,6 +207,10 @@ final class OrderTable {
             order.readSnapshot(input);
             linkOrder(order, accounts.getAccount(order.account).member);
         }
+        listOrders().stream()
+                .filter(order -> order.isUndecided)
+                .sorted(Comparator.comparingLong(order -> order.key))
+                .forEach(order -> accounts.getAccount(order.account).addUndecidedOrder(order));
     }
 
     private List<Order> scanMembers(int firstMember, int lastMember) {

@@ -65,7 +65,7 @@ final class ParkedRequests {
             return true;
         }
         if (account.queue != null) {
-            admission.announceClaims(request, account);
+            admission.announceClaim(request, account);
         }
         enqueueRequest(request, account);
         scheduleLeaseTimeout(account);
@@ -77,7 +77,7 @@ final class ParkedRequests {
         if (result != ClaimResult.UNAVAILABLE) {
             queue.progressTimeNs = nowNs;
         }
-        Reason outcome = credit.completeClaim(queue.getFirst().pins, result);
+        Reason outcome = credit.completeClaim(queue.getFirst(), result);
         if (outcome != Reason.NONE) {
             Request request = queue.getFirst();
             dequeueRequest(request, account);
@@ -142,10 +142,14 @@ final class ParkedRequests {
             AccountState account = accounts.getAccount(input.readInt());
             Snapshots.readEach(input, () -> {
                 Request request = new Request();
-                request.readSnapshot(input);
+                request.readSnapshot(input, account, credit);
                 enqueueRequest(request, account);
             });
             getQueue(account).progressTimeNs = input.readLong();
+            if (Snapshots.getVersion(input) < 2 && isWaitingForLease(account)) {
+                // It may have waited for a limit, so the next entry evaluates it again.
+                leaseDeadlineNs = 0;
+            }
         });
     }
 
@@ -216,7 +220,7 @@ final class ParkedRequests {
     }
 
     private static boolean isWaitingForLease(AccountState account) {
-        return getQueue(account).getFirst().pins.claimedAmount == 0;
+        return getQueue(account).getFirst().claimedCents == 0;
     }
 
     private static RequestQueue getQueue(AccountState parkedAccount) {

@@ -7,6 +7,8 @@ final class PendingRequest {
     enum Kind {
         /** A replace that was sent to the engine: an unconfirmed version of the order. */
         AMENDMENT,
+        /** A replace that was sent to the engine only for the order of responses, or for the reason to reject. */
+        REFUSED_REPLACE,
         /** A replace of an order that is certain to end first. It is rejected behind the order's last event. */
         LATE_REPLACE,
         /** A cancel of an order that is already being cancelled. It is rejected behind the order's last event. */
@@ -19,7 +21,15 @@ final class PendingRequest {
     long freezePrice;
     long lotMargin;
     int quantity;
+    int gatewayQuantity;
+
+    /** What an amendment has added to the freeze, if its engine may refuse it for a limit. */
+    long provisionalCents;
 
     @Nullable
     PendingRequest next;
+
+    boolean isAtEngine() {
+        return kind == Kind.AMENDMENT || kind == Kind.REFUSED_REPLACE;
+    }
 }

@@ -42,6 +42,8 @@ final class PendingRequests {
         pending.price = price;
         pending.freezePrice = Messages.NO_PRICE;
         pending.lotMargin = 0;
+        pending.gatewayQuantity = quantity;
+        pending.provisionalCents = 0;
         pending.next = null;
 
         PendingRequest last = order.firstPending;
@@ -79,6 +81,8 @@ final class PendingRequests {
                 output.writeLong(pending.price);
                 output.writeLong(pending.freezePrice);
                 output.writeLong(pending.lotMargin);
+                output.writeInt(pending.gatewayQuantity);
+                output.writeLong(pending.provisionalCents);
             }
         }
     }
@@ -90,6 +94,10 @@ final class PendingRequests {
             PendingRequest pending = appendRequest(order, kind, input.readLong(), input.readInt(), input.readLong());
             pending.freezePrice = input.readLong();
             pending.lotMargin = input.readLong();
+            if (Snapshots.getVersion(input) >= 2) {
+                pending.gatewayQuantity = input.readInt();
+                pending.provisionalCents = input.readLong();
+            }
         });
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -50,7 +51,14 @@ final class Request {
     long announcedCents = NOT_ANNOUNCED;
 
     boolean hasWaitedForLedger;
-    final Pins pins = new Pins();
+    /** The amount of the pending claim, or 0. */
+    long claimedCents;
+
+    /** What a granted claim has taken. It is 0 between entries. */
+    long reservedCents;
+
+    /** Whether the latest evaluation took the lots from the gateway's slices of the limits. */
+    boolean hasLots;
 
     /** The FIX acceptor assigns negative order ids itself, so they need no check and leave the account's ids alone. */
     boolean isFromFix() {
@@ -83,7 +91,7 @@ final class Request {
         output.writeLong(freezePrice);
         output.writeLong(announcedCents);
         output.writeBoolean(hasWaitedForLedger);
-        pins.writeSnapshot(output);
+        output.writeLong(claimedCents);
         if (!isReplace) {
             output.writeInt(contract);
             output.writeBoolean(isBuy);
@@ -93,7 +101,7 @@ final class Request {
         }
     }
 
-    void readSnapshot(DataInput input) throws IOException {
+    void readSnapshot(DataInput input, AccountState account, CreditCheck credit) throws IOException {
         isReplace = input.readBoolean();
         clientId = input.readLong();
         requestId = input.readLong();
@@ -104,7 +112,7 @@ final class Request {
         freezePrice = input.readLong();
         announcedCents = input.readLong();
         hasWaitedForLedger = input.readBoolean();
-        pins.readSnapshot(input);
+        claimedCents = Snapshots.getVersion(input) >= 2 ? input.readLong() : credit.convertClaim(input, account);
         if (!isReplace) {
             contract = input.readInt();
             isBuy = input.readBoolean();

@@ -94,6 +94,7 @@ class CloseTest extends GatewayFixture {
         skipEvents();
 
         sendOrder(GROUP_ACCOUNT, 3, 15, 100, order -> order.contract(LIMITED));
+        runLedger();
         sendOrder(GROUP_ACCOUNT, 4, 1, 100, order -> order.contract(LIMITED));
         runLedger();
 

@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.Lender;
 import io.tidemark.escrow.OpeningAllocation;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,6 +34,7 @@ final class EscrowPeers {
     private final Map<Integer, Lender> lenders = new HashMap<>();
     private final Map<Integer, Holder> holders = new HashMap<>();
     private final Queue<Envelope> inFlight = new ArrayDeque<>();
+    private ClaimResult engineClaimResult;
 
     EscrowPeers(
             GroupLayout layout,
@@ -53,7 +56,14 @@ final class EscrowPeers {
                                 resource -> getCapacity(referenceData.get(), resource)));
             } else {
                 holders.put(
-                        group, new Holder(group, layout, opening, policy, createSink(group), (claimId, result) -> {}));
+                        group,
+                        new Holder(
+                                group,
+                                layout,
+                                opening,
+                                policy,
+                                createSink(group),
+                                (claimId, result) -> engineClaimResult = result));
             }
         }
     }
@@ -87,12 +97,36 @@ final class EscrowPeers {
         return true;
     }
 
-    /** Moves {@code amount} from what the gateway owes to the settled amount, as the ledger does on a fill. */
-    void settle(long resource, int epoch, long amount, long nowNs) {
+    /** Moves {@code amount} from what the holder owes to the settled amount, as the ledger does on a fill. */
+    void settle(long resource, int holder, int epoch, long amount, long nowNs) {
         Lender lender = getLender(resource);
         lender.beginEntry(nowNs);
-        lender.settleFill(lender.getPool(resource), 0, epoch, amount);
+        lender.settleFill(lender.getPool(resource), holder, epoch, amount);
         lender.endEntry();
+    }
+
+    /** Claims lots at the engine, and delivers messages until that is decided. */
+    boolean takeEngineLots(long resource, long amount, long nowNs) {
+        runEngineEntry(
+                nowNs,
+                holder -> engineClaimResult = holder.claimCredit(holder.getSlice(resource), amount, 0, Long.MAX_VALUE));
+        while (engineClaimResult == ClaimResult.PENDING) {
+            if (!deliverMessage(nowNs)) {
+                throw new AssertionError("the ledger leaves the engine's claim undecided");
+            }
+        }
+        return engineClaimResult == ClaimResult.GRANTED;
+    }
+
+    void releaseEngineLots(long resource, long amount, long nowNs) {
+        runEngineEntry(nowNs, holder -> holder.releaseCredit(holder.getSlice(resource), amount, 0));
+    }
+
+    private void runEngineEntry(long nowNs, Consumer<Holder> action) {
+        Holder holder = holders.get(layout.getEngineGroup(0));
+        holder.beginEntry(nowNs);
+        action.accept(holder);
+        holder.endEntry();
     }
 
     long getOutstanding(long resource) {

@@ -86,7 +86,7 @@ abstract class GatewayFixture {
     final List<Event> events = new ArrayList<>();
     final Map<Long, Reason> results = new HashMap<>();
     final Queue<byte[]> engineReports = new ArrayDeque<>();
-    final ScriptedEngine engine = new ScriptedEngine(engineReports::add);
+    final ScriptedEngine engine = new ScriptedEngine(engineReports::add, this::takeEngineLots);
     final ReplicatedGateway replicas;
     final EscrowPeers peers;
     final Gateway gateway;
@@ -98,6 +98,7 @@ abstract class GatewayFixture {
     private final Map<Integer, Long> lastSequences = new HashMap<>();
     private final Map<Long, ScriptedEngine.EngineOrder> engineOrdersById = new HashMap<>();
     private int checkedEventCount;
+    private int deliveredAdmissionCount;
 
     GatewayFixture() {
         Exchange exchange = createExchange();
@@ -205,6 +206,7 @@ abstract class GatewayFixture {
     void placeOrder(int account, long orderId, Side side, long quantity, long price) {
         sendOrder(account, orderId, quantity, price, order -> order.side(side));
         runLedger();
+
         assertThat(getLastEvent().toSummary()).startsWith("accepted " + orderId);
         skipEvents();
     }
@@ -304,14 +306,19 @@ abstract class GatewayFixture {
         nowNs = endNs;
     }
 
-    /** Delivers messages between the gateway, the shards and the other holders until none is in flight. */
+    /** Delivers messages between the gateway, the shards and the other holders until none is in flight. The
+     * engine then decides the orders that lacked lots at the gateway. */
     void runLedger() {
         for (int messageCount = 0; peers.deliverMessage(nowNs); messageCount++) {
             assertThat(messageCount).as("messages without new input").isLessThan(10_000);
         }
+        if (engine.hasUndecidedOrder()) {
+            runEngine();
+            runLedger();
+        }
     }
 
-    /** Lets the engine answer all amendments and removals. */
+    /** Lets the engine answer all amendments, removals and undecided orders. */
     void runEngine() {
         deliverEngineReports();
         engine.readAllMessages();
@@ -321,6 +328,7 @@ abstract class GatewayFixture {
     void deliverEngineReports() {
         List<byte[]> reports = List.copyOf(engineReports);
         engineReports.clear();
+        deliveredAdmissionCount = engine.admittedOrders.size();
         applyEntry(replica ->
                 reports.forEach(report -> replica.onMessage(ENGINE_GROUP, new UnsafeBuffer(report), 0, report.length)));
     }
@@ -344,23 +352,54 @@ abstract class GatewayFixture {
         ReferenceData referenceData = gateway.getReferenceData();
         long collected = order.isOpening ? quantity * referenceData.computeLotMargin(order.contract, price) : 0;
         long frozenAmount = Math.min(collected, quantity * order.lotMargin);
+        int oldEngineLots = order.getEngineLots();
         engine.fill(order, quantity, price, frozenAmount, collected - frozenAmount);
 
         Contract contract = referenceData.getContract(order.contract);
+        long engineLots = (long) (oldEngineLots - order.getEngineLots()) * contract.weight();
         long lots = (long) quantity * contract.weight() * (order.isOpening ? 1 : -1);
-        boolean isLong = order.isBuy == order.isOpening;
-        int member = referenceData.getAccountMember(order.account);
-        int group = referenceData.getAccountGroup(order.account);
-        peers.settle(ResourceIds.getFunds(member), order.epoch, frozenAmount, nowNs);
-        peers.settle(ResourceIds.getMemberLimit(member, contract.product(), isLong), order.epoch, lots, nowNs);
-        if (group != ReferenceData.NO_GROUP) {
-            peers.settle(ResourceIds.getGroupLimit(group, contract.product(), isLong), order.epoch, lots, nowNs);
+        peers.settle(
+                ResourceIds.getFunds(referenceData.getAccountMember(order.account)),
+                0,
+                order.epoch,
+                frozenAmount,
+                nowNs);
+        for (long limit : listLimits(order)) {
+            peers.settle(limit, ENGINE_GROUP, 0, engineLots, nowNs);
+            peers.settle(limit, 0, order.epoch, lots - engineLots, nowNs);
         }
+    }
+
+    private Reason takeEngineLots(ScriptedEngine.EngineOrder order, int lots) {
+        long weightedLots = (long) lots
+                * gateway.getReferenceData().getContract(order.contract).weight();
+        List<Long> limits = listLimits(order);
+        if (lots <= 0) {
+            limits.forEach(limit -> peers.releaseEngineLots(limit, -weightedLots, nowNs));
+        } else if (!peers.takeEngineLots(limits.get(0), weightedLots, nowNs)) {
+            return Reason.MEMBER_POSITION_LIMIT;
+        } else if (limits.size() > 1 && !peers.takeEngineLots(limits.get(1), weightedLots, nowNs)) {
+            peers.releaseEngineLots(limits.get(0), weightedLots, nowNs);
+            return Reason.GROUP_POSITION_LIMIT;
+        }
+        return Reason.NONE;
+    }
+
+    private List<Long> listLimits(ScriptedEngine.EngineOrder order) {
+        ReferenceData referenceData = gateway.getReferenceData();
+        int product = referenceData.getContract(order.contract).product();
+        boolean isLong = order.isBuy == order.isOpening;
+        long memberLimit = ResourceIds.getMemberLimit(referenceData.getAccountMember(order.account), product, isLong);
+        int group = referenceData.getAccountGroup(order.account);
+        return group == ReferenceData.NO_GROUP
+                ? List.of(memberLimit)
+                : List.of(memberLimit, ResourceIds.getGroupLimit(group, product, isLong));
     }
 
     /** Fences the current epoch at the engine and the shards. The reports to the gateway stay in flight. */
     void fenceEpoch() {
         int epoch = gateway.getEpoch();
+        engine.firstUnfencedEpoch = epoch + 1;
         engineReports.add(Messages.encode(new EpochFencedEncoder(), fence -> fence.epoch(epoch)));
         engine.listOrders().forEach(order -> engine.remove(order, Reason.GATEWAY_FENCED));
         peers.reclaimEpoch(epoch, nowNs);
@@ -383,7 +422,9 @@ abstract class GatewayFixture {
                 recordAnswer(event.requestId());
             }
             if (event.type() == EventType.ACCEPTED) {
-                engineOrdersById.put(event.orderId(), placedOrders.next());
+                engineOrdersById.put(
+                        event.orderId(),
+                        deliveredAdmissionCount-- > 0 ? engine.admittedOrders.remove() : placedOrders.next());
             }
         }
         assertThat(placedOrders).as("orders placed without an accepted event").isExhausted();

@@ -113,6 +113,7 @@ class NewOrderTest extends GatewayFixture {
         sendOrder(GROUP_ACCOUNT, 1, 19, 100, order -> order.contract(LIMITED));
         runLedger();
         sendOrder(OTHER_ACCOUNT, 2, 1, 100, order -> order.contract(LIMITED));
+        runLedger();
         sendOrder(OTHER_ACCOUNT, 3, 1, 100, order -> order.contract(LIMITED));
         sendOrder(OTHER_ACCOUNT, 4, 20, 100, order -> order.contract(LIMITED).side(Side.SELL));
         runLedger();

@@ -58,8 +58,8 @@ class ParkingTest extends GatewayFixture {
 
     @Test
     void timeoutStartsAgainWithEachAnswerOfTheLedger() {
-        sendOrder(ACCOUNT, 1, 30, 100, order -> order.contract(LIMITED));
-        sendOrder(ACCOUNT, 2, 90, 100);
+        sendOrder(ACCOUNT, 1, 30, 100);
+        sendOrder(ACCOUNT, 2, 70, 100);
         advanceTime(PARK_TIMEOUT.minusNanos(1));
         while (events.isEmpty()) {
             assertThat(peers.deliverMessage(nowNs)).isTrue();
@@ -68,7 +68,7 @@ class ParkingTest extends GatewayFixture {
         advanceTime(PARK_TIMEOUT.minusNanos(1));
         runLedger();
 
-        expectEvents("accepted 1 x30 30.00", "accepted 2 x90 900.00");
+        expectEvents("accepted 1 x30 300.00", "accepted 2 x70 700.00");
     }
 
     @Test
@@ -120,12 +120,13 @@ class ParkingTest extends GatewayFixture {
     }
 
     @Test
-    void orderThatWaitsForFundsKeepsItsLotsPinned() {
+    void orderThatWaitsForFundsReservesNoLots() {
         long limit = ResourceIds.getMemberLimit(MEMBER, 0, true);
         long idleLots = view.getIdleLots(limit);
 
         sendOrder(ACCOUNT, 1, 80, 100);
-        assertThat(view.getIdleLots(limit)).isEqualTo(idleLots - 80);
+        assertThat(view.getIdleLots(limit)).isEqualTo(idleLots);
+        assertThat(view.getParkedRequestCount()).isOne();
         advanceTime(PARK_TIMEOUT);
 
         assertThat(view.getIdleLots(limit)).isEqualTo(idleLots);

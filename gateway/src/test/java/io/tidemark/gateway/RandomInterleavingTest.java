@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.ReduceFrozenEncoder;
@@ -108,7 +109,12 @@ class RandomInterleavingTest extends GatewayFixture {
     /** Whatever is in flight, the gateway holds at least what the engine's current versions can still spend. */
     private void verifyCoverage(int member) {
         List<LiveOrder> orders = view.listLiveOrders(member);
-        assertThat(orders.stream().mapToLong(LiveOrder::frozen).sum() + gateway.getCloseReserves(member))
+        assertThat(orders.stream().mapToLong(LiveOrder::frozen).sum()
+                        + gateway.getCloseReserves(member)
+                        + view.listOrderLots().stream()
+                                .filter(order -> gateway.getReferenceData().getAccountMember(order.account()) == member)
+                                .mapToLong(OrderLots::undecidedCents)
+                                .sum())
                 .isEqualTo(view.getFrozenFunds(member));
         for (LiveOrder order : orders) {
             ScriptedEngine.EngineOrder engineOrder = getEngineOrder(order.orderId());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.OrderAdmittedEncoder;
 import io.tidemark.protocol.wire.OrderAmendedEncoder;
 import io.tidemark.protocol.wire.OrderFilledEncoder;
 import io.tidemark.protocol.wire.OrderRemovedEncoder;
@@ -30,27 +31,86 @@ final class ScriptedEngine {
         int contract;
         int epoch;
         int quantity;
+        int gatewayQuantity;
         int filledQuantity;
         boolean isBuy;
         boolean isOpening;
+
+        int getEngineLots() {
+            return quantity - Math.max(gatewayQuantity, filledQuantity);
+        }
     }
+
+    /** The engine's slices of the position limits. */
+    interface Limits {
+        /** Takes {@code lots}, or releases them if they are negative. Returns {@code NONE} or the reason to refuse. */
+        Reason takeLots(EngineOrder order, int lots);
+    }
+
+    /** The admitted orders whose {@code accepted} event is outstanding. */
+    final Queue<EngineOrder> admittedOrders = new ArrayDeque<>();
+
+    int firstUnfencedEpoch;
 
     private final Queue<DirectBuffer> inbox = new ArrayDeque<>();
     private final Map<Long, EngineOrder> ordersByKey = new TreeMap<>();
     private final Consumer<byte[]> gatewayChannel;
+    private final Limits limits;
     private long tradeCount;
 
-    ScriptedEngine(Consumer<byte[]> gatewayChannel) {
+    ScriptedEngine(Consumer<byte[]> gatewayChannel, Limits limits) {
+        this.limits = limits;
         this.gatewayChannel = gatewayChannel;
     }
 
-    /** Takes a new order at once. An amendment or a removal stays in flight until {@link #readMessage}. */
+    /** Takes an accepted order at once. Any other message stays in flight until {@link #readMessage}. */
     void receive(DirectBuffer message) {
-        if (Messages.getTemplateId(message, 0) != PlaceOrderDecoder.TEMPLATE_ID) {
+        if (Messages.getTemplateId(message, 0) != PlaceOrderDecoder.TEMPLATE_ID || isUndecidedOrder(message)) {
             inbox.add(message);
-            return;
+        } else {
+            addOrder(createOrder(Messages.wrapDecoder(new PlaceOrderDecoder(), message, 0)));
         }
+    }
+
+    boolean hasUndecidedOrder() {
+        return inbox.stream().anyMatch(ScriptedEngine::isUndecidedOrder);
+    }
+
+    private static boolean isUndecidedOrder(DirectBuffer message) {
         PlaceOrderDecoder place = Messages.wrapDecoder(new PlaceOrderDecoder(), message, 0);
+        return Messages.getTemplateId(message, 0) == PlaceOrderDecoder.TEMPLATE_ID
+                && place.gatewayQuantity() < place.quantity();
+    }
+
+    private void decideOrder(PlaceOrderDecoder place) {
+        EngineOrder order = createOrder(place);
+        Reason reason = order.epoch < firstUnfencedEpoch
+                ? Reason.GATEWAY_FENCED
+                : checkLimits(order, order.quantity, place.refusal());
+        if (reason == Reason.NONE) {
+            addOrder(order);
+            admittedOrders.add(order);
+            gatewayChannel.accept(Messages.encode(new OrderAdmittedEncoder(), report -> report.orderKey(order.key)));
+        } else {
+            gatewayChannel.accept(Messages.encode(
+                    new OrderRemovedEncoder(),
+                    report -> report.orderKey(order.key).reason(reason)));
+        }
+    }
+
+    private Reason checkLimits(EngineOrder order, int extraLots, Reason refusal) {
+        if (refusal == Reason.NONE) {
+            return limits.takeLots(order, extraLots);
+        }
+        Reason reason = limits.takeLots(order, Math.max(0, extraLots));
+        if (reason != Reason.NONE) {
+            return reason;
+        }
+        limits.takeLots(order, -Math.max(0, extraLots));
+        return refusal;
+    }
+
+    private static EngineOrder createOrder(PlaceOrderDecoder place) {
         EngineOrder order = new EngineOrder();
         order.key = place.orderKey();
         order.price = place.price();
@@ -61,6 +121,11 @@ final class ScriptedEngine {
         order.quantity = place.quantity();
         order.isBuy = place.side() == Side.BUY;
         order.isOpening = place.effect() == Effect.OPEN;
+        order.gatewayQuantity = place.gatewayQuantity();
+        return order;
+    }
+
+    private void addOrder(EngineOrder order) {
         assertThat(ordersByKey.put(order.key, order))
                 .as("order with the same key")
                 .isNull();
@@ -83,7 +148,9 @@ final class ScriptedEngine {
 
     void readMessage() {
         DirectBuffer message = inbox.remove();
-        if (Messages.getTemplateId(message, 0) == AmendOrderDecoder.TEMPLATE_ID) {
+        if (isUndecidedOrder(message)) {
+            decideOrder(Messages.wrapDecoder(new PlaceOrderDecoder(), message, 0));
+        } else if (Messages.getTemplateId(message, 0) == AmendOrderDecoder.TEMPLATE_ID) {
             amend(Messages.wrapDecoder(new AmendOrderDecoder(), message, 0));
         } else if (Messages.getTemplateId(message, 0) == RemoveOrderDecoder.TEMPLATE_ID) {
             EngineOrder order = ordersByKey.get(
@@ -110,6 +177,7 @@ final class ScriptedEngine {
     }
 
     void remove(EngineOrder order, Reason reason) {
+        limits.takeLots(order, -order.getEngineLots());
         ordersByKey.remove(order.key);
         gatewayChannel.accept(Messages.encode(
                 new OrderRemovedEncoder(), report -> report.orderKey(order.key).reason(reason)));
@@ -120,14 +188,19 @@ final class ScriptedEngine {
         if (order == null) {
             return;
         }
-        boolean isValid = amendment.quantity() > order.filledQuantity;
-        if (isValid) {
+        int extraLots = amendment.quantity()
+                - Math.max(amendment.gatewayQuantity(), order.filledQuantity)
+                - order.getEngineLots();
+        Reason reason = amendment.quantity() > order.filledQuantity || amendment.refusal() != Reason.NONE
+                ? checkLimits(order, extraLots, amendment.refusal())
+                : Reason.INVALID_QUANTITY;
+        if (reason == Reason.NONE) {
+            order.gatewayQuantity = amendment.gatewayQuantity();
             order.quantity = amendment.quantity();
             order.price = amendment.price();
             order.lotMargin = amendment.lotMargin();
         }
         gatewayChannel.accept(Messages.encode(
-                new OrderAmendedEncoder(),
-                report -> report.orderKey(order.key).reason(isValid ? Reason.NONE : Reason.INVALID_QUANTITY)));
+                new OrderAmendedEncoder(), report -> report.orderKey(order.key).reason(reason)));
     }
 }

@@ -56,7 +56,7 @@ final class EngineFeeds {
     void onFill(int engineGroup, FillReportDecoder fill) {
         fillCounts[shard.layout.getIndexInRole(engineGroup)]++;
         shard.getCounter(LedgerCounter.FILL_REPORTS_TOTAL).increment();
-        limits.applyFill(fill);
+        limits.applyFill(engineGroup, fill);
         ReferenceData referenceData = shard.getReferenceData();
         MemberState member = members.findMember(referenceData.getAccountMember(fill.account()));
         if (member != null) {

@@ -33,6 +33,7 @@ import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
+import io.tidemark.protocol.wire.LimitDemandDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.LoggedCommandPartDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
@@ -158,7 +159,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case MarkTradeDecoder.TEMPLATE_ID -> feeds.onTrade(Messages.wrapDecoder(tradeDecoder, buffer, offset));
             case FeedProgressDecoder.TEMPLATE_ID ->
                 feeds.onProgress(sourceGroup, Messages.wrapDecoder(progressDecoder, buffer, offset));
-            case CreditRequestDecoder.TEMPLATE_ID -> {
+            case CreditRequestDecoder.TEMPLATE_ID, LimitDemandDecoder.TEMPLATE_ID -> {
                 shard.getCounter(LedgerCounter.CREDIT_REQUESTS_TOTAL).increment();
                 shard.lender.onMessage(sourceGroup, buffer, offset);
             }

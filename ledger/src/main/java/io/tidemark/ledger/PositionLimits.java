@@ -29,11 +29,11 @@ final class PositionLimits {
         };
     }
 
-    /** Settles the lots of an opening fill, or lends those of a closing fill to the account's gateway. */
-    void applyFill(FillReportDecoder fill) {
+    /** Settles the lots of an opening fill against the loans that covered them, or lends those of a closing fill to the account's gateway. */
+    void applyFill(int engineGroup, FillReportDecoder fill) {
         ReferenceData referenceData = shard.getReferenceData();
-        applyFill(fill, LimitScope.MEMBER, referenceData.getAccountMember(fill.account()));
-        applyFill(fill, LimitScope.GROUP, referenceData.getAccountGroup(fill.account()));
+        applyFill(engineGroup, fill, LimitScope.MEMBER, referenceData.getAccountMember(fill.account()));
+        applyFill(engineGroup, fill, LimitScope.GROUP, referenceData.getAccountGroup(fill.account()));
     }
 
     /** Applies a new default limit and returns the resources being recalled. */
@@ -55,15 +55,18 @@ final class PositionLimits {
         return shard.isOwnerOf(owner) ? recallSlices(listSides(update.scope(), owner, product)) : List.of();
     }
 
-    private void applyFill(FillReportDecoder fill, LimitScope scope, int owner) {
+    private void applyFill(int engineGroup, FillReportDecoder fill, LimitScope scope, int owner) {
         if (shard.isOwnerOf(owner)) {
             ReferenceData referenceData = shard.getReferenceData();
             Contract contract = referenceData.getContract(fill.contract());
+            long resource = ResourceIds.getLimit(scope, owner, contract.product(), Members.isLongSide(fill));
+            long engineLots = (long) Math.max(0, fill.engineQuantity()) * contract.weight();
+            shard.lender.settleLots(resource, engineGroup, 0, engineLots);
             shard.lender.settleLots(
-                    ResourceIds.getLimit(scope, owner, contract.product(), Members.isLongSide(fill)),
+                    resource,
                     referenceData.getAccountGateway(fill.account()),
                     fill.epoch(),
-                    Members.getPositionChange(fill) * contract.weight());
+                    Members.getPositionChange(fill) * contract.weight() - engineLots);
         }
     }
 

@@ -2,12 +2,14 @@ package io.tidemark.margin;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -16,11 +18,18 @@ import java.util.zip.CheckedOutputStream;
  * The contents of an exchange directory: the state from which every replica starts. A state machine keeps the
  * reference data and copies the positions that it owns, so that the rest can be garbage collected.
  */
-public record Exchange(ReferenceData referenceData, CarriedPositions positions) {
-    /** "TMEX". */
-    private static final int MAGIC = 0x544D4558;
+public record Exchange(ReferenceData referenceData, CarriedPositions positions, LimitPolicy limitPolicy) {
+    /** "TMEX", for the file of release 0.1.0, which has no {@link LimitPolicy}. */
+    private static final int VERSION_1_MAGIC = 0x544D4558;
+
+    /** "TME2". */
+    private static final int VERSION_2_MAGIC = 0x544D4532;
 
     private static final int BUFFER_SIZE = 1 << 16;
+
+    public Exchange(ReferenceData referenceData, CarriedPositions positions) {
+        this(referenceData, positions, LimitPolicy.DEFAULT);
+    }
 
     /** Creates an exchange without carried positions. */
     public Exchange(ReferenceData referenceData) {
@@ -32,15 +41,16 @@ public record Exchange(ReferenceData referenceData, CarriedPositions positions) 
         return positions.createStore(referenceData, accountFilter);
     }
 
-    /** Writes and syncs the pre-parsed file that nodes load: magic number, reference data, positions, CRC-32C. */
+    /** Writes and syncs the pre-parsed file that nodes load: magic number, reference data, positions, limit policy, CRC-32C. */
     public void writeBinaryFile(Path file) throws IOException {
         try (var stream = new FileOutputStream(file.toFile())) {
             CRC32C checksum = new CRC32C();
             var output = new DataOutputStream(
                     new CheckedOutputStream(new BufferedOutputStream(stream, BUFFER_SIZE), checksum));
-            output.writeInt(MAGIC);
+            output.writeInt(VERSION_2_MAGIC);
             referenceData.writeTo(output);
             positions.writeTo(output);
+            limitPolicy.writeTo(output);
             output.writeInt((int) checksum.getValue());
             output.flush();
             stream.getFD().sync();
@@ -50,11 +60,28 @@ public record Exchange(ReferenceData referenceData, CarriedPositions positions) 
     /** Reads a file of {@link #writeBinaryFile}. The checksum is verified first, so damaged bytes are never parsed. */
     public static Exchange readBinaryFile(Path file) throws IOException {
         try (DataInputStream input = openInput(file)) {
-            if (!hasValidChecksum(file) || input.readInt() != MAGIC) {
+            int magic = hasValidChecksum(file) ? input.readInt() : 0;
+            if (magic != VERSION_1_MAGIC && magic != VERSION_2_MAGIC) {
                 throw new IOException(file + " is damaged or is not a binary exchange file");
             }
-            return new Exchange(ReferenceData.readFrom(input), CarriedPositions.readFrom(input));
+            return new Exchange(
+                    ReferenceData.readFrom(input),
+                    CarriedPositions.readFrom(input),
+                    magic == VERSION_1_MAGIC ? LimitPolicy.FIRST_RELEASE : LimitPolicy.readFrom(input));
         }
+    }
+
+    /** Returns whether {@code other} has the same reference data and positions. */
+    public boolean hasOpeningDataOf(Exchange other) throws IOException {
+        return Arrays.equals(encodeOpeningData(), other.encodeOpeningData());
+    }
+
+    private byte[] encodeOpeningData() throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        var output = new DataOutputStream(bytes);
+        referenceData.writeTo(output);
+        positions.writeTo(output);
+        return bytes.toByteArray();
     }
 
     private static boolean hasValidChecksum(Path file) throws IOException {

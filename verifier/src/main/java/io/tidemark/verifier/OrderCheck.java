@@ -19,7 +19,7 @@ final class OrderCheck {
     private static final class AccountState {
         final Map<Long, LiveOrder> liveOrders = new HashMap<>();
         long lastSequence;
-        long lastAcceptedOrderId;
+        final AcceptedIds acceptedIds = new AcceptedIds();
     }
 
     private final ExchangeFiles exchange;
@@ -146,8 +146,11 @@ final class OrderCheck {
     private void acceptOrder(AccountState account, CsvRow event, CsvRow request) {
         long orderId = event.getLong("order_id");
         findings.checkRule(
-                Promise.EXACTLY_ONCE, orderId > account.lastAcceptedOrderId, "accepted order ids increase", event);
-        account.lastAcceptedOrderId = orderId;
+                Promise.EXACTLY_ONCE,
+                account.acceptedIds.addId(orderId, request.getLong("time_us")),
+                "accepted order ids increase in the order sent",
+                event);
+
         boolean isAsRequested = event.hasText("contract", request.getText("contract"))
                 && event.hasText("side", request.getText("side"))
                 && (request.hasText("effect", "auto") || event.hasText("effect", request.getText("effect")));

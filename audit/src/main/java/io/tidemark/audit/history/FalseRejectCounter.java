@@ -89,7 +89,9 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     private static final class AccountOrders {
         final UnansweredRequests<Step> requests = new UnansweredRequests<>(step -> step.row);
         final Long2ObjectHashMap<ReceivedOrder> liveOrders = new Long2ObjectHashMap<>();
+        /** The highest id that was accepted, among the orders that the ideal exchange has reached in the order sent. */
         long lastOrderId;
+
         long lastSequence;
         long orderCount;
 
@@ -261,11 +263,11 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         boolean closing = (answer.effect() == Effect.NULL_VAL ? request.row : answer).effect() == Effect.CLOSE;
         Order order = new Order(account, contract, request.row.side() == Side.BUY, !closing);
         if (answer.type() == HistoryType.REJECTED) {
-            return answer.orderId() > orders.lastOrderId ? reviewRejection(order, request, answer) : NO_EFFECT;
+            return reviewRejection(order, request, answer);
         }
 
         boolean isIoc = request.row.timeInForce() == TimeInForce.IOC || request.row.price() == HistoryRow.ABSENT;
-        orders.lastOrderId = answer.orderId();
+
         orders.liveOrders.put(answer.orderId(), new ReceivedOrder(order, isIoc ? request : null, answer));
         request.effect = isIoc ? null : () -> applyVersion(order, answer);
         return NO_EFFECT;
@@ -308,6 +310,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
      * may also cover a close reserve or replaces in flight.
      */
     private void applyVersion(Order order, HistoryRow version) {
+        accounts[order.account].lastOrderId = Math.max(accounts[order.account].lastOrderId, version.orderId());
         long openLots = Math.max(1, version.quantity() - order.removedLots);
         long lotFreezeCents = Math.max(0, version.amount()) / openLots;
         if (lotFreezeCents > 0 && !(order.opening && version.type() == HistoryType.ACCEPTED)) {
@@ -333,7 +336,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
             return NO_EFFECT;
         }
         RejectReview review = new RejectReview(ideal, order, request.row, rejection);
-        request.effect = () -> review.start(referenceData);
+        request.effect = () -> review.start(referenceData, accounts[order.account].lastOrderId);
         return () -> {
             switch (review.classifyReject()) {
                 case FALSE -> getCounters(order.account).falseRejectCount++;

@@ -35,6 +35,7 @@ final class RejectReview {
     private final HistoryRow rejection;
     private final List<Need> needs = new ArrayList<>();
     private boolean fittedAtStart = true;
+    private boolean hasValidId;
     private long addedCents;
 
     RejectReview(IdealExchange exchange, IdealExchange.Order order, HistoryRow request, HistoryRow rejection) {
@@ -60,7 +61,8 @@ final class RejectReview {
     }
 
     /** Called when the ideal exchange has reached the time at which the request was sent. */
-    void start(ReferenceData referenceData) {
+    void start(ReferenceData referenceData, long lastAcceptedOrderId) {
+        hasValidId = request.type() != HistoryType.NEW || request.orderId() > lastAcceptedOrderId;
         long openLots = Math.max(0, request.quantity() - order.removedLots);
         long cents = MarginMath.multiplySaturated(
                 openLots,
@@ -80,6 +82,9 @@ final class RejectReview {
         boolean fittedThroughout = true;
         for (Need need : needs) {
             fittedThroughout &= need.headroom().endWatch(need.watchStart()) >= need.amount();
+        }
+        if (!hasValidId) {
+            return Verdict.JUSTIFIED;
         }
         if (fittedThroughout) {
             boolean deniesFunds =

@@ -18,7 +18,6 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.Outbox;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -194,10 +193,9 @@ public final class ClusterChecker {
     private void checkLoansAreHeld(LedgerChecker ledger) {
         for (Pool pool : ledger.getStateMachine().getPools()) {
             for (Pool.LoanBalance loan : pool.listLoans()) {
-                long held = findBalances(loan.holder())
-                        .filter(balances -> balances.getEpoch() == loan.epoch())
-                        .map(balances -> balances.getHeld(pool.getResource()))
-                        .orElse(loan.outstanding());
+                HolderBalances balances = getBalances(loan.holder());
+                long held =
+                        balances.getEpoch() == loan.epoch() ? balances.getHeld(pool.getResource()) : loan.outstanding();
                 if (held != loan.outstanding()) {
                     throw Descriptions.createViolation(
                             getReferenceData(),
@@ -220,10 +218,10 @@ public final class ClusterChecker {
         }
     }
 
-    private Optional<HolderBalances> findBalances(int holder) {
+    private HolderBalances getBalances(int holder) {
         return checkers[holder] instanceof EngineChecker engine
-                ? Optional.of(engine.balances)
-                : getGateway(holder).findBalances();
+                ? engine.balances
+                : getGateway(holder).getBalances();
     }
 
     /** Shard 0 applies every change first. */

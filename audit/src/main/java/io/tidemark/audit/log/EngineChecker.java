@@ -7,6 +7,7 @@ import io.tidemark.engine.EngineListener;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
@@ -17,7 +18,8 @@ import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that an engine reports both sides of each trade, collects the right margin out of credit that exists, and fills
+ * Checks that an engine reports both sides of each trade, collects the right margin out of credit that exists,
+ * covers the lots that a gateway lacked out of its own slices, and fills
  * nothing of an epoch after that epoch's barrier.
  */
 final class EngineChecker extends GroupChecker {
@@ -25,6 +27,7 @@ final class EngineChecker extends GroupChecker {
 
     private final Engine engine;
     private final FillSequence fills;
+    private final LotCoverage lots;
     private final int[] firstUnfencedEpochs;
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
     private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
@@ -50,6 +53,7 @@ final class EngineChecker extends GroupChecker {
                 observeOutbox(outbox),
                 listener);
         balances = new HolderBalances(group, cluster.opening(), engine::getReferenceData);
+        lots = new LotCoverage(/* isEngine= */ true, balances, engine::getReferenceData);
     }
 
     @Override
@@ -64,6 +68,7 @@ final class EngineChecker extends GroupChecker {
     @Override
     void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
         balances.observeReceived(buffer, offset);
+        lots.observeMessage(sourceGroup, buffer, offset);
     }
 
     @Override
@@ -83,7 +88,10 @@ final class EngineChecker extends GroupChecker {
                     operatorMarkCount++;
                 }
             }
-            default -> balances.observeSent(buffer, offset);
+            default -> {
+                balances.observeSent(buffer, offset);
+                lots.observeMessage(destinationGroup, buffer, offset);
+            }
         }
     }
 
@@ -96,15 +104,26 @@ final class EngineChecker extends GroupChecker {
     @Override
     void restoreModel() {
         balances.restoreFrom(engine.getHolder());
+        engine.listOrderLots().forEach(lots::restoreOrder);
     }
 
     @Override
     void checkState() {
-        balances.checkConservation(engine.getHolder(), new Long2LongCounterMap(0));
+        Long2LongCounterMap frozenByResource = new Long2LongCounterMap(0);
+        for (OrderLots order : engine.listOrderLots()) {
+            LotCoverage.visitHoldings(engine.getReferenceData(), order, frozenByResource::getAndAdd);
+        }
+        balances.checkConservation(engine.getHolder(), frozenByResource);
     }
 
     private void observeFill(int destinationGroup, FillReportDecoder fill) {
         ReferenceData referenceData = engine.getReferenceData();
+        if (fill.engineQuantity() != lots.getLastFillEngineQuantity()) {
+            throw new Violation(
+                    Promise.POSITION_LIMITS,
+                    "trade %d reports %d lots from the engine's slices instead of %d"
+                            .formatted(fill.tradeId(), fill.engineQuantity(), lots.getLastFillEngineQuantity()));
+        }
         int member = referenceData.getAccountMember(fill.account());
         if (destinationGroup != cluster.layout().getShardGroup(cluster.layout().getOwnerShard(member))) {
             return;

@@ -22,7 +22,6 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
 import io.tidemark.workload.history.HistoryType;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -41,8 +40,10 @@ final class GatewayChecker extends GroupChecker {
     private int currentSourceGroup;
     private long currentSpentCents;
 
-    /** After a snapshot, null until no request is parked, because the credit that one has pinned cannot be read. */
-    private @Nullable GatewayCredit credit;
+    private GatewayCredit credit;
+
+    /** The opening order that was sent or admitted last, which the next {@code accepted} event is about. */
+    private LotCoverage.@Nullable CoveredOrder currentOrder;
 
     GatewayChecker(ClusterDefinition cluster, int group, Outbox outbox, GatewayListener listener) {
         super(cluster, group);
@@ -80,8 +81,8 @@ final class GatewayChecker extends GroupChecker {
         return gateway;
     }
 
-    Optional<HolderBalances> findBalances() {
-        return Optional.ofNullable(credit).map(known -> known.balances);
+    HolderBalances getBalances() {
+        return credit.balances;
     }
 
     ExpectedPositions getPositions() {
@@ -99,26 +100,24 @@ final class GatewayChecker extends GroupChecker {
         if (Messages.getTemplateId(buffer, offset) == OrderFilledDecoder.TEMPLATE_ID) {
             currentSpentCents =
                     Messages.wrapDecoder(fillDecoder, buffer, offset).frozenAmount();
-        } else if (credit != null) {
-            credit.balances.observeReceived(buffer, offset);
         }
+        credit.balances.observeReceived(buffer, offset);
+        currentOrder = credit.lots.observeMessage(group, buffer, offset);
     }
 
     @Override
     void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
-        if (credit != null) {
-            credit.balances.observeSent(buffer, offset);
-            if (observedReferenceData != gateway.getReferenceData()) {
-                observedReferenceData = gateway.getReferenceData();
-                credit.observeMarginRates();
-            }
+        credit.balances.observeSent(buffer, offset);
+        if (observedReferenceData != gateway.getReferenceData()) {
+            observedReferenceData = gateway.getReferenceData();
+            credit.observeMarginRates();
         }
-    }
-
-    @Override
-    public void endEntry() {
-        super.endEntry();
-        tryRestoreCredit();
+        LotCoverage.CoveredOrder placedOrder = credit.lots.observeMessage(group, buffer, offset);
+        if (placedOrder != null) {
+            placedOrder.sentReferenceData = observedReferenceData;
+            placedOrder.sentMark = gateway.getView().getMark(placedOrder.contract);
+            currentOrder = placedOrder;
+        }
     }
 
     @Override
@@ -152,8 +151,7 @@ final class GatewayChecker extends GroupChecker {
                     /* freezePrice= */ Messages.NO_PRICE);
             getEventStream(live.account()).restoreOrder(acceptance, live.filledQuantity());
         }
-        credit = null;
-        tryRestoreCredit();
+        restoreCredit();
     }
 
     @Override
@@ -162,9 +160,7 @@ final class GatewayChecker extends GroupChecker {
         listAccounts()
                 .forEach(account ->
                         positions.checkAccount(gateway.getReferenceData(), account, actualPositions, "gateway"));
-        if (credit != null && gateway.getView().getParkedRequestCount() == 0) {
-            credit.checkConservation(listLiveOrders());
-        }
+        credit.checkConservation(listLiveOrders());
     }
 
     private void observeEvent(AccountEventDecoder message) {
@@ -182,7 +178,7 @@ final class GatewayChecker extends GroupChecker {
                     (event.side() == Side.BUY) == opening,
                     opening ? event.quantity() : -event.quantity());
         } else if (event.type() == HistoryType.ACCEPTED && opening) {
-            checkFreeze(event, computeOpeningFreeze(event));
+            checkOpeningAcceptance(event);
         } else if (event.type() == HistoryType.ACCEPTED) {
             if (event.quantity()
                     <= positions.store.getLots(event.account(), event.contract(), event.side() == Side.SELL)) {
@@ -193,27 +189,36 @@ final class GatewayChecker extends GroupChecker {
         if (order != null && !opening && order.getOpenLots() == 0) {
             closeFunding.addLiveCloses(event.account(), -1);
         }
-        if (order == null || credit == null) {
+        if (order == null) {
             return;
         }
         if (opening) {
-            credit.applyOpeningEvent(order, event, message.freezePrice(), isFill ? currentSpentCents : 0);
+            credit.applyOpeningEvent(
+                    order,
+                    event,
+                    message.freezePrice(),
+                    isFill ? currentSpentCents : 0,
+                    currentOrder == null ? 0 : currentOrder.epoch);
         } else {
             credit.applyClosingEvent(order, event);
         }
     }
 
-    private long computeOpeningFreeze(OrderEvent event) {
-        ReferenceData referenceData = gateway.getReferenceData();
-        long freezePrice = referenceData
-                .getContract(event.contract())
-                .selectFreezePrice(event.price(), gateway.getView().getMark(event.contract()));
+    private void checkOpeningAcceptance(OrderEvent event) {
+        if (currentOrder == null || !currentOrder.isAccepted || currentOrder.account != event.account()) {
+            throw getEventStream(event.account())
+                    .createViolation(Promise.POSITION_LIMITS, event, "has lots that no slice covers");
+        }
+        if (currentOrder.sentReferenceData != null) {
+            checkFreeze(event, computeOpeningFreeze(event, currentOrder.sentReferenceData, currentOrder.sentMark));
+        }
+    }
+
+    private static long computeOpeningFreeze(OrderEvent event, ReferenceData referenceData, long mark) {
+        long freezePrice = referenceData.getContract(event.contract()).selectFreezePrice(event.price(), mark);
         long lotMargin = referenceData.computeLotMargin(event.contract(), freezePrice);
         long lotLoss = OffMarketLoss.computeLoss(
-                referenceData.getMarginTerms(event.contract()),
-                event.side() == Side.BUY,
-                event.price(),
-                gateway.getView().getMark(event.contract()));
+                referenceData.getMarginTerms(event.contract()), event.side() == Side.BUY, event.price(), mark);
         return MarginMath.multiplySaturated(
                 event.quantity(), lotMargin + OffMarketLoss.computeOpeningExcess(lotLoss, lotMargin));
     }
@@ -228,17 +233,15 @@ final class GatewayChecker extends GroupChecker {
         }
     }
 
-    private void tryRestoreCredit() {
-        if (credit == null && gateway.getView().getParkedRequestCount() == 0) {
-            GatewayCredit restored = new GatewayCredit(cluster, group, gateway);
-            restored.balances.restoreFrom(gateway.getHolder());
-            restored.observeMarginRates();
-            restored.restoreCloseReserves();
-            listLiveOrders()
-                    .forEach(live ->
-                            restored.restoreOrder(getEventStream(live.account()).getOrder(live.orderId()), live));
-            credit = restored;
-        }
+    private void restoreCredit() {
+        credit = new GatewayCredit(cluster, group, gateway);
+        credit.balances.restoreFrom(gateway.getHolder());
+        credit.observeMarginRates();
+        credit.restoreCloseReserves();
+        credit.restoreLots();
+        listLiveOrders()
+                .forEach(live ->
+                        credit.restoreOrder(getEventStream(live.account()).getOrder(live.orderId()), live));
     }
 
     private IntStream listAccounts() {

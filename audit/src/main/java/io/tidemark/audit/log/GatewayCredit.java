@@ -9,7 +9,7 @@ import io.tidemark.escrow.ResourceIds;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.LiveOrder;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.workload.history.HistoryType;
 import java.util.Arrays;
@@ -22,6 +22,7 @@ import org.agrona.collections.LongLongConsumer;
 /** Follows the credit that a gateway's opening orders use, as their events show it. */
 final class GatewayCredit {
     final HolderBalances balances;
+    final LotCoverage lots;
 
     private final Gateway gateway;
     private final Map<TrackedOrder, Commitment> commitments = new HashMap<>();
@@ -39,6 +40,7 @@ final class GatewayCredit {
     GatewayCredit(ClusterDefinition cluster, int group, Gateway gateway) {
         this.gateway = gateway;
         balances = new HolderBalances(group, cluster.opening(), gateway::getReferenceData);
+        lots = new LotCoverage(/* isEngine= */ false, balances, gateway::getReferenceData);
         lowestRateVersions = new ReferenceData[gateway.getReferenceData().getProductCount()];
         Arrays.fill(lowestRateVersions, cluster.exchange().referenceData());
     }
@@ -48,12 +50,20 @@ final class GatewayCredit {
         visitCloseReserves((resource, amount) -> balances.addAmounts(resource, balances.getEpoch(), amount, 0));
     }
 
+    /** Adds the lots of the snapshot's opening orders, and the freezes of those that were not accepted yet. */
+    void restoreLots() {
+        for (OrderLots order : gateway.getView().listOrderLots()) {
+            lots.restoreOrder(order);
+            balances.addAmounts(getFunds(order.account()), order.epoch(), order.undecidedCents(), 0);
+        }
+    }
+
     /** Adds an order that was live in the snapshot. */
     void restoreOrder(TrackedOrder order, LiveOrder live) {
         Commitment commitment = new Commitment();
         commitment.epoch = live.epoch();
         commitments.put(order, commitment);
-        visitHoldings(live, (resource, amount) -> balances.addAmounts(resource, live.epoch(), amount, 0));
+        balances.addAmounts(getFunds(live.account()), live.epoch(), live.frozen(), 0);
     }
 
     void observeMarginRates() {
@@ -66,14 +76,15 @@ final class GatewayCredit {
         }
     }
 
-    /** Applies an event of an opening order. {@code spentCents} is what a fill collected from its freeze. */
-    void applyOpeningEvent(TrackedOrder order, OrderEvent event, long freezePrice, long spentCents) {
+    /** Applies an event of an opening order. {@code spentCents} is what a fill collected from its freeze, and
+     * {@code acceptedEpoch} the epoch of the order if the event accepts it. */
+    void applyOpeningEvent(TrackedOrder order, OrderEvent event, long freezePrice, long spentCents, int acceptedEpoch) {
         Commitment commitment = commitments.computeIfAbsent(order, key -> new Commitment());
         long previousLots = commitment.lots;
         long previousCents = previousLots * commitment.lotMarginCents;
         commitment.lots = order.getOpenLots();
         if (event.type() == HistoryType.ACCEPTED) {
-            commitment.epoch = balances.getEpoch();
+            commitment.epoch = acceptedEpoch;
             commitment.lotMarginCents = event.amount() / event.quantity();
         } else if (event.type() == HistoryType.REPLACED) {
             // The margin rate may have risen while the replace was at the engine.
@@ -82,17 +93,11 @@ final class GatewayCredit {
             long lotMarginCents = lowestRateVersions[product].computeLotMargin(event.contract(), freezePrice);
             commitment.lotMarginCents = Math.min(lotMarginCents, event.amount() / commitment.lots);
         }
-        long spentLots = event.type() == HistoryType.FILLED ? event.quantity() : 0;
-        long funds = ResourceIds.getFunds(gateway.getReferenceData().getAccountMember(event.account()));
         balances.addAmounts(
-                funds, commitment.epoch, -spentCents, commitment.lots * commitment.lotMarginCents - previousCents);
-        PositionResources.visitLimits(
-                gateway.getReferenceData(),
-                event.account(),
-                event.contract(),
-                event.side() == Side.BUY,
-                (resource, weight) -> balances.addAmounts(
-                        resource, commitment.epoch, -spentLots * weight, (commitment.lots - previousLots) * weight));
+                getFunds(event.account()),
+                commitment.epoch,
+                -spentCents,
+                commitment.lots * commitment.lotMarginCents - previousCents);
         forgetIfEnded(order);
     }
 
@@ -118,7 +123,13 @@ final class GatewayCredit {
         Long2LongCounterMap frozenByResource = new Long2LongCounterMap(0);
         for (LiveOrder live : liveOrders) {
             if (live.epoch() == balances.getEpoch()) {
-                visitHoldings(live, frozenByResource::getAndAdd);
+                frozenByResource.getAndAdd(getFunds(live.account()), live.frozen());
+            }
+        }
+        for (OrderLots order : gateway.getView().listOrderLots()) {
+            if (order.epoch() == balances.getEpoch()) {
+                LotCoverage.visitHoldings(gateway.getReferenceData(), order, frozenByResource::getAndAdd);
+                frozenByResource.getAndAdd(getFunds(order.account()), order.undecidedCents());
             }
         }
         visitCloseReserves(frozenByResource::getAndAdd);
@@ -139,17 +150,8 @@ final class GatewayCredit {
         }
     }
 
-    private void visitHoldings(LiveOrder live, LongLongConsumer visitor) {
-        ReferenceData referenceData = gateway.getReferenceData();
-        visitor.accept(ResourceIds.getFunds(referenceData.getAccountMember(live.account())), live.frozen());
-        if (live.effect() == Effect.OPEN) {
-            PositionResources.visitLimits(
-                    referenceData,
-                    live.account(),
-                    live.contract(),
-                    live.side() == Side.BUY,
-                    (resource, weight) -> visitor.accept(resource, live.heldLots() * weight));
-        }
+    private long getFunds(int account) {
+        return ResourceIds.getFunds(gateway.getReferenceData().getAccountMember(account));
     }
 
     private void forgetIfEnded(TrackedOrder order) {

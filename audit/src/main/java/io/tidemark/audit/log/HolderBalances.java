@@ -92,7 +92,7 @@ final class HolderBalances {
         }
     }
 
-    /** Checks that credit has neither appeared nor vanished. No request may be parked, since it could have pinned some. */
+    /** Checks that credit has neither appeared nor vanished.  */
     void checkConservation(Holder holder, Long2LongCounterMap frozenByResource) {
         holder.getSlices().forEach(slice -> getBalance(slice.getResource()));
         balances.forEachLong((resource, balance) -> {

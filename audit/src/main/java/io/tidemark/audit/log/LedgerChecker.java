@@ -165,7 +165,9 @@ final class LedgerChecker extends GroupChecker {
         fills.addFill(engineGroup, fill.tradeId(), fill.side());
         PositionResources.visitLimits(referenceData, fill.account(), fill.contract(), longSide, (resource, weight) -> {
             if (isOwnerOf(ResourceIds.getOwner(resource))) {
-                loanBook.spendLoan(resource, gateway, fill.epoch(), addedLots * weight);
+                long engineLots = Math.max(0, fill.engineQuantity());
+                loanBook.spendLoan(resource, engineGroup, 0, engineLots * weight);
+                loanBook.spendLoan(resource, gateway, fill.epoch(), (addedLots - engineLots) * weight);
             }
         });
         if (isOwnerOf(member)) {

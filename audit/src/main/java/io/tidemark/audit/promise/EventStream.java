@@ -24,8 +24,9 @@ public final class EventStream {
     /** Triples of a sequence number, a trade id and a time. */
     private final LongArrayList loggedFills = new LongArrayList();
 
-    private long minOrderId;
-    private long maxOrderId;
+    // The absolute values of the accepted ids, sorted. A client's are positive, and those of FIX orders negative.
+    private final LongArrayList clientOrderIds = new LongArrayList();
+    private final LongArrayList fixOrderIds = new LongArrayList();
 
     /** {@code knowsAllOrders} is false if orders from before {@code firstSequence} may be live and are not restored. */
     public EventStream(String accountName, long firstSequence, boolean knowsAllOrders) {
@@ -108,13 +109,17 @@ public final class EventStream {
     }
 
     private TrackedOrder acceptOrder(OrderEvent event) {
-        // A client's ids increase from 1, and those that a gateway assigns to FIX orders decrease from -1.
-        if (event.orderId() >= minOrderId && event.orderId() <= maxOrderId) {
-            throw createViolation(
-                    Promise.EXACTLY_ONCE, event, "reuses an id between " + minOrderId + " and " + maxOrderId);
+        LongArrayList ids = event.orderId() < 0 ? fixOrderIds : clientOrderIds;
+        long id = Math.abs(event.orderId());
+        // Ids grow in the order sent, but an order that its engine decides is accepted after later ones.
+        int index = ids.size();
+        while (index > 0 && ids.getLong(index - 1) > id) {
+            index--;
         }
-        minOrderId = Math.min(minOrderId, event.orderId());
-        maxOrderId = Math.max(maxOrderId, event.orderId());
+        if (id == 0 || (index > 0 && ids.getLong(index - 1) == id)) {
+            throw createViolation(Promise.EXACTLY_ONCE, event, "reuses an id");
+        }
+        ids.addLong(index, id);
         return restoreOrder(event, 0);
     }
 

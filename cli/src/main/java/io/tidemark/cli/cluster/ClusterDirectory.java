@@ -81,12 +81,6 @@ public record ClusterDirectory(Path path, Topology topology) {
 
     /** Returns whether the cluster was created from {@code exchange}. */
     public boolean hasExchange(Exchange exchange) throws IOException {
-        Path copy = Files.createTempFile(path, "exchange", ".tmp");
-        try {
-            exchange.writeBinaryFile(copy);
-            return Files.mismatch(copy, topology.exchangeFile()) < 0;
-        } finally {
-            Files.delete(copy);
-        }
+        return Exchange.readBinaryFile(topology.exchangeFile()).hasOpeningDataOf(exchange);
     }
 }

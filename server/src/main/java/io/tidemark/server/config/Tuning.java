@@ -1,7 +1,6 @@
 package io.tidemark.server.config;
 
 import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.DemandWeightedPolicy;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
@@ -23,7 +22,7 @@ public record Tuning(Map<Setting, Long> overrides) {
 
     /** Returns the policy that the cluster's state machines are built with, also when their logs are replayed. */
     public AllocationPolicy createAllocationPolicy() {
-        return new DemandWeightedPolicy(TimeUnit.MILLISECONDS.toNanos(getLong(Setting.PARK_TIMEOUT_MS)));
+        return new AllocationPolicy(TimeUnit.MILLISECONDS.toNanos(getLong(Setting.PARK_TIMEOUT_MS)));
     }
 
     public long getLong(Setting setting) {

@@ -3,153 +3,170 @@ package io.tidemark.simulation.policy;
 import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.audit.promise.OrderEvent;
-import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.AllocationDecoder;
+import io.tidemark.protocol.wire.CreditRequestDecoder;
+import io.tidemark.protocol.wire.CreditReturnDecoder;
+import io.tidemark.protocol.wire.DenialDecoder;
+import io.tidemark.protocol.wire.LimitDemandDecoder;
+import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.replication.LogFactory;
-import io.tidemark.replication.log.LogConfig;
-import io.tidemark.simulation.Call;
-import io.tidemark.simulation.Request;
-import io.tidemark.simulation.SimulatedExchange;
-import io.tidemark.simulation.SimulationConfig;
+import io.tidemark.simulation.TapeRequests;
 import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
+import io.tidemark.workload.tape.Action;
 import io.tidemark.workload.tape.Tape;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
+import org.agrona.collections.Long2LongHashMap;
 
-/** One workload without transfers, played on the simulated exchange under one policy. */
+/** One workload without transfers, played on an {@link UnreplicatedExchange}, with the figures that the allocation decides. */
 public final class PolicyTrial {
-    private static final int SHARD_COUNT = 4;
+    /** Longer than any wait for credit. */
+    private static final long DRAIN_TIME_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** Large enough that a trial takes no snapshot. */
-    private static final int LOG_RETENTION_BYTES = 256 << 20;
-
-    /** Keeps the number of simulated entries, and so the running time, independent of the round trip time. */
-    private static final long ENTRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
-
-    private final SimulatedExchange exchange;
+    private final UnreplicatedExchange exchange;
     private final ReferenceData referenceData;
     private final FalseRejectCounter falseRejectCounter;
-    private final Histogram answerLatenciesNs = new Histogram(3);
-    private int recordedEventCount;
+    private final Consumer<OrderEvent> eventListener;
+    private final Histogram responseLatenciesNs = new Histogram(3);
+    private final Long2LongHashMap sendTimesNs = new Long2LongHashMap(-1);
+    private final long startNs;
+    private Counts learningCounts = new Counts(0, 0, 0, 0);
+    private long orderCount;
 
-    private PolicyTrial(Workload workload, SimulationConfig config) {
-        exchange = new SimulatedExchange(workload.exchange(), config).start();
+    /**
+     * What the orders of a period cost.
+     *
+     * @param forwardedCount the orders that an engine accepted, because their gateway lacked the lots
+     * @param requestCount the credit requests and the reports of demand
+     * @param messageCount all messages that move credit or ask for it
+     */
+    public record Counts(long orderCount, long forwardedCount, long requestCount, long messageCount) {
+        public double getForwardedRatio() {
+            return (double) forwardedCount / orderCount;
+        }
+
+        public double getRequestsPerThousandOrders() {
+            return 1_000.0 * requestCount / orderCount;
+        }
+    }
+
+    private PolicyTrial(Workload workload, Duration commitTime, Consumer<OrderEvent> eventListener) {
+        this.eventListener = eventListener;
         referenceData = workload.exchange().referenceData();
         falseRejectCounter = new FalseRejectCounter(workload.exchange());
+        exchange = new UnreplicatedExchange(workload.exchange(), commitTime, this::recordEvent);
+        startNs = exchange.getTimeNs();
     }
 
-    public static PolicyTrial runTrial(Workload workload, AllocationPolicy policy, Duration roundTripTime) {
-        LogConfig log = LogConfig.builder()
-                .setRetentionBytes(LOG_RETENTION_BYTES)
-                .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
-                .build();
-        SimulationConfig config = SimulationConfig.withSeed(1)
-                .withShardCount(SHARD_COUNT)
-                .withPolicy(policy)
-                .withRoundTripTime(roundTripTime)
-                .withLogFactory(LogFactory.fromConfig(log))
-                .withReplicaTuning(replica -> replica.withMinEntryIntervalNs(ENTRY_INTERVAL_NS));
-        PolicyTrial trial = new PolicyTrial(workload, config);
+    public static PolicyTrial runTrial(Workload workload, Duration commitTime, Consumer<OrderEvent> eventListener) {
+        PolicyTrial trial = new PolicyTrial(workload, commitTime, eventListener);
         trial.playTape(workload.tape());
         return trial;
-    }
-
-    public SimulatedExchange getExchange() {
-        return exchange;
     }
 
     public FalseRejectReport countFalseRejects() {
         return falseRejectCounter.createReport().orElseThrow();
     }
 
-    /** Returns a percentile of the simulated time in which new orders were answered. */
-    public Duration getAnswerLatency(double percentile) {
-        return Duration.ofNanos(answerLatenciesNs.getValueAtPercentile(percentile));
+    /** Returns a percentile of the simulated time in which new orders were accepted or rejected. */
+    public Duration getResponseLatency(double percentile) {
+        return Duration.ofNanos(responseLatenciesNs.getValueAtPercentile(percentile));
     }
 
-    public double getSliceHitRatio() {
-        long hitCount = streamGateways()
-                .mapToLong(gateway -> exchange.getGateway(gateway).getView().getSliceHitCount())
-                .sum();
-        long checkCount = streamGateways()
-                .mapToLong(gateway -> exchange.getGateway(gateway).getView().getCreditCheckCount())
-                .sum();
-        return (double) hitCount / checkCount;
+    public Counts getCounts() {
+        long requestCount = exchange.countMessages(CreditRequestDecoder.TEMPLATE_ID, LimitDemandDecoder.TEMPLATE_ID);
+        return new Counts(
+                orderCount,
+                exchange.countMessages(OrderAdmittedDecoder.TEMPLATE_ID),
+                requestCount,
+                requestCount
+                        + exchange.countMessages(
+                                AllocationDecoder.TEMPLATE_ID,
+                                CreditReturnDecoder.TEMPLATE_ID,
+                                DenialDecoder.TEMPLATE_ID));
     }
 
-    public long getLedgerRequestCount() {
-        return streamGateways()
-                        .mapToLong(gateway ->
-                                exchange.getGateway(gateway).getHolder().getRequestCount())
-                        .sum()
-                + IntStream.range(0, referenceData.getEngineCount())
-                        .mapToLong(
-                                engine -> exchange.getEngine(engine).getHolder().getRequestCount())
-                        .sum();
+    /** Returns the counts of the second half of the tape, when the slices have had time to follow the demand. */
+    public Counts getLaterCounts() {
+        Counts total = getCounts();
+        return new Counts(
+                total.orderCount - learningCounts.orderCount,
+                total.forwardedCount - learningCounts.forwardedCount,
+                total.requestCount - learningCounts.requestCount,
+                total.messageCount - learningCounts.messageCount);
     }
 
-    public double getLedgerRequestsPerThousandOrders() {
-        return 1_000.0 * getLedgerRequestCount() / answerLatenciesNs.getTotalCount();
+    /** Runs on without orders, and returns the number of credit messages meanwhile. */
+    public long countIdleMessages(Duration duration) {
+        long messageCount = getCounts().messageCount;
+        exchange.runUntil(exchange.getTimeNs() + duration.toNanos());
+        return getCounts().messageCount - messageCount;
     }
 
     private void playTape(Tape tape) {
-        List<Call> calls = exchange.playTape(tape, row -> {
+        for (int row = 0; row < tape.getRowCount(); row++) {
             long timeUs = tape.getTimeUs(row);
-            recordNewEvents(timeUs);
-            HistoryType type = HistoryType.fromAction(tape.getAction(row));
+            exchange.runUntil(startNs + TimeUnit.MICROSECONDS.toNanos(timeUs));
+            if (row == tape.getRowCount() / 2) {
+                learningCounts = getCounts();
+            }
             falseRejectCounter.accept(HistoryRow.fromTape(
                     tape,
                     row,
-                    type,
+                    HistoryType.fromAction(tape.getAction(row)),
                     Reason.NONE,
                     timeUs,
                     timeUs,
                     account -> account.isEmpty() ? "" : getMemberName(referenceData.requireAccount(account))));
-        });
-        recordNewEvents(tape.getTimeUs(tape.getRowCount() - 1));
-        calls.stream()
-                .filter(call -> call.getRequest() instanceof Request.NewOrder)
-                .forEach(call -> answerLatenciesNs.recordValue(call.getLatencyNs()));
+            if (tape.getAction(row) == Action.NEW) {
+                orderCount++;
+                sendTimesNs.put(toKey(tape.getAccount(row), tape.getOrderId(row)), exchange.getTimeNs());
+            }
+            exchange.sendRequest(TapeRequests.createRequest(tape, row, referenceData));
+        }
+        exchange.runUntil(exchange.getTimeNs() + DRAIN_TIME_NS);
+        Invariant.check(sendTimesNs.isEmpty(), "every order has a response", sendTimesNs.size());
     }
 
-    private void recordNewEvents(long timeUs) {
-        List<OrderEvent> events = exchange.getEvents();
-        for (; recordedEventCount < events.size(); recordedEventCount++) {
-            OrderEvent event = events.get(recordedEventCount);
-            falseRejectCounter.accept(new HistoryRow(
-                    timeUs,
-                    event.type(),
-                    referenceData.getAccountName(event.account()),
-                    getMemberName(event.account()),
-                    event.sequence(),
-                    event.orderId(),
-                    event.tradeId(),
-                    event.contract() < 0
-                            ? ""
-                            : referenceData.getContract(event.contract()).name(),
-                    event.side(),
-                    event.effect(),
-                    event.quantity(),
-                    event.price(),
-                    event.amount(),
-                    event.reason(),
-                    event.timeInForce(),
-                    /* scheduledUs= */ HistoryRow.ABSENT,
-                    event.freezePrice()));
+    private void recordEvent(OrderEvent event) {
+        if (event.type() == HistoryType.ACCEPTED || event.type() == HistoryType.REJECTED) {
+            responseLatenciesNs.recordValue(
+                    exchange.getTimeNs() - sendTimesNs.remove(toKey(event.account(), event.orderId())));
         }
+        falseRejectCounter.accept(new HistoryRow(
+                TimeUnit.NANOSECONDS.toMicros(exchange.getTimeNs() - startNs),
+                event.type(),
+                referenceData.getAccountName(event.account()),
+                getMemberName(event.account()),
+                event.sequence(),
+                event.orderId(),
+                event.tradeId(),
+                event.contract() < 0
+                        ? ""
+                        : referenceData.getContract(event.contract()).name(),
+                event.side(),
+                event.effect(),
+                event.quantity(),
+                event.price(),
+                event.amount(),
+                event.reason(),
+                event.timeInForce(),
+                /* scheduledUs= */ HistoryRow.ABSENT,
+                event.freezePrice()));
+        eventListener.accept(event);
+    }
+
+    private long toKey(int account, long orderId) {
+        return orderId * referenceData.getAccountCount() + account;
     }
 
     private String getMemberName(int account) {
         return referenceData.getMember(referenceData.getAccountMember(account)).name();
-    }
-
-    private IntStream streamGateways() {
-        return IntStream.range(0, referenceData.getGatewayCount());
     }
 }

@@ -1,0 +1,242 @@
+package io.tidemark.engine;
+
+import io.tidemark.escrow.DemandReporter;
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.LimitDemand;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.Slice;
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.OrderLots;
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What orders hold of the engine's slices of the position limits, and their claims for more. An order takes the member's
+ * limit before the group's, so no two wait for each other. The id of a claim is negative.
+ */
+final class EngineLots {
+    static final int MEMBER_LIMIT = 0;
+    static final int GROUP_LIMIT = 1;
+
+    private final ExchangeSettings settings;
+    private final OrderPool pool;
+    private final Holder holder;
+    private final DemandReporter reporter;
+    private final Int2ObjectHashMap<LotWait> waitsBySlot = new Int2ObjectHashMap<>();
+    private final Map<Long, LotWait> waitsByClaimId = new TreeMap<>();
+    private long lastClaimId;
+    private long nowNs;
+
+    EngineLots(ExchangeSettings settings, OrderPool pool, Holder holder, DemandReporter reporter) {
+        this.settings = settings;
+        this.pool = pool;
+        this.holder = holder;
+        this.reporter = reporter;
+    }
+
+    void beginEntry(long logTimeNs) {
+        nowNs = logTimeNs;
+    }
+
+    long getReportCount() {
+        return reporter.getReportCount();
+    }
+
+    /** Takes {@code lots} for the order if every slice has them idle. */
+    boolean tryTakeLots(Order order, int lots) {
+        long weightedLots = toWeightedLots(order, lots);
+        LimitDemand member = getDemand(order, MEMBER_LIMIT);
+        LimitDemand group = countLimits(order) > GROUP_LIMIT ? getDemand(order, GROUP_LIMIT) : null;
+        if ((group != null && group.getSlice().getIdle() < weightedLots)
+                || !holder.tryTake(member.getSlice(), weightedLots)) {
+            return false;
+        }
+        reporter.recordMiss(member, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
+        if (group != null && holder.tryTake(group.getSlice(), weightedLots)) {
+            reporter.recordMiss(group, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
+        }
+        return true;
+    }
+
+    /** Takes {@code lots} for the waiting order, counting what it has reserved. Returns false after claiming the rest. */
+    boolean takeOrClaimLots(LotWait wait, int lots) {
+        Order order = wait.order;
+        long weightedLots = toWeightedLots(order, lots);
+        for (int limit = 0; limit < countLimits(order); limit++) {
+            Slice slice = getDemand(order, limit).getSlice();
+            long missingLots = weightedLots - wait.reservedLots[limit];
+            if (missingLots <= 0) {
+                holder.unreserveCredit(slice, -missingLots);
+            } else if (!holder.tryTake(slice, missingLots)) {
+                releaseReserved(wait, limit);
+                wait.claimId = --lastClaimId;
+                wait.claimedLimit = limit;
+                wait.claimedLots = weightedLots;
+                waitsByClaimId.put(wait.claimId, wait);
+                // The slice lacks the lots, and no denial of a limit is remembered, so the claim is parked.
+                holder.claimCredit(slice, weightedLots, wait.claimId, wait.deadlineNs);
+                return false;
+            }
+            wait.reservedLots[limit] = weightedLots;
+        }
+        for (int limit = 0; lots > 0 && limit < countLimits(order); limit++) {
+            wait.reservedLots[limit] = 0;
+            reporter.recordMiss(getDemand(order, limit), order.getGateway(), order.getEpoch(), weightedLots, nowNs);
+        }
+        return true;
+    }
+
+    void releaseLots(Order order, int lots) {
+        endLots(order, lots, /* isFilled= */ false);
+    }
+
+    /** Follows a fill of {@code quantity}, which the order's filled quantity includes. */
+    void spendLots(Order order, int quantity) {
+        endLots(order, order.countFilledEngineLots(quantity), /* isFilled= */ true);
+    }
+
+    /** Releases all that an ending order holds, and drops its waiting replaces. */
+    void releaseOrder(Order order) {
+        releaseLots(order, order.getEngineLots());
+        LotWait wait = findWait(order);
+        if (wait != null) {
+            if (waitsByClaimId.remove(wait.claimId) != null) {
+                holder.abandonClaim(wait.claimId);
+            }
+            releaseReserved(wait, MEMBER_LIMIT);
+            wait.versions.clear();
+            endWait(wait);
+        }
+    }
+
+    @Nullable
+    LotWait findWait(Order order) {
+        return waitsBySlot.isEmpty() ? null : waitsBySlot.get(order.getSlot());
+    }
+
+    LotWait startWait(Order order) {
+        LotWait wait = new LotWait(new Order(pool).moveTo(order.getSlot()));
+        waitsBySlot.put(order.getSlot(), wait);
+        return wait;
+    }
+
+    void endWait(LotWait wait) {
+        waitsBySlot.remove(wait.order.getSlot());
+    }
+
+    /** Returns the wait whose claim has ended. It reserves the lots if they were granted, and otherwise none. */
+    LotWait endClaim(long claimId, boolean isGranted) {
+        LotWait wait = Objects.requireNonNull(waitsByClaimId.remove(claimId));
+        if (isGranted) {
+            wait.reservedLots[wait.claimedLimit] = wait.claimedLots;
+        } else {
+            releaseReserved(wait, MEMBER_LIMIT);
+        }
+        return wait;
+    }
+
+    OrderLots copyLots(Order order) {
+        LotWait wait = findWait(order);
+        List<OrderLots.Version> versions = new ArrayList<>();
+        if (!order.isUndecided()) {
+            versions.add(new OrderLots.Version(order.getQuantity(), order.getGatewayQuantity()));
+        }
+        if (wait != null) {
+            wait.versions.forEach(
+                    version -> versions.add(new OrderLots.Version(version.quantity(), version.gatewayQuantity())));
+        }
+        long weightedLots = toWeightedLots(order, order.getEngineLots());
+        long reservedLots = wait == null ? 0 : wait.reservedLots[MEMBER_LIMIT];
+        return new OrderLots(
+                order.getGateway(),
+                order.getKey(),
+                order.getEpoch(),
+                order.getAccount(),
+                order.getContract(),
+                order.isBuy(),
+                !order.isUndecided(),
+                order.getFilledQuantity(),
+                versions,
+                weightedLots + reservedLots,
+                weightedLots,
+                /* undecidedCents= */ 0);
+    }
+
+    /** Includes the undecided orders, which are nowhere else. Between entries every wait has a claim. */
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(lastClaimId);
+        reporter.writeSnapshot(output);
+        Snapshots.writeEach(output, waitsByClaimId.values(), wait -> {
+            output.writeBoolean(wait.order.isUndecided());
+            if (wait.order.isUndecided()) {
+                wait.order.writeSnapshot(output);
+            } else {
+                output.writeInt(wait.order.getGateway());
+                output.writeLong(wait.order.getKey());
+            }
+            wait.writeSnapshot(output);
+        });
+    }
+
+    void readSnapshot(DataInput input, OrderTable orders) throws IOException {
+        lastClaimId = input.readLong();
+        reporter.readSnapshot(input);
+        Snapshots.readEach(input, () -> {
+            boolean isUndecided = input.readBoolean();
+            Order order = isUndecided
+                    ? Order.readSnapshot(input, orders)
+                    : Objects.requireNonNull(orders.findOrder(input.readInt(), input.readLong()));
+            order.setUndecided(isUndecided);
+            LotWait wait = startWait(order);
+            wait.readSnapshot(input);
+            waitsByClaimId.put(wait.claimId, wait);
+        });
+    }
+
+    private void endLots(Order order, int lots, boolean isFilled) {
+        for (int limit = 0; lots > 0 && limit < countLimits(order); limit++) {
+            LimitDemand demand = getDemand(order, limit);
+            reporter.recordEnd(demand, toWeightedLots(order, lots));
+            if (!isFilled) {
+                holder.releaseCredit(demand.getSlice(), toWeightedLots(order, lots), holder.getEpoch());
+            }
+        }
+    }
+
+    private void releaseReserved(LotWait wait, int firstLimit) {
+        for (int limit = firstLimit; limit < countLimits(wait.order); limit++) {
+            holder.unreserveCredit(getDemand(wait.order, limit).getSlice(), wait.reservedLots[limit]);
+            wait.reservedLots[limit] = 0;
+        }
+    }
+
+    private int countLimits(Order order) {
+        return settings.getReferenceData().getAccountGroup(order.getAccount()) == ReferenceData.NO_GROUP ? 1 : 2;
+    }
+
+    private long toWeightedLots(Order order, int lots) {
+        return (long) lots
+                * settings.getReferenceData().getContract(order.getContract()).weight();
+    }
+
+    private LimitDemand getDemand(Order order, int limit) {
+        ReferenceData referenceData = settings.getReferenceData();
+        int product = referenceData.getContract(order.getContract()).product();
+        return reporter.getDemand(
+                limit == MEMBER_LIMIT
+                        ? ResourceIds.getMemberLimit(
+                                referenceData.getAccountMember(order.getAccount()), product, order.isBuy())
+                        : ResourceIds.getGroupLimit(
+                                referenceData.getAccountGroup(order.getAccount()), product, order.isBuy()));
+    }
+}

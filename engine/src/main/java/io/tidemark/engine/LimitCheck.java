@@ -1,0 +1,128 @@
+package io.tidemark.engine;
+
+import io.tidemark.escrow.ClaimResult;
+import io.tidemark.escrow.Holder;
+import io.tidemark.protocol.wire.Reason;
+
+/**
+ * Decides the orders and replaces that lacked lots of a position limit at their gateway, before they touch the book. One
+ * that lacks them here too waits for the ledger, and only the later replaces of the same order wait behind it.
+ */
+final class LimitCheck {
+    /** The ledger may have to sweep the gateways and then the other engines, and the client's order is under way already. */
+    private static final int PARK_TIMEOUTS_PER_WAIT = 2;
+
+    private final EngineLots lots;
+    private final Holder holder;
+    private final Matcher matcher;
+    private final Reporter reporter;
+
+    LimitCheck(EngineLots lots, Holder holder, Matcher matcher, Reporter reporter) {
+        this.lots = lots;
+        this.holder = holder;
+        this.matcher = matcher;
+        this.reporter = reporter;
+    }
+
+    void placeOrder(Order order, Reason refusal) {
+        if (order.isUndecided()) {
+            submitVersion(
+                    order,
+                    order.getQuantity(),
+                    order.getGatewayQuantity(),
+                    order.getPrice(),
+                    order.getLotMargin(),
+                    refusal);
+        } else {
+            matcher.placeOrder(order);
+        }
+    }
+
+    /** Decides an undecided order, or a replace, at once unless it has to wait. */
+    void submitVersion(Order order, int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {
+        LotWait wait = lots.findWait(order);
+        int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
+        if (wait == null && (extraLots <= 0 || lots.tryTakeLots(order, extraLots))) {
+            decideVersion(order, quantity, gatewayQuantity, price, lotMargin, refusal);
+            return;
+        }
+        var version = new LotWait.Version(quantity, gatewayQuantity, price, lotMargin, refusal);
+        if (wait != null) {
+            wait.versions.add(version);
+            return;
+        }
+        wait = lots.startWait(order);
+        wait.versions.add(version);
+        wait.deadlineNs = holder.getParkDeadlineNs() + (PARK_TIMEOUTS_PER_WAIT - 1) * holder.getParkTimeoutNs();
+        resumeWait(wait);
+    }
+
+    void onClaimResolved(long claimId, ClaimResult result) {
+        LotWait wait = lots.endClaim(claimId, result == ClaimResult.GRANTED);
+        if (result != ClaimResult.GRANTED) {
+            Reason refusal = wait.versions.remove().refusal();
+            if (result == ClaimResult.DENIED) {
+                refusal = wait.claimedLimit == EngineLots.MEMBER_LIMIT
+                        ? Reason.MEMBER_POSITION_LIMIT
+                        : Reason.GROUP_POSITION_LIMIT;
+            }
+            refuseVersion(wait.order, refusal == Reason.NONE ? Reason.CREDIT_UNAVAILABLE : refusal);
+        }
+        if (result != ClaimResult.UNAVAILABLE) {
+            wait.deadlineNs = Math.max(wait.deadlineNs, holder.getParkDeadlineNs());
+        }
+        resumeWait(wait);
+    }
+
+    /** Decides versions until one has to wait. The end of the order drops the rest. */
+    private void resumeWait(LotWait wait) {
+        while (!wait.versions.isEmpty()) {
+            LotWait.Version version = wait.versions.element();
+            if (!lots.takeOrClaimLots(
+                    wait, Math.max(0, computeExtraLots(wait.order, version.quantity(), version.gatewayQuantity())))) {
+                return;
+            }
+            wait.versions.remove();
+            decideVersion(
+                    wait.order,
+                    version.quantity(),
+                    version.gatewayQuantity(),
+                    version.price(),
+                    version.lotMargin(),
+                    version.refusal());
+        }
+        lots.endWait(wait);
+    }
+
+    /** The caller has taken the extra lots, if the version needs any. */
+    private void decideVersion(
+            Order order, int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {
+        int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
+        if (refusal != Reason.NONE || quantity <= order.getFilledQuantity()) {
+            lots.releaseLots(order, Math.max(0, extraLots));
+            refuseVersion(order, refusal == Reason.NONE ? Reason.INVALID_QUANTITY : refusal);
+        } else if (order.isUndecided()) {
+            order.setUndecided(false);
+            order.setDeadlineNs(holder.getParkDeadlineNs());
+            reporter.reportAdmission(order);
+            matcher.placeOrder(order);
+        } else {
+            lots.releaseLots(order, Math.max(0, -extraLots));
+            order.setGatewayQuantity(gatewayQuantity);
+            matcher.amendOrder(order, quantity, price, lotMargin, holder.getParkDeadlineNs());
+        }
+    }
+
+    private void refuseVersion(Order order, Reason reason) {
+        if (order.isUndecided()) {
+            matcher.endOrder(order, reason);
+        } else {
+            reporter.reportAmendment(order, reason);
+        }
+    }
+
+    private static int computeExtraLots(Order order, int quantity, int gatewayQuantity) {
+        int coveredQuantity = Math.max(gatewayQuantity, order.getFilledQuantity());
+        return (quantity <= coveredQuantity ? 0 : quantity - coveredQuantity) - order.getEngineLots();
+    }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.engine;
+
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.Reason;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** An order's wait for lots of a position limit from the ledger. */
+final class LotWait {
+    /** The terms of a new order or of a replace. Unless {@code refusal} is {@code NONE}, they are only checked. */
+    record Version(int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {}
+
+    final Order order;
+
+    /** The first waits for the lots, and the order's later replaces wait behind it. */
+    final Queue<Version> versions = new ArrayDeque<>(2);
+
+    /** The weighted lots that the first version has taken, of the member's limit and of the group's. */
+    final long[] reservedLots = new long[2];
+
+    long claimId;
+    int claimedLimit;
+    long claimedLots;
+    long deadlineNs;
+
+    LotWait(Order order) {
+        this.order = order;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeLongs(output, reservedLots);
+        Snapshots.writeLongs(output, claimId, claimedLots, deadlineNs);
+        output.writeInt(claimedLimit);
+        Snapshots.writeEach(output, versions, version -> {
+            output.writeInt(version.quantity);
+            output.writeInt(version.gatewayQuantity);
+            output.writeLong(version.price);
+            output.writeLong(version.lotMargin);
+            output.writeShort(version.refusal.value());
+        });
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        Snapshots.readLongs(input, reservedLots);
+        claimId = input.readLong();
+        claimedLots = input.readLong();
+        deadlineNs = input.readLong();
+        claimedLimit = input.readInt();
+        Snapshots.readEach(
+                input,
+                () -> versions.add(new Version(
+                        input.readInt(),
+                        input.readInt(),
+                        input.readLong(),
+                        input.readLong(),
+                        Reason.get(input.readShort()))));
+    }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.protocol;
+
+import java.util.List;
+
+/**
+ * A copy of what one opening order holds of the position limits at a gateway or an engine, for the audit.
+ *
+ * @param versions the confirmed version, then the replaces that the engine has not decided
+ * @param memberLots the weighted lots that it holds of this holder's slice of the member's limit
+ * @param undecidedCents what a gateway has frozen for it, if it is not accepted yet
+ */
+public record OrderLots(
+        int gateway,
+        long orderKey,
+        int epoch,
+        int account,
+        int contract,
+        boolean isBuy,
+        boolean isAccepted,
+        int filledQuantity,
+        List<Version> versions,
+        long memberLots,
+        long groupLots,
+        long undecidedCents) {
+    /** The gateway's slices cover the first {@code gatewayQuantity} lots, and the engine's the rest. */
+    public record Version(int quantity, int gatewayQuantity) {}
+}

@@ -1,0 +1,219 @@
+package io.tidemark.simulation.policy;
+
+import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.engine.Engine;
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.gateway.Gateway;
+import io.tidemark.ledger.Ledger;
+import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.RequestBatchEncoder;
+import io.tidemark.replication.Outbox;
+import io.tidemark.replication.StateMachine;
+import io.tidemark.simulation.Request;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The production state machines of a whole exchange in simulated time, with a delay in place of each group's replication.
+ * It is fast enough for tapes of the full size.
+ *
+ * <p>A group has one entry in flight, with all the input that arrived during the previous one. Input thus waits for one and a
+ * half commit times on average.
+ */
+final class UnreplicatedExchange {
+    private static final int SHARD_COUNT = 4;
+    private static final int CLIENT = -1;
+    private static final long CLIENT_ID = 1;
+
+    /** Commit times are log-normal with this deviation, so that 1 in 100 takes twice the median. */
+    private static final double COMMIT_TIME_DEVIATION = 0.3;
+
+    private record Input(int sourceGroup, UnsafeBuffer buffer) {}
+
+    /** At {@code timeNs} the group's entry commits, or one of its deadlines may be due. */
+    private record Wakeup(long timeNs, int group, boolean isCommit) {}
+
+    private final Exchange exchange;
+    private final GroupLayout layout;
+    private final long commitTimeNs;
+    private final List<Group> groups = new ArrayList<>();
+    private final Queue<Wakeup> wakeups = new PriorityQueue<>(Comparator.comparingLong(Wakeup::timeNs)
+            .thenComparingInt(Wakeup::group)
+            .thenComparing(Wakeup::isCommit));
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    private final long[] messageCountsByTemplate = new long[1 << Byte.SIZE];
+    private long nowNs;
+
+    private final class Group implements Outbox {
+        final int index;
+        final Queue<Input> inputs = new ArrayDeque<>();
+        final StateMachine machine;
+
+        /** The number of inputs in the entry in flight, or -1 without one. */
+        int entryLength = -1;
+
+        long entryTimeNs;
+        long scheduledDeadlineNs = StateMachine.NO_DEADLINE;
+        long nextRequestId = CLIENT_ID;
+        boolean hasApplied;
+
+        Group(int index, OpeningAllocation opening, AllocationPolicy policy, Consumer<OrderEvent> eventListener) {
+            this.index = index;
+            int roleIndex = layout.getIndexInRole(index);
+            var decoder = new AccountEventDecoder();
+            machine = switch (layout.getRole(index)) {
+                case GATEWAY ->
+                    new Gateway(
+                            roleIndex,
+                            layout,
+                            exchange,
+                            opening,
+                            policy,
+                            this,
+                            (position, member, buffer, offset, length) -> eventListener.accept(
+                                    OrderEvent.fromMessage(Messages.wrapDecoder(decoder, buffer, offset))));
+                case ENGINE ->
+                    new Engine(roleIndex, layout, exchange, opening, policy, this, (clientId, requestId, reason) -> {});
+                case LEDGER ->
+                    new Ledger(roleIndex, layout, exchange, opening, policy, this, (buffer, offset, length) -> {});
+            };
+        }
+
+        @Override
+        public void send(int group, DirectBuffer buffer, int offset, int length) {
+            byte[] bytes = new byte[length];
+            buffer.getBytes(offset, bytes);
+            messageCountsByTemplate[Messages.getTemplateId(buffer, offset)]++;
+            groups.get(group).addInput(new Input(index, new UnsafeBuffer(bytes)));
+        }
+
+        @Override
+        public boolean isResponsive(int group) {
+            return true;
+        }
+
+        void addInput(Input input) {
+            inputs.add(input);
+            if (entryLength < 0) {
+                startEntry();
+            }
+        }
+
+        void startEntry() {
+            entryLength = inputs.size();
+            entryTimeNs = nowNs;
+            long durationNs = (long) (commitTimeNs * StrictMath.exp(COMMIT_TIME_DEVIATION * random.nextGaussian()));
+            wakeups.add(new Wakeup(nowNs + durationNs, index, true));
+        }
+
+        void applyEntry() {
+            machine.beginEntry(entryTimeNs, entryTimeNs / 1_000);
+            if (!hasApplied) {
+                hasApplied = true;
+                machine.onLeaderChange();
+            }
+            for (int remaining = entryLength; remaining > 0; remaining--) {
+                Input input = inputs.remove();
+                UnsafeBuffer inputBuffer = input.buffer();
+                if (input.sourceGroup() == CLIENT) {
+                    machine.onCommand(inputBuffer, 0, inputBuffer.capacity());
+                } else {
+                    machine.onMessage(input.sourceGroup(), inputBuffer, 0, inputBuffer.capacity());
+                }
+            }
+            machine.endEntry();
+            entryLength = -1;
+        }
+
+        void scheduleEntry() {
+            long deadlineNs = machine.getNextDeadlineNs();
+            if (!inputs.isEmpty() || deadlineNs <= nowNs) {
+                startEntry();
+            } else if (deadlineNs != scheduledDeadlineNs) {
+                scheduledDeadlineNs = deadlineNs;
+                wakeups.add(new Wakeup(deadlineNs, index, false));
+            }
+        }
+    }
+
+    /** Returns an exchange whose gateways accept orders. {@code commitTime} is the median time of one commit. */
+    UnreplicatedExchange(Exchange exchange, Duration commitTime, Consumer<OrderEvent> eventListener) {
+        this.exchange = exchange;
+        commitTimeNs = commitTime.toNanos();
+        layout = new GroupLayout(
+                exchange.referenceData().getGatewayCount(),
+                exchange.referenceData().getEngineCount(),
+                SHARD_COUNT);
+        AllocationPolicy policy = AllocationPolicy.createDefault();
+        var opening = new OpeningAllocation(exchange, layout, policy);
+        for (int group = 0; group < layout.getGroupCount(); group++) {
+            groups.add(new Group(group, opening, policy, eventListener));
+        }
+        groups.forEach(Group::startEntry);
+        runUntil(Duration.ofSeconds(1).toNanos());
+        Invariant.check(listGateways().stream().allMatch(Gateway::isReady), "every gateway has its leases");
+    }
+
+    long getTimeNs() {
+        return nowNs;
+    }
+
+    void sendRequest(Request request) {
+        Group group = groups.get(request.getGroup(exchange.referenceData(), layout));
+        byte[] command = request.encodeMessage();
+        if (!(request instanceof Request.Transfer)) {
+            byte[] header = Messages.encode(
+                    new RequestBatchEncoder(),
+                    batch -> batch.clientId(CLIENT_ID).firstRequestId(group.nextRequestId++));
+            byte[] batch = Arrays.copyOf(header, header.length + command.length);
+            System.arraycopy(command, 0, batch, header.length, command.length);
+            command = batch;
+        }
+        group.addInput(new Input(CLIENT, new UnsafeBuffer(command)));
+    }
+
+    void runUntil(long timeNs) {
+        while (!wakeups.isEmpty() && wakeups.element().timeNs() <= timeNs) {
+            Wakeup wakeup = wakeups.remove();
+            nowNs = wakeup.timeNs();
+            Group group = groups.get(wakeup.group());
+            if (wakeup.isCommit()) {
+                group.applyEntry();
+            }
+            if (group.entryLength < 0) {
+                group.scheduleEntry();
+            }
+        }
+        nowNs = timeNs;
+    }
+
+    /** Returns the number of messages with these template ids that the groups have sent each other. */
+    long countMessages(int... templateIds) {
+        return IntStream.of(templateIds)
+                .mapToLong(templateId -> messageCountsByTemplate[templateId])
+                .sum();
+    }
+
+    private List<Gateway> listGateways() {
+        return groups.subList(0, layout.gatewayCount()).stream()
+                .map(group -> (Gateway) group.machine)
+                .toList();
+    }
+}
