@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Assigns replicas to shared processes and their event loops.
@@ -46,10 +47,10 @@ public final class ReplicaPlacement {
 
     int getLoop(int replicaId) {
         Role role = getRole(replicaId);
-        int firstLoop = 0;
-        for (int earlier = 0; earlier < role.ordinal(); earlier++) {
-            firstLoop += countLoops(Role.values()[earlier]);
-        }
+        int firstLoop = Stream.of(Role.values())
+                .takeWhile(earlier -> earlier != role)
+                .mapToInt(this::countLoops)
+                .sum();
         long rank = IntStream.range(0, replicaId)
                 .filter(other -> processes[other] == processes[replicaId] && getRole(other) == role)
                 .count();
