@@ -24,8 +24,9 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "failover",
-        description = "Measure what clients see under load when leaders are killed, paused or hand over, "
-                + "and when followers are slow or dead. The faults determine the duration.")
+        description =
+                "Measure what clients see under load when leaders are starved of CPU, killed, paused or hand over, "
+                        + "and when followers are slow or dead. The faults determine the duration.")
 public final class FailoverCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;

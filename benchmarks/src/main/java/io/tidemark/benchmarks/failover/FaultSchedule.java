@@ -5,6 +5,7 @@ import io.tidemark.cli.CommandFailedException;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.cli.cluster.Signals;
 import io.tidemark.client.core.NodeProbe;
+import io.tidemark.client.core.NodeStatus;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
@@ -14,11 +15,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -30,6 +33,14 @@ final class FaultSchedule {
     private static final int FAULT_SECONDS = 2;
     private static final int SLOW_FOLLOWER_PAUSE_MS = 40;
     private static final int SLOW_FOLLOWER_RUN_MS = 10;
+    private static final int STARVED_SECONDS = 6;
+    private static final int STARVED_PAUSE_MS = 20;
+    private static final int STARVED_RUN_MS = 3;
+
+    /** Longer than the 20 s after which the leadership returns to a replica that was slow. */
+    private static final int STARVED_PHASE_SECONDS = 24;
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
     private enum LeaderFault {
         KILL,
@@ -51,6 +62,8 @@ final class FaultSchedule {
     /** By name, the measurements in microseconds. */
     private final Map<String, List<ToLongFunction<ReplayReport>>> figures = new LinkedHashMap<>();
 
+    private final Map<String, Long> leaderChangeCounts = new LinkedHashMap<>();
+
     private long startNs;
     private long second = FOLLOWER_PHASE_SECONDS;
 
@@ -64,12 +77,14 @@ final class FaultSchedule {
     /** Includes one phase for the warm-up, and one for the restart of the dead followers. */
     static Duration computeDuration(int repeatCount) {
         return Duration.ofSeconds((FollowerState.values().length + 2L) * FOLLOWER_PHASE_SECONDS
+                + STARVED_PHASE_SECONDS
                 + (long) repeatCount * LeaderFault.values().length * Role.values().length * TRIAL_SECONDS);
     }
 
     void injectFaults(long replayStartNs, int repeatCount) throws IOException, InterruptedException {
         startNs = replayStartNs;
         deposits.depositAndSpend();
+        runStarvedLeaderPhase();
         for (FollowerState state : FollowerState.values()) {
             runFollowerPhase(state);
         }
@@ -90,9 +105,56 @@ final class FaultSchedule {
                     measurement -> output.printf(Locale.ROOT, " %7.1f", measurement.applyAsLong(report) / 1e3));
             output.println();
         });
+        leaderChangeCounts.forEach((name, count) -> output.printf(Locale.ROOT, "%-52s %7d%n", name, count));
     }
 
-    /** Affects one follower of every group. */
+    /** Lets the process of the first gateway's leader run for only a fraction of the time. */
+    private void runStarvedLeaderPhase() throws IOException, InterruptedException {
+        sleepUntil(second);
+        long endSecond = second + STARVED_PHASE_SECONDS;
+        long recoverySecond = second + STARVED_SECONDS;
+        List<NodeReport> leaders = List.of(findLeaderOfHealthyGroup(layout.getGroupName(0)));
+        Set<String> initialLeaders = listLeaderNames();
+        Map<Integer, NodeStatus> initialStatuses = probe.queryLeaders(PROBE_TIMEOUT);
+        addLatency("starved leader, first second: accept p99", LatencyKind.ACCEPT, 1, 99);
+        second++;
+        addLatency("starved leader, afterwards: accept p99", LatencyKind.ACCEPT, STARVED_SECONDS - 1, 99);
+        throttleUntil(recoverySecond, leaders, STARVED_PAUSE_MS, STARVED_RUN_MS);
+        leaderChangeCounts.put("starved leader: groups with a new term", countNewTerms(initialStatuses));
+        second = endSecond;
+        sleepUntil(second - 1);
+        initialLeaders.removeAll(listLeaderNames());
+        leaderChangeCounts.put("starved leader: leaders that have not returned", (long) initialLeaders.size());
+    }
+
+    private Set<String> listLeaderNames() throws IOException {
+        return run.getNodes().listNodes().stream()
+                .filter(NodeReport::leader)
+                .map(NodeReport::node)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    private long countNewTerms(Map<Integer, NodeStatus> initialStatuses) throws IOException {
+        Map<Integer, NodeStatus> statuses = probe.queryLeaders(PROBE_TIMEOUT);
+        return initialStatuses.entrySet().stream()
+                .filter(initial -> {
+                    NodeStatus status = statuses.get(initial.getKey());
+                    return status == null || status.term() != initial.getValue().term();
+                })
+                .count();
+    }
+
+    private void throttleUntil(long endSecond, List<NodeReport> nodes, int pauseMs, int runMs)
+            throws IOException, InterruptedException {
+        while (getRemainingNs(endSecond) > 0) {
+            sendSignal("STOP", nodes);
+            Thread.sleep(pauseMs);
+            sendSignal("CONT", nodes);
+            Thread.sleep(runMs);
+        }
+    }
+
+    /** Affects one follower of every group, or in shared processes every replica of one process. */
     private void runFollowerPhase(FollowerState state) throws IOException, InterruptedException {
         List<NodeReport> followers = List.copyOf(run.getNodes().listNodes().stream()
                 .filter(node -> !node.leader())
@@ -102,15 +164,12 @@ final class FaultSchedule {
         addLatency(Codes.getCode(state) + " followers: accept p99", LatencyKind.ACCEPT, FOLLOWER_PHASE_SECONDS, 99);
         second += FOLLOWER_PHASE_SECONDS;
         switch (state) {
-            case HEALTHY -> {}
-            case SLOW -> {
-                while (getRemainingNs(second) > 0) {
-                    sendSignal("STOP", followers);
-                    Thread.sleep(SLOW_FOLLOWER_PAUSE_MS);
-                    sendSignal("CONT", followers);
-                    Thread.sleep(SLOW_FOLLOWER_RUN_MS);
-                }
+            case HEALTHY -> {
+                Map<Integer, NodeStatus> initialStatuses = probe.queryLeaders(PROBE_TIMEOUT);
+                sleepUntil(second - 1);
+                leaderChangeCounts.put("healthy followers: groups with a new term", countNewTerms(initialStatuses));
             }
+            case SLOW -> throttleUntil(second, followers, SLOW_FOLLOWER_PAUSE_MS, SLOW_FOLLOWER_RUN_MS);
             case DEAD -> {
                 sendSignal("KILL", followers);
                 sleepUntil(second);
@@ -156,7 +215,7 @@ final class FaultSchedule {
             throw new CommandFailedException(group + " has not recovered from the previous fault: " + replicas);
         }
         // Reconnects the probe, so that a handover does not include a logon.
-        probe.queryStatuses(Duration.ofSeconds(1));
+        probe.queryStatuses(PROBE_TIMEOUT);
         return replicas.stream().filter(NodeReport::leader).findFirst().orElseThrow();
     }
 
