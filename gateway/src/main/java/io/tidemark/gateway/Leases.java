@@ -42,6 +42,9 @@ final class Leases {
     private boolean isEpochConfirmed = true;
     private long nowNs;
 
+    /** The most real time that the log time omits before the current entry, if that is a leader's first. */
+    private long maxOmittedNs;
+
     Leases(GroupLayout layout, Outbox outbox, MessageWriter writer) {
         this.layout = layout;
         this.outbox = outbox;
@@ -52,6 +55,7 @@ final class Leases {
 
     void beginEntry(long nowNs, long wallTimeUs) {
         this.nowNs = nowNs;
+        maxOmittedNs = LeaseTerms.DURATION_NS;
         uptime.beginEntry(nowNs, wallTimeUs);
     }
 
@@ -85,10 +89,21 @@ final class Leases {
                 && (!account.hasGroup() || isHeldOrExpected(account.groupShard));
     }
 
-    /** Log time omits an unknown interval here, so no lease is still known to be valid. */
+    void limitOmittedTime(long omittedNs) {
+        maxOmittedNs = Math.min(omittedNs, LeaseTerms.DURATION_NS);
+    }
+
+    /** Shortens each lease by the time that the log may omit. Without a bound on that time, no lease remains. */
     void onLeaderChange() {
         uptime.onLeaderChange();
-        dropAll();
+        if (maxOmittedNs == LeaseTerms.DURATION_NS) {
+            dropAll();
+            return;
+        }
+        for (int shard = 0; shard < expiryNs.length; shard++) {
+            expiryNs[shard] -= maxOmittedNs;
+        }
+        restartRequests();
     }
 
     void startEpoch() {
@@ -163,6 +178,10 @@ final class Leases {
 
     private void dropAll() {
         Arrays.fill(expiryNs, 0);
+        restartRequests();
+    }
+
+    private void restartRequests() {
         Arrays.fill(renewalNs, 0);
         dropTimeNs = getRequestTimeNs();
     }

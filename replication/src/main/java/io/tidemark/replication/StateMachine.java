@@ -25,6 +25,12 @@ public interface StateMachine {
      */
     void beginEntry(long logTimeNs, long wallTimeUs);
 
+    /**
+     * Called before {@link #onLeaderChange} if the new leader can bound the real time that the log time omits at this change. A
+     * leader that has restarted since it last heard its predecessor cannot.
+     */
+    default void limitOmittedTime(long maxOmittedNs) {}
+
     /** Called after {@link #beginEntry} in the first entry of each leader, including the first leader. */
     void onLeaderChange();
 

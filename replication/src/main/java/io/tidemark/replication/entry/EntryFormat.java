@@ -16,10 +16,10 @@ import org.agrona.DirectBuffer;
  * </pre>
  *
  * <p>{@code leaderTimeNs} counts from the leader's first entry, because a new leader may append before it has applied
- * its predecessor's last entry and so cannot know the log time yet.
+ * its predecessor's last entry and so cannot know the log time yet. A first entry may end with a {@link TermAgeTrailer}.
  */
 final class EntryFormat {
-    /** Names the state machines that give the entry its meaning. The layout of both versions is the same. */
+    /** Names the state machines that give the entry its meaning. Version 1 has no trailer. */
     static final byte VERSION = 2;
 
     static final byte PREDECESSOR_VERSION = 1;

@@ -97,6 +97,7 @@ public final class ReplicatedState<S extends StateMachine> {
     public void applyEntry(DirectBuffer buffer, int offset, int length) {
         StateMachine target = selectStateMachine(buffer.getByte(offset));
         boolean isFirst = buffer.getByte(offset + EntryFormat.IS_FIRST_OFFSET) != 0;
+        long previousLeaderTimeNs = logTimeNs - leaderStartTimeNs;
         if (isFirst) {
             leaderStartTimeNs = logTimeNs;
         }
@@ -105,6 +106,12 @@ public final class ReplicatedState<S extends StateMachine> {
         logTimeNs = entryTimeNs;
 
         target.beginEntry(logTimeNs, buffer.getLong(offset + EntryFormat.WALL_TIME_OFFSET, LITTLE_ENDIAN));
+        int endOffset = offset + length;
+        if (TermAgeTrailer.isPresent(buffer, offset)) {
+            long previousTermAgeNs = TermAgeTrailer.getPreviousTermAgeNs(buffer, offset, length);
+            target.limitOmittedTime(Math.max(0, previousTermAgeNs - previousLeaderTimeNs));
+            endOffset -= TermAgeTrailer.LENGTH;
+        }
         if (isFirst) {
             target.onLeaderChange();
         }
@@ -112,8 +119,8 @@ public final class ReplicatedState<S extends StateMachine> {
         if (length >= MIN_PREFETCHED_ENTRY_LENGTH) {
             channels.prefetchBacklogs();
         }
-        target.previewInput(preview.wrapRecords(buffer, recordOffset, offset + length));
-        while (recordOffset < offset + length) {
+        target.previewInput(preview.wrapRecords(buffer, recordOffset, endOffset));
+        while (recordOffset < endOffset) {
             int recordLength = EntryFormat.getRecordLength(buffer, recordOffset);
             applyRecord(target, buffer, recordOffset, recordLength);
             recordOffset += recordLength;
