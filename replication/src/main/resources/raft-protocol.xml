@@ -1,13 +1,20 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages between the three replicas of one group. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
-                   package="io.tidemark.replication.log.raft.wire" id="3" version="1" byteOrder="littleEndian">
+                   package="io.tidemark.replication.log.raft.wire" id="3" version="2" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
       <type name="templateId" primitiveType="uint16"/>
       <type name="schemaId" primitiveType="uint16"/>
       <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="ExclusionRecord" description="The fields of the class Exclusion">
+      <type name="term" primitiveType="int64"/>
+      <type name="step" primitiveType="int64"/>
+      <type name="phase" primitiveType="int32"/>
+      <type name="replica" primitiveType="int32"/>
+      <type name="index" primitiveType="int64"/>
     </composite>
     <enum name="VoteKind" encodingType="uint8">
       <validValue name="PRE_VOTE" description="Asks whether a vote would be granted, and changes nothing">0</validValue>
@@ -27,6 +34,9 @@
       <choice name="recovering">0</choice>
       <choice name="applyDelayed" description="Saving a snapshot, or far behind with applying">1</choice>
     </set>
+    <set name="ProbeFlags" encodingType="uint8">
+      <choice name="declinesLeadership" description="An operator has recently moved the leadership away">0</choice>
+    </set>
   </types>
 
   <!-- From a starting replica to both peers. -->
@@ -37,6 +47,7 @@
   <sbe:message name="TermResponse" id="2">
     <field name="nonce" id="1" type="int64"/>
     <field name="term" id="2" type="int64"/>
+    <field name="exclusion" id="3" type="ExclusionRecord" sinceVersion="2"/>
   </sbe:message>
 
   <sbe:message name="VoteRequest" id="3">
@@ -45,6 +56,7 @@
     <field name="lastIndex" id="3" type="int64"/>
     <field name="lastTerm" id="4" type="int64"/>
     <field name="kind" id="5" type="VoteKind"/>
+    <field name="exclusion" id="6" type="ExclusionRecord" sinceVersion="2"/>
   </sbe:message>
 
   <sbe:message name="VoteResponse" id="4">
@@ -102,5 +114,32 @@
     <field name="term" id="1" type="int64"/>
     <field name="firstIndex" id="2" type="int64" description="The first entry of this term"/>
     <field name="syncedIndex" id="3" type="int64" description="The log of the leader is durable up to here"/>
+  </sbe:message>
+
+  <!-- From a leader, until the follower confirms this record or a later one. -->
+  <sbe:message name="ExclusionUpdate" id="12" sinceVersion="2">
+    <field name="term" id="1" type="int64"/>
+    <field name="exclusion" id="2" type="ExclusionRecord"/>
+  </sbe:message>
+
+  <sbe:message name="ExclusionSynced" id="13" sinceVersion="2">
+    <field name="term" id="1" type="int64"/>
+    <field name="exclusion" id="2" type="ExclusionRecord" description="The record on the disk of the sender"/>
+  </sbe:message>
+
+  <!-- From every replica to both peers, about 20 times a second. -->
+  <sbe:message name="Probe" id="14" sinceVersion="2">
+    <field name="nonce" id="1" type="int64" description="Identifies the process of the sender"/>
+    <field name="sendTimeNs" id="2" type="int64"/>
+    <field name="echoNonce" id="3" type="int64" description="Of the latest probe from the receiver"/>
+    <field name="echoTimeNs" id="4" type="int64"/>
+    <field name="echoDelayNs" id="5" type="int64" description="The time since that probe was read"/>
+    <field name="thirdRoundTripNs" id="6" type="int64" description="Between the sender and the third replica"/>
+    <field name="localDelayNs" id="7" type="int64" description="How long the sender waits for its disk and CPU"/>
+    <field name="penaltyNs" id="8" type="int64" description="The delay for which the sender recently handed over, or 0"/>
+    <field name="leaderTerm" id="9" type="int64" description="The latest term, if the sender led it, or 0"/>
+    <field name="termAgeNs" id="10" type="int64"/>
+    <field name="firstPayloadIndex" id="11" type="int64" description="The first entry of that term that is not empty"/>
+    <field name="flags" id="12" type="ProbeFlags"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -3,6 +3,7 @@ package io.tidemark.replication;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.channel.ChannelTransport;
 import io.tidemark.replication.entry.PendingRecords;
+import io.tidemark.replication.entry.TermAgeTrailer;
 import io.tidemark.replication.log.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -62,7 +63,11 @@ final class EntryAppender {
         }
         channels.logDeferredAcks();
         long wallTimeUs = environment.wallClock().microTime();
-        log.append(entry, 0, records.buildEntry(entry, appendedCount == 0, nowNs - startNs, wallTimeUs));
+        int length = records.buildEntry(entry, appendedCount == 0, nowNs - startNs, wallTimeUs);
+        if (appendedCount == 0 && log.getPreviousTermStartNs() != ReplicatedLog.UNKNOWN_TIME) {
+            length = TermAgeTrailer.appendTrailer(entry, length, startNs - log.getPreviousTermStartNs());
+        }
+        log.append(entry, 0, length);
         appendedCount++;
         while (!unappendedBarriers.isEmpty()
                 && unappendedBarriers.element().recordPosition() <= records.getStartPosition()) {

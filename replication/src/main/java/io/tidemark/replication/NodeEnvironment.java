@@ -8,17 +8,22 @@ import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
-/** A replica's only sources of non-determinism, real or simulated. */
+/**
+ * A replica's only sources of non-determinism, real or simulated.
+ *
+ * @param threadCpuClock the CPU time that the calling thread has used
+ */
 public record NodeEnvironment(
         NanoClock clock,
         EpochMicroClock wallClock,
         Network network,
         Disk disk,
         RandomGenerator random,
+        NanoClock threadCpuClock,
         @Nullable WalWriter walWriter) {
-    /** For a replica that syncs its own files. */
+    /** For a simulated replica, which syncs its own files and uses no CPU time. */
     public NodeEnvironment(
             NanoClock clock, EpochMicroClock wallClock, Network network, Disk disk, RandomGenerator random) {
-        this(clock, wallClock, network, disk, random, null);
+        this(clock, wallClock, network, disk, random, () -> 0, null);
     }
 }

@@ -27,6 +27,7 @@ import io.tidemark.server.session.ClientRegistry;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.RoleService;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -82,7 +83,13 @@ final class HostedReplica {
     private RoleService openService(Network network) throws IOException {
         FileDisk disk = openDisk(config.dataDirectory());
         var environment = new NodeEnvironment(
-                agent, new SystemEpochMicroClock(), network, disk, new SplittableRandom(), walWriter);
+                agent,
+                new SystemEpochMicroClock(),
+                network,
+                disk,
+                new SplittableRandom(),
+                ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+                walWriter);
         if (settings.topology().layout().getRole(config.getGroup()) == Role.LEDGER) {
             Files.createDirectories(config.getArchiveDirectory());
             disk.syncDirectory();

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
  * @param preallocatedBytes how much of that budget a new log fills with zeros before it opens
  * @param bufferBytes the memory for recent entries, a power of two. It bounds how far a disk may lag
  * @param electionTimeoutNs how long a leader may be silent before it is replaced
+ * @param exclusionDelayNs how long a follower may be silent before the other two replicas exclude it
  * @param pipelineDepth the largest number of uncommitted entries
  * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches.
  *     Turning it off gains the faster of two answers, for 1.5 times the syncs and twice the packets, which pays only where
@@ -21,9 +22,9 @@ import java.util.concurrent.TimeUnit;
  *     followers commit before it does
  * @param fillsSegments whether further new segments are zero-filled or sparse. Filling shortens the syncs but doubles the
  *     bytes written
- * @param batchesFollowerApplies whether a follower applies its entries once per heartbeat interval, which saves cache misses.
+ * @param batchesFollowerApplies whether a follower applies its entries only every 50 ms, which saves cache misses.
  *     It is off unless entries are so far apart that a batch ends before the next arrives (journal/shared-disk.md)
- * @param preferredLeader the replica that campaigns first when the whole group starts
+ * @param preferredLeader the replica that campaigns first when the whole group starts, and to which the leadership returns
  * @param lostReplica the replica that an operator has declared lost, or {@link #NO_REPLICA}. Recovery does not wait for
  *     it. The declaration asserts that the other two disks are intact
  */
@@ -33,6 +34,7 @@ public record LogConfig(
         long preallocatedBytes,
         int bufferBytes,
         long electionTimeoutNs,
+        long exclusionDelayNs,
         int pipelineDepth,
         boolean isStandbyLazy,
         boolean fillsSegments,
@@ -90,7 +92,8 @@ public record LogConfig(
         private long retentionBytes = 256 << 20;
         private long preallocatedBytes;
         private int bufferBytes = 4 << 20;
-        private long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(350);
+        private long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(110);
+        private long exclusionDelayNs = TimeUnit.SECONDS.toNanos(5);
         private int pipelineDepth = 8;
         private boolean isStandbyLazy = true;
         private boolean allowsEarlyCommit = true;
@@ -124,6 +127,11 @@ public record LogConfig(
 
         public Builder setElectionTimeoutNs(long electionTimeoutNs) {
             this.electionTimeoutNs = electionTimeoutNs;
+            return this;
+        }
+
+        public Builder setExclusionDelayNs(long exclusionDelayNs) {
+            this.exclusionDelayNs = exclusionDelayNs;
             return this;
         }
 
@@ -174,6 +182,7 @@ public record LogConfig(
                     preallocatedBytes,
                     bufferBytes,
                     electionTimeoutNs,
+                    exclusionDelayNs,
                     pipelineDepth,
                     isStandbyLazy,
                     fillsSegments,

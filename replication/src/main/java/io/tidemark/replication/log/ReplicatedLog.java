@@ -17,6 +17,7 @@ import org.agrona.DirectBuffer;
 public interface ReplicatedLog extends Network.Listener {
     int MAX_ENTRY_LENGTH = 256 * 1024;
     int NO_LEADER = -1;
+    long UNKNOWN_TIME = Long.MIN_VALUE;
 
     /**
      * Returns whether this replica leads and the pipeline has room for an entry now. While this is false the host collects
@@ -67,7 +68,16 @@ public interface ReplicatedLog extends Network.Listener {
 
     long getCommitIndex();
 
-    /** Starts to transfer leadership to the most up-to-date follower. Does nothing unless this replica leads. */
+    /**
+     * Returns, on a leader, a clock time at or before the election of the leader that appended the last entry of an earlier term,
+     * or {@link #UNKNOWN_TIME}.
+     */
+    long getPreviousTermStartNs();
+
+    /**
+     * Starts to transfer leadership to the most up-to-date follower, if this replica leads. For the next minutes the leadership
+     * does not return to it merely because it is the preferred replica.
+     */
     void startHandover();
 
     /** The state that the log replicates. The log decides when to take, transfer and load snapshots. */

@@ -150,7 +150,9 @@ final class SimulatedEndpoint implements Network {
             unreadByteCount += length;
             byte[] bytes = new byte[length];
             buffer.getBytes(offset, bytes);
-            var packet = new Packet(scheduler.nanoTime() + network.drawLatencyNs(), new UnsafeBuffer(bytes));
+            var packet = new Packet(
+                    scheduler.nanoTime() + network.drawLatencyNs() + network.getSendDelayNs(localNode),
+                    new UnsafeBuffer(bytes));
             packets.add(packet);
             scheduler.scheduleAt(packet.arrivalNs(), this::deliverArrivedPackets);
             return true;

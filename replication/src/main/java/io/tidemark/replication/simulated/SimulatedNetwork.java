@@ -13,6 +13,7 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final @Nullable SimulatedEndpoint[] endpoints;
     private final boolean[][] blocked;
+    private final long[] sendDelaysNs;
     private long delayNs = 50_000;
     private long jitterNs = 10_000;
 
@@ -21,12 +22,22 @@ public final class SimulatedNetwork {
         this.random = random;
         endpoints = new SimulatedEndpoint[nodeCount];
         blocked = new boolean[nodeCount][nodeCount];
+        sendDelaysNs = new long[nodeCount];
     }
 
     /** Sets the one-way latency of later messages to {@code delayNs} plus a random part of {@code jitterNs}. */
     public void setLatency(long delayNs, long jitterNs) {
         this.delayNs = delayNs;
         this.jitterNs = jitterNs;
+    }
+
+    /** Adds {@code sendDelayNs} to the latency of the later messages that {@code node} sends. */
+    public void setSendDelay(int node, long sendDelayNs) {
+        sendDelaysNs[node] = sendDelayNs;
+    }
+
+    long getSendDelayNs(int node) {
+        return sendDelaysNs[node];
     }
 
     public long drawLatencyNs() {

@@ -27,6 +27,7 @@ public final class SimulatedNode<S extends StateMachine> {
     private @Nullable StorageException storageFailure;
     private boolean isPaused;
     private boolean isIterationScheduled;
+    private long maxCpuWaitNs;
     private long timerNs = Long.MAX_VALUE;
     private long clockOffsetNs;
     private long wallClockOffsetUs = 1_800_000_000_000_000L;
@@ -121,6 +122,11 @@ public final class SimulatedNode<S extends StateMachine> {
         wakeUp();
     }
 
+    /** Makes each iteration of the event loop wait for a CPU for a random time of up to {@code maxCpuWaitNs}. */
+    public void setMaxCpuWait(long maxCpuWaitNs) {
+        this.maxCpuWaitNs = maxCpuWaitNs;
+    }
+
     /** Moves the monotonic clock forward, and the wall clock in either direction. */
     public void shiftClocks(long monotonicShiftNs, long wallShiftUs) {
         Invariant.check(monotonicShiftNs >= 0, "monotonic clock moves forward", monotonicShiftNs);
@@ -133,7 +139,8 @@ public final class SimulatedNode<S extends StateMachine> {
     public void wakeUp() {
         if (!isIterationScheduled) {
             isIterationScheduled = true;
-            scheduler.schedule(WAKE_UP_DELAY_NS, this::runIteration);
+            long cpuWaitNs = maxCpuWaitNs == 0 ? 0 : random.nextLong(maxCpuWaitNs);
+            scheduler.schedule(WAKE_UP_DELAY_NS + cpuWaitNs, this::runIteration);
         }
     }
 

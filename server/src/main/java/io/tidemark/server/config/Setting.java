@@ -9,7 +9,7 @@ import java.util.List;
 @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
 public enum Setting {
     PARK_TIMEOUT_MS(100, 0, 10_000),
-    ELECTION_TIMEOUT_MS(350, 10, 60_000),
+    ELECTION_TIMEOUT_MS(110, 10, 60_000),
     LOG_RETENTION_KIB(256 << 10, 16, 1L << 40),
     ARCHIVE_RETENTION_DAYS(30, 1, 10_000),
     LOG_PIPELINE_DEPTH(8, 1, 1_024),

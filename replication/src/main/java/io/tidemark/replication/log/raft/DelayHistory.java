@@ -1,32 +1,38 @@
 package io.tidemark.replication.log.raft;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Extends the election timeout while contacts with live peers keep arriving late. On an overloaded machine a failover gains
- * nothing, because the successor stalls too. A contact counts the same however late it is, so that one long pause has little
- * effect (journal/failure-detection.md).
+ * nothing, because the successor stalls too. The effect of one contact is limited, so that one long pause does not slow the next
+ * failover for long (journal/failure-detection.md).
  */
 final class DelayHistory {
-    private static final int INTERVALS_PER_LATE_CONTACT = 2;
-    private static final int MAX_EXTRA_INTERVAL_COUNT = 3 * RaftContext.HEARTBEATS_PER_TIMEOUT;
-    private static final int HALF_LIFE_INTERVALS = 40;
+    private static final long MAX_EXTENSION_NS = TimeUnit.MILLISECONDS.toNanos(1300);
+    private static final long HALF_LIFE_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final int LATENESS_FACTOR = 2;
 
-    private final long halfLifeNs;
+    private final long maxLatenessNs;
     private long nextDecayNs = Long.MIN_VALUE;
-    private int extraIntervalCount;
+    private long extensionNs;
 
-    DelayHistory(long heartbeatIntervalNs) {
-        halfLifeNs = HALF_LIFE_INTERVALS * heartbeatIntervalNs;
+    DelayHistory(long electionTimeoutNs) {
+        maxLatenessNs = electionTimeoutNs;
     }
 
-    /** Records a contact, and returns the number of heartbeat intervals to add to the timeout. */
-    int recordContact(boolean isLate, long nowNs) {
+    /** Records an event that was {@code latenessNs} late, which is negative for one on time. Returns the added extension. */
+    long recordLateness(long latenessNs, long nowNs) {
         if (nowNs >= nextDecayNs) {
-            nextDecayNs = nowNs + halfLifeNs;
-            extraIntervalCount /= 2;
+            nextDecayNs = nowNs + HALF_LIFE_NS;
+            extensionNs /= 2;
         }
-        if (isLate) {
-            extraIntervalCount = Math.min(extraIntervalCount + INTERVALS_PER_LATE_CONTACT, MAX_EXTRA_INTERVAL_COUNT);
-        }
-        return extraIntervalCount;
+        long addedNs = LATENESS_FACTOR * Math.max(0, Math.min(latenessNs, maxLatenessNs));
+        addedNs = Math.min(addedNs, MAX_EXTENSION_NS - extensionNs);
+        extensionNs += addedNs;
+        return addedNs;
+    }
+
+    long getExtensionNs() {
+        return extensionNs;
     }
 }

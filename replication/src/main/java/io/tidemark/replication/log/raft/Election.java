@@ -8,6 +8,7 @@ import io.tidemark.replication.log.raft.wire.VoteRequestEncoder;
 import io.tidemark.replication.log.raft.wire.VoteResponseDecoder;
 import io.tidemark.replication.log.raft.wire.VoteResponseEncoder;
 import io.tidemark.replication.log.raft.wire.VoteResult;
+import io.tidemark.replication.log.store.Exclusion;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p><b>A candidate needs two recovered votes or all three votes.</b> Two recovered replicas intersect every pair that
  * committed an entry, as in Raft. A recovering replica may have lost the entry, but as long as only one disk has failed the
  * other member of the pair has it, and refuses a candidate without it. The unanimous election starts a new group, restarts a
- * whole group and rebuilds a deleted directory alike.
+ * whole group and rebuilds a deleted directory alike. It does not include a replica whose exclusion is active; see {@link
+ * Membership}.
  */
 final class Election {
     private final RaftContext context;
@@ -49,9 +51,9 @@ final class Election {
         nextRequestNs = startNs;
     }
 
-    /** Gives {@code candidate} one election timeout to win, during which this replica supports no other campaign. */
+    /** Gives {@code candidate} one response timeout to win, during which this replica supports no other campaign. */
     void awaitCandidate(int candidate, long nowNs) {
-        awaitDeadlineNs = nowNs + context.config.electionTimeoutNs();
+        awaitDeadlineNs = nowNs + context.responseTimeoutNs;
         scheduleCampaign(awaitDeadlineNs);
         awaitedCandidate = candidate;
     }
@@ -97,10 +99,11 @@ final class Election {
 
     /** Answers a request. The caller has already adopted the term of a request that is not a pre-vote. */
     void onVoteRequest(int candidate, VoteRequestDecoder request, boolean hasLiveLeader, long nowNs) {
-        int logOrder = compareWithOwnLog(request);
+        int logOrder = compareLog(request, context.log.getLastTerm(), context.log.getLastIndex());
         boolean isEligible = !hasLiveLeader
                 && request.term() >= context.getTerm()
                 && logOrder >= 0
+                && !isExcluded(candidate, request)
                 && !lacksCommittedEntries(request.lastIndex());
         boolean isAwaitingOther =
                 awaitedCandidate != LogConfig.NO_REPLICA && awaitedCandidate != candidate && nowNs < awaitDeadlineNs;
@@ -134,7 +137,7 @@ final class Election {
         int recoveredVoteCount = 0;
         boolean isUnanimous = true;
         for (int replica = 0; replica < votes.length; replica++) {
-            if (votes[replica] == VoteResult.GRANTED) {
+            if (votes[replica] == VoteResult.GRANTED && replica != recovery.getExcludedPeer()) {
                 recoveredVoteCount++;
             }
             isUnanimous &= votes[replica] != VoteResult.REFUSED || recovery.isLost(replica);
@@ -142,14 +145,22 @@ final class Election {
         return recoveredVoteCount > NodeIds.REPLICA_COUNT / 2 || isUnanimous;
     }
 
+    /** A candidate whose log is ahead of a pending record has received entries after the end of that exclusion. */
+    private boolean isExcluded(int candidate, VoteRequestDecoder request) {
+        Exclusion exclusion = context.terms.getExclusion();
+        boolean isObsolete = exclusion.phase() == Exclusion.Phase.PENDING
+                && compareLog(request, exclusion.term(), exclusion.index()) > 0;
+        return candidate == recovery.getExcludedPeer() && !isObsolete;
+    }
+
     /** Keeps a group from continuing silently on a shortened log when several disks are damaged at once. */
     private boolean lacksCommittedEntries(long lastIndex) {
         return lastIndex < context.log.getObservedCommitIndex();
     }
 
-    private int compareWithOwnLog(VoteRequestDecoder request) {
-        int termOrder = Long.compare(request.lastTerm(), context.log.getLastTerm());
-        return termOrder != 0 ? termOrder : Long.compare(request.lastIndex(), context.log.getLastIndex());
+    private static int compareLog(VoteRequestDecoder request, long lastTerm, long lastIndex) {
+        int termOrder = Long.compare(request.lastTerm(), lastTerm);
+        return termOrder != 0 ? termOrder : Long.compare(request.lastIndex(), lastIndex);
     }
 
     private long computeNextOwnTerm() {
@@ -170,6 +181,7 @@ final class Election {
                 .lastIndex(context.log.getLastIndex())
                 .lastTerm(context.log.getLastTerm())
                 .kind(isVote ? VoteKind.VOTE : VoteKind.PRE_VOTE);
+        ExclusionCodec.encodeExclusion(context.terms.getExclusion(), requestEncoder.exclusion());
         for (int peer : context.peers) {
             context.sender.sendMessage(peer);
         }

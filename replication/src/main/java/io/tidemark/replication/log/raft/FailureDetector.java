@@ -1,51 +1,60 @@
 package io.tidemark.replication.log.raft;
 
 /**
- * A timeout that counts only time during which this process was running. It checks once per heartbeat interval, and a
- * check that runs late does not count: a replica that was itself paused or starved of CPU has no evidence against its peer.
+ * A timeout that counts only time during which this process was running. It checks once per heartbeat interval. A check that
+ * runs late does not count, and extends the timeout: whatever paused or starved this replica may still hold up its peer.
  */
 final class FailureDetector {
     /** The first check comes after two intervals, so that regular heartbeats cause no timer wake-ups. */
     private static final int FIRST_CHECK_INTERVALS = 2;
 
     private final long intervalNs;
+    private final long timeoutNs;
     private final DelayHistory delays;
-    private long firstCheckNs = Long.MAX_VALUE;
+    private long lateContactNs;
     private long nextCheckNs;
-    private int remainingCheckCount;
 
-    FailureDetector(long heartbeatIntervalNs, DelayHistory delays, long nowNs) {
-        intervalNs = heartbeatIntervalNs;
-        this.delays = delays;
+    /** The rest of the timeout after the next check. */
+    private long remainingNs;
+
+    private boolean isExpired;
+
+    FailureDetector(RaftContext context, long timeoutNs, long nowNs) {
+        intervalNs = context.heartbeatIntervalNs;
+        delays = context.delays;
+        this.timeoutNs = timeoutNs;
+        lateContactNs = nowNs;
         recordContact(nowNs);
     }
 
     void recordContact(long nowNs) {
-        int timeoutIntervalCount =
-                RaftContext.HEARTBEATS_PER_TIMEOUT + delays.recordContact(nowNs > firstCheckNs, nowNs);
-        firstCheckNs = nowNs + FIRST_CHECK_INTERVALS * intervalNs;
-        nextCheckNs = firstCheckNs;
-        remainingCheckCount = timeoutIntervalCount - FIRST_CHECK_INTERVALS + 1;
+        delays.recordLateness(nowNs - lateContactNs, nowNs);
+        lateContactNs = nowNs + FIRST_CHECK_INTERVALS * intervalNs;
+        nextCheckNs = lateContactNs;
+        remainingNs = timeoutNs + delays.getExtensionNs() - FIRST_CHECK_INTERVALS * intervalNs;
+        isExpired = false;
     }
 
     void recordFailure() {
-        remainingCheckCount = 0;
+        isExpired = true;
     }
 
     /** Runs a check if one is due, and returns the time of the next. */
     long poll(long nowNs) {
-        if (!isExpired() && nowNs >= nextCheckNs) {
-            if (nowNs - nextCheckNs < intervalNs) {
-                remainingCheckCount--;
-                nextCheckNs += intervalNs;
-            } else {
+        if (!isExpired && nowNs >= nextCheckNs) {
+            if (nowNs - nextCheckNs >= intervalNs) {
+                remainingNs += delays.recordLateness(nowNs - nextCheckNs, nowNs);
                 nextCheckNs = nowNs + intervalNs;
+            } else {
+                isExpired = remainingNs <= 0;
+                nextCheckNs += Math.min(intervalNs, remainingNs);
+                remainingNs -= intervalNs;
             }
         }
-        return isExpired() ? Long.MAX_VALUE : nextCheckNs;
+        return isExpired ? Long.MAX_VALUE : nextCheckNs;
     }
 
     boolean isExpired() {
-        return remainingCheckCount == 0;
+        return isExpired;
     }
 }

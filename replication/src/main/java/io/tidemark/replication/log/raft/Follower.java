@@ -3,6 +3,8 @@ package io.tidemark.replication.log.raft;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.raft.wire.AppendAcceptedEncoder;
 import io.tidemark.replication.log.raft.wire.AppendDecoder;
+import io.tidemark.replication.log.raft.wire.ExclusionSyncedEncoder;
+import io.tidemark.replication.log.raft.wire.ExclusionUpdateDecoder;
 import io.tidemark.replication.log.raft.wire.LeaderSyncedDecoder;
 import io.tidemark.replication.log.store.RecordBatch;
 import io.tidemark.replication.log.store.SegmentStore;
@@ -49,7 +51,7 @@ final class Follower {
         this.snapshotTransfer = snapshotTransfer;
         this.leader = leader;
         this.catchUpIndex = catchUpIndex;
-        failureDetector = new FailureDetector(context.heartbeatIntervalNs, context.delays, nowNs);
+        failureDetector = new FailureDetector(context, context.config.electionTimeoutNs(), nowNs);
         nextResponseNs = nowNs;
     }
 
@@ -90,6 +92,20 @@ final class Follower {
         leaderSyncedIndex = report.syncedIndex();
     }
 
+    /** Responds only to a repetition if the record has to be saved first. */
+    void onExclusionUpdate(ExclusionUpdateDecoder update) {
+        context.terms.adoptExclusion(ExclusionCodec.decodeExclusion(update.exclusion()));
+        if (context.terms.isSynced()) {
+            ExclusionCodec.encodeExclusion(
+                    context.terms.getExclusion(),
+                    context.sender
+                            .beginMessage(new ExclusionSyncedEncoder())
+                            .term(context.getTerm())
+                            .exclusion());
+            context.sender.sendMessage(leader);
+        }
+    }
+
     boolean isAheadOfLeader() {
         return applier.getAppliedIndex() > leaderCommitIndex;
     }
@@ -105,7 +121,7 @@ final class Follower {
 
     void onAllApplied(long nowNs) {
         if (context.config.batchesFollowerApplies()) {
-            nextApplyNs = nowNs + context.heartbeatIntervalNs;
+            nextApplyNs = nowNs + RaftContext.BATCH_INTERVAL_NS;
         }
     }
 

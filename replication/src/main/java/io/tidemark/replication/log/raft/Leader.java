@@ -5,13 +5,14 @@ import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.raft.wire.AppendAcceptedDecoder;
 import io.tidemark.replication.log.raft.wire.AppendRejectedDecoder;
 import io.tidemark.replication.log.store.CommittedLogReader;
+import io.tidemark.replication.log.store.Exclusion;
 import io.tidemark.replication.log.store.SegmentStore;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A leader's duties around its {@link Pipeline}: heartbeats, snapshots and the decision to resign. Lives for one term. */
 final class Leader {
-    private static final int HEARTBEATS_PER_STANDBY_BATCH = 4;
+    private static final long STANDBY_BATCH_INTERVAL_NS = 4 * RaftContext.BATCH_INTERVAL_NS;
     private static final DirectBuffer EMPTY_PAYLOAD = new UnsafeBuffer(new byte[0]);
 
     private final RaftContext context;
@@ -20,20 +21,34 @@ final class Leader {
     private final SnapshotTransfer snapshotTransfer;
     private final Pipeline pipeline;
     private final FailureDetector quorumDetector;
+    private final Membership membership;
+    private final LeaderPlacement placement;
+    private final long previousTermStartNs;
     private final long snapshotIntervalBytes;
     private int snapshotFollower = LogConfig.NO_REPLICA;
     private long nextHeartbeatNs;
-    private long heartbeatCount;
+    private long nextStandbyBatchNs;
     private long commitRecordIndex;
     private long handoverDeadlineNs = Long.MIN_VALUE;
+    private int chosenSuccessor = LogConfig.NO_REPLICA;
 
-    Leader(RaftContext context, Recovery recovery, Applier applier, SnapshotTransfer snapshotTransfer, long nowNs) {
+    Leader(
+            RaftContext context,
+            Recovery recovery,
+            Applier applier,
+            SnapshotTransfer snapshotTransfer,
+            PeerMonitor monitor,
+            long nowNs) {
         this.context = context;
         this.recovery = recovery;
         this.applier = applier;
         this.snapshotTransfer = snapshotTransfer;
         pipeline = new Pipeline(context, nowNs);
-        quorumDetector = new FailureDetector(context.heartbeatIntervalNs, context.delays, nowNs);
+        quorumDetector = new FailureDetector(context, context.responseTimeoutNs, nowNs);
+        membership = new Membership(context, recovery, pipeline);
+        placement = new LeaderPlacement(context, pipeline, monitor, nowNs);
+        previousTermStartNs = context.termClock.startOwnTerm(nowNs);
+        nextStandbyBatchNs = nowNs + STANDBY_BATCH_INTERVAL_NS;
         // Groups with equal load must not all write their snapshots at the same time.
         long meanIntervalBytes = context.config.getSnapshotIntervalBytes();
         snapshotIntervalBytes = meanIntervalBytes / 2 + context.random.nextLong(meanIntervalBytes);
@@ -48,14 +63,26 @@ final class Leader {
         return pipeline.getNetworkCommitTimeNs();
     }
 
-    void appendEntry(DirectBuffer payload, int offset, int length, long nowNs) {
-        pipeline.appendEntry(payload, offset, length, nowNs);
+    long getPreviousTermStartNs() {
+        return previousTermStartNs;
     }
 
-    /** Stops appending until a follower has the whole log and takes over, or for one election timeout at most. */
+    void appendEntry(DirectBuffer payload, int offset, int length, long nowNs) {
+        pipeline.appendEntry(payload, offset, length, nowNs);
+        context.termClock.recordOwnPayload(context.log.getLastIndex());
+    }
+
+    /** Stops appending until a follower has the whole log and takes over, or for one response timeout at most. */
     void startHandover(long nowNs) {
-        handoverDeadlineNs = nowNs + context.config.electionTimeoutNs();
-        nextHeartbeatNs = nowNs;
+        startHandover(LogConfig.NO_REPLICA, nowNs);
+    }
+
+    /** Starts a handover if the latest round of probes calls for one. */
+    void reviewPlacement(long nowNs) {
+        int successor = placement.selectSuccessor(nowNs);
+        if (successor != LogConfig.NO_REPLICA && nowNs >= handoverDeadlineNs) {
+            startHandover(successor, nowNs);
+        }
     }
 
     /** Returns the follower that can complete a handover now, or {@link LogConfig#NO_REPLICA}. */
@@ -63,13 +90,12 @@ final class Leader {
         if (nowNs >= handoverDeadlineNs || !pipeline.isEmpty()) {
             return LogConfig.NO_REPLICA;
         }
-        ReplicationStream stream =
-                pipeline.getPrimary().isReadyToLead(nowNs) ? pipeline.getPrimary() : pipeline.getStandby();
+        ReplicationStream stream = selectSuccessorStream(nowNs);
         boolean isReady = stream.isReadyToLead(nowNs) && stream.getCountedIndex() == context.log.getLastIndex();
         return isReady ? stream.getFollower() : LogConfig.NO_REPLICA;
     }
 
-    /** Returns whether neither follower has answered for an election timeout. */
+    /** Returns whether neither follower has responded for a response timeout. */
     boolean hasLostQuorum() {
         return quorumDetector.isExpired();
     }
@@ -92,6 +118,7 @@ final class Leader {
 
     void onAccepted(int follower, AppendAcceptedDecoder response, long nowNs) {
         quorumDetector.recordContact(nowNs);
+        membership.recordResponse(follower);
         pipeline.getStream(follower).onAccepted(response, nowNs);
         if (response.snapshotIndex() <= applier.getAppliedIndex()) {
             snapshotTransfer.fetchSnapshot(follower, response.snapshotIndex(), nowNs);
@@ -100,7 +127,12 @@ final class Leader {
 
     void onRejected(int follower, AppendRejectedDecoder response, long nowNs) {
         quorumDetector.recordContact(nowNs);
+        membership.recordResponse(follower);
         pipeline.getStream(follower).onRejected(response, nowNs);
+    }
+
+    void onExclusionSynced(int follower, Exclusion exclusion) {
+        membership.onRecordSynced(follower, exclusion);
     }
 
     void onConnected(int follower) {
@@ -108,7 +140,24 @@ final class Leader {
     }
 
     void onDisconnected(int follower) {
+        membership.onDisconnected(follower);
         pipeline.getStream(follower).restartStream();
+    }
+
+    private void startHandover(int successor, long nowNs) {
+        chosenSuccessor = successor;
+        handoverDeadlineNs = nowNs + context.responseTimeoutNs;
+        nextHeartbeatNs = nowNs;
+    }
+
+    /** Any follower that has the whole log replaces a chosen successor that has stopped responding. */
+    private ReplicationStream selectSuccessorStream(long nowNs) {
+        boolean isChoiceValid = chosenSuccessor != LogConfig.NO_REPLICA
+                && nowNs < handoverDeadlineNs - context.responseTimeoutNs + context.config.electionTimeoutNs() / 2;
+        if (isChoiceValid) {
+            return pipeline.getStream(chosenSuccessor);
+        }
+        return pipeline.getPrimary().isReadyToLead(nowNs) ? pipeline.getPrimary() : pipeline.getStandby();
     }
 
     private boolean isDraining(long nowNs) {
@@ -124,13 +173,13 @@ final class Leader {
         if (isUnableToServe()) {
             startHandover(nowNs);
         }
+        membership.runHeartbeat(nowNs);
         assignSnapshot(nowNs);
-        pipeline.getPrimary().requestHeartbeat();
+        pipeline.getPrimary().requestHeartbeatIfIdle(nowNs);
         ReplicationStream standby = pipeline.getStandby();
-        if (++heartbeatCount % HEARTBEATS_PER_STANDBY_BATCH == 0
-                || !standby.isHealthy(nowNs)
-                || nowNs < handoverDeadlineNs) {
+        if (nowNs >= nextStandbyBatchNs || !standby.isHealthy(nowNs) || nowNs < handoverDeadlineNs) {
             standby.releaseEntries();
+            nextStandbyBatchNs = nowNs + STANDBY_BATCH_INTERVAL_NS;
         }
         standby.requestHeartbeat();
         nextHeartbeatNs = nowNs + context.heartbeatIntervalNs;
@@ -143,7 +192,7 @@ final class Leader {
     private void appendEmptyEntryIfDue(long nowNs) {
         long lastIndex = context.log.getLastIndex();
         boolean isIdle =
-                pipeline.isEmpty() && nowNs - pipeline.getLastAppendTimeNs() >= 2 * context.heartbeatIntervalNs;
+                pipeline.isEmpty() && nowNs - pipeline.getLastAppendTimeNs() >= 2 * RaftContext.BATCH_INTERVAL_NS;
         if (lastIndex < pipeline.getFirstIndex()) {
             pipeline.appendEntry(EMPTY_PAYLOAD, 0, 0, nowNs);
         } else if (isIdle && commitRecordIndex != lastIndex) {

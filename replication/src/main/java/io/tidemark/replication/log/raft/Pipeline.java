@@ -26,6 +26,7 @@ final class Pipeline {
     private ReplicationStream standby;
     private long lastAppendNs;
     private int lastEntryLength;
+    private int eagerFollower = LogConfig.NO_REPLICA;
 
     Pipeline(RaftContext context, long nowNs) {
         this.context = context;
@@ -60,6 +61,11 @@ final class Pipeline {
 
     ReplicationStream getStream(int follower) {
         return primary.getFollower() == follower ? primary : standby;
+    }
+
+    /** Makes {@code follower} receive each entry at once even as the standby. */
+    void setEagerFollower(int follower) {
+        eagerFollower = follower;
     }
 
     boolean isEmpty() {
@@ -119,7 +125,7 @@ final class Pipeline {
         boolean reportsSyncs = context.config.allowsEarlyCommit() && timer.isHopSlowerThanSync();
         primary.releaseEntries();
         long overdueNs = timer.getOverdueTimeNs(Math.min(log.getSyncedIndex(), primary.getCountedIndex()) + 1);
-        if (nowNs >= overdueNs || !context.config.isStandbyLazy()) {
+        if (nowNs >= overdueNs || !context.config.isStandbyLazy() || standby.getFollower() == eagerFollower) {
             standby.releaseEntries();
             overdueNs = Long.MAX_VALUE;
         }

@@ -7,13 +7,18 @@ import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.store.SegmentStore;
 import io.tidemark.replication.log.store.SnapshotStore;
 import io.tidemark.replication.log.store.TermStore;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The identity, storage and commit index of one replica, which all roles share. */
 final class RaftContext {
-    static final int HEARTBEATS_PER_TIMEOUT = 7;
+    /** The unit of the delays that only save work: batches to the standby, a follower's applies, the final commit record. */
+    static final long BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final int HEARTBEATS_PER_TIMEOUT = 5;
+    private static final long MIN_RESPONSE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(350);
 
     final int self;
     final int[] peers;
@@ -21,7 +26,13 @@ final class RaftContext {
     final Logger logger;
     final boolean sharesProcess;
     final long heartbeatIntervalNs;
+
+    /** For a response that may need a round trip and a sync. The election timeout only has to cover a gap between heartbeats. */
+    final long responseTimeoutNs;
+
     final DelayHistory delays;
+    final LeadershipHistory history = new LeadershipHistory();
+    final TermClock termClock = new TermClock(this);
     final RandomGenerator random;
     final MessageSender sender;
     final TermStore terms;
@@ -36,7 +47,8 @@ final class RaftContext {
         self = NodeIds.getReplica(node);
         peers = new int[] {(self + 1) % NodeIds.REPLICA_COUNT, (self + 2) % NodeIds.REPLICA_COUNT};
         heartbeatIntervalNs = config.electionTimeoutNs() / HEARTBEATS_PER_TIMEOUT;
-        delays = new DelayHistory(heartbeatIntervalNs);
+        responseTimeoutNs = Math.max(config.electionTimeoutNs(), MIN_RESPONSE_TIMEOUT_NS);
+        delays = new DelayHistory(config.electionTimeoutNs());
         random = environment.random();
         sender = new MessageSender(NodeIds.getGroup(node), environment.network());
         terms = new TermStore(environment.disk());
@@ -44,6 +56,11 @@ final class RaftContext {
         log = new SegmentStore(environment.disk(), snapshots, config, environment.walWriter());
         terms.raiseTerm(log.getLastTerm());
         commitIndex = log.getRecoveredCommitIndex();
+    }
+
+    /** Returns the replica that is neither this one nor {@code peer}. */
+    int getThirdReplica(int peer) {
+        return peer == peers[0] ? peers[1] : peers[0];
     }
 
     long getTerm() {

@@ -12,7 +12,10 @@ import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.raft.wire.AppendAcceptedDecoder;
 import io.tidemark.replication.log.raft.wire.AppendDecoder;
 import io.tidemark.replication.log.raft.wire.AppendRejectedDecoder;
+import io.tidemark.replication.log.raft.wire.ExclusionSyncedDecoder;
+import io.tidemark.replication.log.raft.wire.ExclusionUpdateDecoder;
 import io.tidemark.replication.log.raft.wire.LeaderSyncedDecoder;
+import io.tidemark.replication.log.raft.wire.ProbeDecoder;
 import io.tidemark.replication.log.raft.wire.ResignationDecoder;
 import io.tidemark.replication.log.raft.wire.ResignationEncoder;
 import io.tidemark.replication.log.raft.wire.SnapshotChunkDecoder;
@@ -40,6 +43,9 @@ public final class RaftLog implements ReplicatedLog {
     private final Applier applier;
     private final SyncScheduler syncScheduler;
     private final SnapshotTransfer snapshotTransfer;
+    private final LocalDelays localDelays;
+    private final PeerMonitor peerMonitor;
+    private final ProbeDecoder probeDecoder = new ProbeDecoder();
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final AppendAcceptedDecoder acceptedDecoder = new AppendAcceptedDecoder();
     private final LeaderSyncedDecoder syncedDecoder = new LeaderSyncedDecoder();
@@ -60,6 +66,8 @@ public final class RaftLog implements ReplicatedLog {
         applier = new Applier(context, host);
         syncScheduler = new SyncScheduler(context, clock);
         snapshotTransfer = new SnapshotTransfer(context, clock);
+        localDelays = new LocalDelays(context.log, environment.threadCpuClock(), clock.nanoTime());
+        peerMonitor = new PeerMonitor(context, localDelays, clock.nanoTime());
         if (context.log.getLastIndex() < context.log.getObservedCommitIndex()) {
             context.logger.warn(
                     "The log in {} is damaged after entry {}. The committed entries up to {} must come from a peer",
@@ -93,14 +101,17 @@ public final class RaftLog implements ReplicatedLog {
         disk.pollCompletions();
         context.log.pollSharedSyncs();
         long nowNs = clock.nanoTime();
+        pollMonitor(nowNs);
         long deadlineNs = recovery.isTermKnown() ? pollRole(nowNs) : recovery.poll(nowNs);
         reportLeader();
         if (leader != null && applier.getAppliedIndex() + 1 == context.getCommitIndex() && host.tryAppendEntry()) {
             deadlineNs = leader.poll(clock.nanoTime());
         }
+        localDelays.recordSyncProgress(nowNs);
         // The peers and the disk work while this replica applies.
         context.sender.flushMessages();
         if (syncScheduler.syncEntries(leader != null, nowNs)) {
+            localDelays.recordSyncProgress(clock.nanoTime());
             deadlineNs = pollRole(clock.nanoTime());
             reportLeader();
             context.sender.flushMessages();
@@ -116,7 +127,7 @@ public final class RaftLog implements ReplicatedLog {
             reportLeader();
             deadlineNs = nowNs;
         }
-        return deadlineNs;
+        return Math.min(deadlineNs, peerMonitor.getNextRoundNs());
     }
 
     @Override
@@ -165,8 +176,14 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public long getPreviousTermStartNs() {
+        return leader == null ? UNKNOWN_TIME : leader.getPreviousTermStartNs();
+    }
+
+    @Override
     public void startHandover() {
         if (leader != null) {
+            context.history.recordRequestedHandover(clock.nanoTime());
             leader.startHandover(clock.nanoTime());
         }
     }
@@ -215,6 +232,12 @@ public final class RaftLog implements ReplicatedLog {
             case AppendAcceptedDecoder.TEMPLATE_ID ->
                 onAccepted(peer, wrapDecoder(acceptedDecoder, buffer, offset), nowNs);
             case LeaderSyncedDecoder.TEMPLATE_ID -> onLeaderSynced(wrapDecoder(syncedDecoder, buffer, offset));
+            case ProbeDecoder.TEMPLATE_ID ->
+                peerMonitor.onProbe(peer, wrapDecoder(probeDecoder, buffer, offset), nowNs);
+            case ExclusionUpdateDecoder.TEMPLATE_ID ->
+                onExclusionUpdate(wrapDecoder(new ExclusionUpdateDecoder(), buffer, offset));
+            case ExclusionSyncedDecoder.TEMPLATE_ID ->
+                onExclusionSynced(peer, wrapDecoder(new ExclusionSyncedDecoder(), buffer, offset));
             case AppendRejectedDecoder.TEMPLATE_ID ->
                 onRejected(peer, wrapDecoder(new AppendRejectedDecoder(), buffer, offset), nowNs);
             case VoteRequestDecoder.TEMPLATE_ID ->
@@ -230,6 +253,16 @@ public final class RaftLog implements ReplicatedLog {
                         peer, wrapDecoder(new SnapshotChunkDecoder(), buffer, offset), bodyLength);
             default ->
                 throw Invariant.createViolation("replica " + peer + " sent the unknown message type " + templateId);
+        }
+    }
+
+    private void pollMonitor(long nowNs) {
+        localDelays.recordSyncProgress(nowNs);
+        if (nowNs >= peerMonitor.getNextRoundNs()) {
+            peerMonitor.runRound(nowNs);
+            if (leader != null) {
+                leader.reviewPlacement(nowNs);
+            }
         }
     }
 
@@ -252,7 +285,7 @@ public final class RaftLog implements ReplicatedLog {
                 return deadlineNs;
             }
             context.logger.info("Elected in term {} at index {}", context.getTerm(), context.log.getLastIndex());
-            leader = new Leader(context, recovery, applier, snapshotTransfer, nowNs);
+            leader = new Leader(context, recovery, applier, snapshotTransfer, peerMonitor, nowNs);
         }
         return leader.poll(nowNs);
     }
@@ -338,7 +371,7 @@ public final class RaftLog implements ReplicatedLog {
         observeTerm(response.term(), nowNs);
         if (!recovery.isTermKnown()) {
             boolean isPreferred = context.self == context.config.preferredLeader();
-            election.scheduleCampaign(isPreferred ? nowNs : nowNs + context.config.electionTimeoutNs());
+            election.scheduleCampaign(isPreferred ? nowNs : nowNs + context.responseTimeoutNs);
         }
         recovery.onTermResponse(peer, response);
     }
@@ -365,6 +398,18 @@ public final class RaftLog implements ReplicatedLog {
         }
     }
 
+    private void onExclusionUpdate(ExclusionUpdateDecoder update) {
+        if (follower != null && update.term() == context.getTerm()) {
+            follower.onExclusionUpdate(update);
+        }
+    }
+
+    private void onExclusionSynced(int peer, ExclusionSyncedDecoder response) {
+        if (leader != null && response.term() == context.getTerm()) {
+            leader.onExclusionSynced(peer, ExclusionCodec.decodeExclusion(response.exclusion()));
+        }
+    }
+
     private void onAccepted(int peer, AppendAcceptedDecoder response, long nowNs) {
         if (observeTerm(response.term(), nowNs) && leader != null) {
             leader.onAccepted(peer, response, nowNs);
@@ -380,6 +425,10 @@ public final class RaftLog implements ReplicatedLog {
     private void onVoteRequest(int peer, VoteRequestDecoder request, long nowNs) {
         if (request.kind() == VoteKind.VOTE) {
             observeTerm(request.term(), nowNs);
+        }
+        if (leader == null) {
+            // Replicas with different records could otherwise refuse each other for ever.
+            context.terms.adoptExclusion(ExclusionCodec.decodeExclusion(request.exclusion()));
         }
         election.onVoteRequest(peer, request, getLeaderReplica() != NO_LEADER, nowNs);
     }

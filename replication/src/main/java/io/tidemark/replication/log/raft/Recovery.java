@@ -1,10 +1,12 @@
 package io.tidemark.replication.log.raft;
 
 import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.raft.wire.TermRequestDecoder;
 import io.tidemark.replication.log.raft.wire.TermRequestEncoder;
 import io.tidemark.replication.log.raft.wire.TermResponseDecoder;
 import io.tidemark.replication.log.raft.wire.TermResponseEncoder;
+import io.tidemark.replication.log.store.Exclusion;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
@@ -20,7 +22,8 @@ import java.util.concurrent.TimeUnit;
  *       the restart. That prefix holds every entry that its earlier acknowledgements have committed or can still commit.
  * </ol>
  *
- * <p>Between the steps its vote counts in a unanimous election only; see {@link Election}.
+ * <p>Between the steps its vote counts in a unanimous election only; see {@link Election}. Neither step needs a
+ * replica whose exclusion is active in the later of the records of the other two; see {@link Membership}.
  */
 final class Recovery {
     private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
@@ -32,6 +35,7 @@ final class Recovery {
     private final TermResponseEncoder responseEncoder = new TermResponseEncoder();
     private long nextRequestNs;
     private long nextWarningNs;
+    private boolean isTermKnown;
     private boolean isComplete;
 
     Recovery(RaftContext context, long nowNs) {
@@ -43,16 +47,26 @@ final class Recovery {
 
     /** Returns whether the first step is done. */
     boolean isTermKnown() {
-        return !isAwaited(context.peers[0]) && !isAwaited(context.peers[1]);
+        return isTermKnown;
     }
 
     boolean isComplete() {
         return isComplete;
     }
 
-    /** Returns whether an operator has declared {@code replica} lost. An answer from it refutes the declaration. */
+    /** Returns whether the other two replicas can recover without {@code replica}. */
     boolean isLost(int replica) {
-        return replica == context.config.lostReplica() && !hasAnswered[replica];
+        return isDeclaredLost(replica)
+                || (replica == getExcludedPeer() && context.terms.getExclusion().phase() == Exclusion.Phase.ACTIVE);
+    }
+
+    /** Returns the peer with which this replica forms no majority, if any. An operator's declaration about the other peer overrides it. */
+    int getExcludedPeer() {
+        int replica = context.terms.getExclusion().replica();
+        boolean isValid = replica != LogConfig.NO_REPLICA
+                && replica != context.self
+                && !isDeclaredLost(context.getThirdReplica(replica));
+        return isValid ? replica : LogConfig.NO_REPLICA;
     }
 
     /** Ends the second step, once this replica has synced the required prefix of a leader's log. */
@@ -89,12 +103,22 @@ final class Recovery {
 
     void onTermRequest(int peer, TermRequestDecoder request) {
         context.sender.beginMessage(responseEncoder).nonce(request.nonce()).term(context.getTerm());
+        ExclusionCodec.encodeExclusion(context.terms.getExclusion(), responseEncoder.exclusion());
         context.sender.sendMessage(peer);
     }
 
     /** Records an answer whose term the caller has already adopted. */
     void onTermResponse(int peer, TermResponseDecoder response) {
         hasAnswered[peer] |= response.nonce() == nonce;
+        if (!isTermKnown) {
+            context.terms.adoptExclusion(ExclusionCodec.decodeExclusion(response.exclusion()));
+            isTermKnown = !isAwaited(context.peers[0]) && !isAwaited(context.peers[1]);
+        }
+    }
+
+    /** A response from {@code replica} refutes an operator's declaration. */
+    private boolean isDeclaredLost(int replica) {
+        return replica == context.config.lostReplica() && !hasAnswered[replica];
     }
 
     private boolean isAwaited(int peer) {

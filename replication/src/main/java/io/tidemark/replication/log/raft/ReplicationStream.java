@@ -5,6 +5,7 @@ import io.tidemark.replication.log.raft.wire.AppendAcceptedDecoder;
 import io.tidemark.replication.log.raft.wire.AppendEncoder;
 import io.tidemark.replication.log.raft.wire.AppendRejectedDecoder;
 import io.tidemark.replication.log.raft.wire.LeaderSyncedEncoder;
+import io.tidemark.replication.log.store.ReadAhead;
 import io.tidemark.replication.log.store.RecordBatch;
 import io.tidemark.replication.log.store.SegmentStore;
 
@@ -26,6 +27,7 @@ final class ReplicationStream {
     private final SegmentStore log;
     private final int follower;
     private final long windowBytes;
+    private final ReadAhead readAhead;
     private final RecordBatch records = new RecordBatch();
     private final AppendEncoder appendEncoder = new AppendEncoder();
     private final LeaderSyncedEncoder syncedEncoder = new LeaderSyncedEncoder();
@@ -41,11 +43,14 @@ final class ReplicationStream {
     private long syncedIndex;
     private boolean isRecovering;
     private boolean isApplyDelayed;
+    private boolean isExcluded;
+    private long lastSendNs = Long.MIN_VALUE;
 
     ReplicationStream(RaftContext context, int follower) {
         this.context = context;
         this.follower = follower;
         log = context.log;
+        readAhead = log.createReadAhead();
         windowBytes = context.config.bufferBytes() / 2;
         restartStream();
     }
@@ -53,6 +58,12 @@ final class ReplicationStream {
     /** Forgets the follower's state, which may be that of another process by now. */
     void restartStream() {
         probeAt(log.getLastIndex() + 1);
+    }
+
+    /** An excluded follower receives only probes, learns of no snapshot, and counts toward no commit. */
+    void setExcluded(boolean isExcluded) {
+        this.isExcluded = isExcluded;
+        restartStream();
     }
 
     /** Lets {@link #poll} send all entries appended so far. Otherwise they wait until they fill a batch. */
@@ -63,6 +74,11 @@ final class ReplicationStream {
     /** Makes the next {@link #poll} send a message: the released entries, or else an empty one. */
     void requestHeartbeat() {
         isHeartbeatDue = true;
+    }
+
+    /** Like {@link #requestHeartbeat}, unless entries have left within half a heartbeat interval. */
+    void requestHeartbeatIfIdle(long nowNs) {
+        isHeartbeatDue |= lastSendNs < nowNs - context.heartbeatIntervalNs / 2;
     }
 
     /**
@@ -76,12 +92,17 @@ final class ReplicationStream {
         if (nextIndex < log.getFirstIndex()) {
             probeAt(log.getFirstIndex());
         }
+        if (isHeartbeatDue && isProbing && !isResponsive(nowNs) && log.countBytesAfter(nextIndex - 1) > windowBytes) {
+            // Each probe would otherwise read the term of an old entry from its file.
+            restartStream();
+        }
         if (!isProbing && log.countBytesAfter(nextIndex - 1) >= MAX_BATCH_LENGTH) {
             releaseEntries();
         }
         if (canSendEntries() && nowNs >= nextSendNs) {
             sendEntries(isSnapshotDue, nowNs);
         } else if (isHeartbeatDue) {
+
             beginAppend(log.getTerm(nextIndex - 1), isSnapshotDue);
             context.sender.sendMessage(follower);
         }
@@ -104,7 +125,7 @@ final class ReplicationStream {
     }
 
     void onAccepted(AppendAcceptedDecoder response, long nowNs) {
-        if (response.streamId() == streamId) {
+        if (response.streamId() == streamId && !isExcluded) {
             Invariant.check(
                     response.matchIndex() <= log.getLastIndex(),
                     "the leader has every committed entry",
@@ -120,6 +141,9 @@ final class ReplicationStream {
     }
 
     void onRejected(AppendRejectedDecoder response, long nowNs) {
+        if (isExcluded) {
+            return;
+        }
         lastResponseNs = nowNs;
         long retryIndex = Math.max(response.nextIndex(), log.getFirstIndex());
         // A follower that rejects the start of the log is fetching the snapshot. The heartbeats repeat that probe.
@@ -153,7 +177,7 @@ final class ReplicationStream {
     }
 
     private boolean isResponsive(long nowNs) {
-        return nowNs - lastResponseNs < context.config.electionTimeoutNs();
+        return nowNs - lastResponseNs < context.responseTimeoutNs;
     }
 
     private void probeAt(long index) {
@@ -167,7 +191,8 @@ final class ReplicationStream {
     private boolean canSendEntries() {
         return !isProbing
                 && nextIndex <= releasedIndex
-                && log.countBytesAfter(syncedIndex) - log.countBytesAfter(nextIndex - 1) < windowBytes;
+                && log.countBytesAfter(syncedIndex) - log.countBytesAfter(nextIndex - 1) < windowBytes
+                && readAhead.prepareRead(nextIndex);
     }
 
     private void sendEntries(boolean isSnapshotDue, long nowNs) {
@@ -176,6 +201,7 @@ final class ReplicationStream {
         beginAppend(records.getPreviousTerm(), isSnapshotDue);
         if (context.sender.sendMessage(follower, records.getBuffer(), records.getLength())) {
             nextIndex = lastSentIndex + 1;
+            lastSendNs = nowNs;
         } else {
             nextSendNs = nowNs + SEND_RETRY_DELAY_NS;
         }
@@ -189,12 +215,12 @@ final class ReplicationStream {
                 .previousTerm(previousTerm)
                 .commitIndex(context.getCommitIndex())
                 .lastIndex(log.getLastIndex())
-                .snapshotIndex(context.getSnapshotIndex())
+                .snapshotIndex(isExcluded ? 0 : context.getSnapshotIndex())
                 .streamId(streamId)
                 .flags()
                 .clear()
                 .logStart(nextIndex == log.getFirstIndex())
-                .snapshotDue(isSnapshotDue)
+                .snapshotDue(isSnapshotDue && !isExcluded)
                 .reportsSyncs(reportsSyncs);
     }
 }

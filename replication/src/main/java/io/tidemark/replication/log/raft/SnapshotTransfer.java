@@ -96,7 +96,7 @@ final class SnapshotTransfer {
 
     private void requestChunk() {
         isWriting = false;
-        retryTimeNs = clock.nanoTime() + context.config.electionTimeoutNs();
+        retryTimeNs = clock.nanoTime() + context.responseTimeoutNs;
         context.sender.beginMessage(requestEncoder).snapshotIndex(fetchedIndex).fileOffset(fetchedLength);
         context.sender.sendMessage(source);
     }

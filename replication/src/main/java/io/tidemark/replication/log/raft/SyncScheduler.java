@@ -9,8 +9,8 @@ final class SyncScheduler {
     /** A larger batch indicates a busy event loop, or a standby, which must answer while the other two are blocked. */
     private static final int MAX_INLINE_BYTES = 48 << 10;
 
-    /** After a sync that outlasts a heartbeat interval, the disk's thread is used for this many intervals. */
-    private static final int SUSPENSION_INTERVAL_COUNT = 40;
+    /** After a sync that outlasts a heartbeat interval, the disk's thread is used for this long. */
+    private static final long SUSPENSION_NS = 2_000_000_000;
 
     /** With a shared log, a replica's own files are at most this far behind, and less if it is idle: the audit reads them. */
     private static final long MAX_CHECKPOINT_INTERVAL_NS = 2_000_000_000;
@@ -42,7 +42,7 @@ final class SyncScheduler {
         }
         long endNs = clock.nanoTime();
         if (endNs - nowNs > context.heartbeatIntervalNs) {
-            suspendedUntilNs = endNs + SUSPENSION_INTERVAL_COUNT * context.heartbeatIntervalNs;
+            suspendedUntilNs = endNs + SUSPENSION_NS;
         }
         return true;
     }

@@ -194,7 +194,7 @@ public final class SegmentStore {
 
     /**
      * Reads the entry {@code fromIndex}, and as many of the entries up to {@code maxIndex} as lie in the same segment and fit
-     * in {@code maxLength} bytes. Entries that have left the memory buffer are read from their file, which blocks.
+     * in {@code maxLength} bytes. Entries that have left the memory buffer are read from their file; see {@link ReadAhead}.
      *
      * @return the index of the last entry read
      */
@@ -218,6 +218,18 @@ public final class SegmentStore {
             readFile(segment, fromIndex, endIndex, target);
         }
         return endIndex - 1;
+    }
+
+    public ReadAhead createReadAhead() {
+        return new ReadAhead(disk, this);
+    }
+
+    boolean isBuffered(long index) {
+        return writer.isBuffered(getPosition(index));
+    }
+
+    Segment findSegment(long index) {
+        return files.findSegment(index);
     }
 
     private void readFile(Segment segment, long fromIndex, long endIndex, RecordBatch target) {

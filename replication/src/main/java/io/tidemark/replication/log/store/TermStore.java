@@ -5,7 +5,10 @@ import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.io.StorageException;
 import java.io.IOException;
 
-/** The highest term that a replica has seen, saved in the background. Only the event-loop thread may call. */
+/**
+ * The highest term and the latest {@link Exclusion} that a replica has seen, saved together in the background. Only the
+ * event-loop thread may call.
+ */
 public final class TermStore {
     private static final String FILE_NAME = "term";
 
@@ -13,64 +16,92 @@ public final class TermStore {
     private final DiskFile file;
     private final SaveTask saveTask = new SaveTask();
     private long term;
-    private long syncedTerm;
+    private Exclusion exclusion = Exclusion.INITIAL;
+    private boolean isSynced = true;
 
-    /** Reads the term, which is 0 if the file is missing or damaged. Blocks. */
+    /** Reads the file. If it is missing or damaged, the term is 0 and no replica is excluded. Blocks. */
     public TermStore(Disk disk) {
         this.disk = disk;
         try {
             file = disk.openFile(FILE_NAME);
-            term = FileHeader.readFields(file).map(fields -> fields[0]).orElse(0L);
-            writeTerm(term);
+            FileHeader.readFields(file).ifPresent(this::decodeFields);
+            writeFile(term, exclusion);
             disk.syncDirectory();
         } catch (IOException e) {
             throw new StorageException(disk, e);
         }
-        syncedTerm = term;
     }
 
     public long getTerm() {
         return term;
     }
 
-    /** Returns whether {@link #getTerm} survives power loss. */
+    public Exclusion getExclusion() {
+        return exclusion;
+    }
+
+    /** Returns whether {@link #getTerm} and {@link #getExclusion} survive power loss. */
     public boolean isSynced() {
-        return syncedTerm == term;
+        return isSynced;
     }
 
     /** Adopts {@code newTerm} if it is higher, and starts to save it. */
     public void raiseTerm(long newTerm) {
         if (newTerm > term) {
-            boolean isIdle = isSynced();
             term = newTerm;
-            if (isIdle) {
-                saveTask.start();
-            }
+            startSave();
         }
     }
 
-    private void writeTerm(long value) throws IOException {
-        FileHeader.writeFields(file, value);
+    /** Adopts {@code newExclusion} if it is later, and starts to save it. */
+    public void adoptExclusion(Exclusion newExclusion) {
+        if (newExclusion.isLaterThan(exclusion)) {
+            exclusion = newExclusion;
+            startSave();
+        }
+    }
+
+    private void startSave() {
+        if (isSynced) {
+            isSynced = false;
+            saveTask.start();
+        }
+    }
+
+    /** Release 0.1.0 left the fields behind the term at 0, which is a record that excludes no replica. */
+    private void decodeFields(long[] fields) {
+        term = fields[0];
+        if (fields[1] > 0) {
+            exclusion = new Exclusion(
+                    fields[1], fields[2], Exclusion.Phase.fromCode(fields[3]), (int) fields[4], fields[5]);
+        }
+    }
+
+    private void writeFile(long savedTerm, Exclusion saved) throws IOException {
+        FileHeader.writeFields(
+                file, savedTerm, saved.term(), saved.step(), saved.phase().code, saved.replica(), saved.index());
         file.sync();
     }
 
     private final class SaveTask implements Disk.Task {
         private long savedTerm;
+        private Exclusion savedExclusion = Exclusion.INITIAL;
 
         void start() {
             savedTerm = term;
+            savedExclusion = exclusion;
             disk.submitTask(Disk.Queue.COMMIT, this);
         }
 
         @Override
         public void run() throws IOException {
-            writeTerm(savedTerm);
+            writeFile(savedTerm, savedExclusion);
         }
 
         @Override
         public void onComplete() {
-            syncedTerm = savedTerm;
-            if (!isSynced()) {
+            isSynced = savedTerm == term && savedExclusion.equals(exclusion);
+            if (!isSynced) {
                 start();
             }
         }

@@ -6,6 +6,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /** Hashes every entry into a chain, and fails if any replica has ever had another hash after the same number of entries. */
@@ -16,6 +17,12 @@ final class HashChainMachine implements StateMachine {
     long hash;
     long lastCommandId;
 
+    // For tests that shift no wall clock. Not replicated.
+    long maxOmittedNs = -1;
+    long omittedNs;
+    private long previousWallTimeUs;
+    private long entryWallTimeUs;
+
     HashChainMachine(List<Long> expectedHashes, int snapshotPaddingLength) {
         this.expectedHashes = expectedHashes;
         this.snapshotPaddingLength = snapshotPaddingLength;
@@ -23,8 +30,17 @@ final class HashChainMachine implements StateMachine {
 
     @Override
     public void beginEntry(long logTimeNs, long wallTimeUs) {
+        previousWallTimeUs = entryWallTimeUs;
+        entryWallTimeUs = wallTimeUs;
         addToHash(logTimeNs);
         addToHash(wallTimeUs);
+    }
+
+    @Override
+    public void limitOmittedTime(long limitNs) {
+        addToHash(limitNs);
+        maxOmittedNs = limitNs;
+        omittedNs = TimeUnit.MICROSECONDS.toNanos(entryWallTimeUs - previousWallTimeUs);
     }
 
     @Override

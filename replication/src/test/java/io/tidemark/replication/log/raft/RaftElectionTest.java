@@ -38,7 +38,7 @@ class RaftElectionTest {
         group.runLoad(120, 100);
         group.getLeader().pauseProcess();
 
-        assertThat(group.commitCommand()).isBetween(300, 370);
+        assertThat(group.commitCommand()).isBetween(85, 120);
     }
 
     /** Bits 0 and 1 block the leader's outgoing links, and bits 2 and 3 its incoming links. */
@@ -56,6 +56,18 @@ class RaftElectionTest {
         }
 
         assertThat(group.commitCommand()).isLessThan(420);
+    }
+
+    @Test
+    void leaderThatIsCutOffOrLosesPowerIsReplacedAfterOneTimeout() {
+        group.runLoad(120, 100);
+        network.isolateNode(group.getLeader().getId());
+        assertThat(group.commitCommand()).isLessThan(120);
+
+        network.healPartitions();
+        group.runLoad(12_000, 100);
+        group.getLeader().losePower();
+        assertThat(group.commitCommand()).isLessThan(120);
     }
 
     /** Figure 8 of the Raft paper: an entry of an earlier term can be overwritten although two replicas have it. */
@@ -115,18 +127,22 @@ class RaftElectionTest {
 
     @Test
     void repeatedDelaysExtendTimeoutTemporarily() {
-        for (int pauseMs : new int[] {120, 120, 120, 120, 120, 120, 700}) {
-            group.getNode(0).pauseProcess();
-            group.runForMs(pauseMs);
-            group.getNode(0).resumeProcess();
+        for (int stall = 0; stall < 6; stall++) {
+            group.cluster.getNodes().forEach(SimulatedNode::pauseProcess);
+            group.runForMs(120);
+            group.cluster.getNodes().forEach(SimulatedNode::resumeProcess);
             group.runLoad(50, 100);
         }
+        group.getNode(0).pauseProcess();
+        group.runForMs(700);
+        group.getNode(0).resumeProcess();
+        group.runLoad(50, 100);
         assertThat(group.getTerm()).isEqualTo(initialTerm);
 
         group.runForMs(10_000);
         group.getNode(0).pauseProcess();
 
-        assertThat(group.commitCommand()).isLessThan(370);
+        assertThat(group.commitCommand()).isLessThan(150);
     }
 
     @Test

@@ -38,10 +38,11 @@ class RaftReplicationTest {
 
     @Test
     void severalEntriesShareOneRoundTrip() {
-        group.cluster.getNetwork().setLatency(10_000_000, 0);
-        group.runLoad(500, 100);
+        RaftGroup distantGroup = RaftGroup.startGroup(LogConfig.builder().setAllowsEarlyCommit(false));
+        distantGroup.cluster.getNetwork().setLatency(10_000_000, 0);
+        distantGroup.runLoad(500, 100);
 
-        assertThat(group.commitCommand()).isBetween(20, 25);
+        assertThat(distantGroup.commitCommand()).isBetween(20, 25);
     }
 
     @Test

@@ -22,10 +22,17 @@ import org.junit.jupiter.api.Test;
  */
 class RaftSimulationTest {
     private static final int STEP_COUNT = 3000;
+    private static final int SLOW_HOST_PERIOD = 400;
 
     @Test
     void committedEntriesSurviveAllFaultsAndGroupRecovers() {
         runSeeds(50, InlineSyncs.NONE);
+    }
+
+    /** Most faults now outlast the exclusion delay, and slow hosts make leaders hand over. */
+    @Test
+    void committedEntriesSurviveAllFaultsWithExclusionsAndSlowHosts() {
+        runSeeds(50, InlineSyncs.NONE, /* isMembershipVolatile= */ true);
     }
 
     @Test
@@ -35,12 +42,16 @@ class RaftSimulationTest {
     }
 
     private static void runSeeds(int defaultSeedCount, InlineSyncs inlineSyncs) {
+        runSeeds(defaultSeedCount, inlineSyncs, /* isMembershipVolatile= */ false);
+    }
+
+    private static void runSeeds(int defaultSeedCount, InlineSyncs inlineSyncs, boolean isMembershipVolatile) {
         long firstSeed = Long.getLong("firstSeed", 0);
         LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", defaultSeedCount))
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        new Run(seed, inlineSyncs).execute();
+                        new Run(seed, inlineSyncs, isMembershipVolatile).execute();
                     } catch (IOException | RuntimeException | AssertionError e) {
                         throw new AssertionError("seed " + seed + " failed: " + e, e);
                     }
@@ -51,8 +62,10 @@ class RaftSimulationTest {
         private final SplittableRandom random;
         private final RaftGroup group;
         private final int largeCommandPeriod;
+        private final boolean isMembershipVolatile;
 
-        Run(long seed, InlineSyncs inlineSyncs) {
+        Run(long seed, InlineSyncs inlineSyncs, boolean isMembershipVolatile) {
+            this.isMembershipVolatile = isMembershipVolatile;
             random = new SplittableRandom(seed);
             LogConfig.Builder config = LogConfig.builder()
                     .setRetentionBytes((long) LogConfig.MIN_RETENTION_BYTES << random.nextInt(10))
@@ -64,6 +77,10 @@ class RaftSimulationTest {
                     .setStandbyLazy(random.nextInt(4) > 0)
                     .setPreallocatedBytes(seed % 2 * (64 << 10))
                     .setPreferredLeader(random.nextInt(NodeIds.REPLICA_COUNT));
+            if (isMembershipVolatile) {
+                config.setElectionTimeoutNs(MILLISECONDS.toNanos(70))
+                        .setExclusionDelayNs(MILLISECONDS.toNanos(30 + random.nextInt(70)));
+            }
             group = new RaftGroup(seed, config, random.nextInt(8) == 0 ? random.nextInt(150_000) : 0);
             group.cluster.getNetwork().setLatency(random.nextLong(2_000_000), 1L << random.nextInt(10, 24));
             largeCommandPeriod = 1 << random.nextInt(4, 16);
@@ -90,9 +107,20 @@ class RaftSimulationTest {
                     long durationNs = random.nextLong(MILLISECONDS.toNanos(2L << random.nextInt(durationBitCount)));
                     injector.injectFault(faults.get(random.nextInt(faults.size())), 0, durationNs);
                 }
+                if (isMembershipVolatile && random.nextInt(SLOW_HOST_PERIOD) == 0) {
+                    slowDownHost(random.nextInt(2 * NodeIds.REPLICA_COUNT));
+                }
                 group.cluster.getScheduler().runFor(random.nextLong(1L << random.nextInt(18, 25)));
             }
+            slowDownHost(LogConfig.NO_REPLICA);
             injector.healFaults();
+        }
+
+        /** Restores the speed of all other hosts. */
+        private void slowDownHost(int slowReplica) {
+            for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+                group.cluster.getNetwork().setSendDelay(replica, replica == slowReplica ? MILLISECONDS.toNanos(20) : 0);
+            }
         }
 
         private void checkRecovery() throws IOException {

@@ -1,0 +1,136 @@
+package io.tidemark.replication.log.raft;
+
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.log.raft.wire.ProbeDecoder;
+import io.tidemark.replication.log.raft.wire.ProbeEncoder;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Exchanges one probe per round with each peer, in every role. A probe echoes the peer's latest timestamp, as in NTP, and reports
+ * the sender's delays. Each replica so learns all three round trips of the group, and can attribute a slow network to one host.
+ */
+final class PeerMonitor {
+    static final long MEAN_ROUND_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** The minimum of these samples excludes the time for which a busy or paced loop leaves a probe unread. */
+    private static final int ROUND_TRIP_SAMPLE_COUNT = 6;
+
+    private static final long MAX_REPORT_AGE_NS = 4 * MEAN_ROUND_NS;
+
+    private final RaftContext context;
+    private final LocalDelays localDelays;
+
+    private final long nonce;
+    private final ProbeEncoder encoder = new ProbeEncoder();
+    private final Peer[] peers = new Peer[NodeIds.REPLICA_COUNT];
+    private long nextRoundNs;
+
+    PeerMonitor(RaftContext context, LocalDelays localDelays, long nowNs) {
+        this.context = context;
+        this.localDelays = localDelays;
+
+        nonce = context.random.nextLong();
+        nextRoundNs = nowNs;
+        Arrays.setAll(peers, replica -> new Peer());
+    }
+
+    long getNextRoundNs() {
+        return nextRoundNs;
+    }
+
+    void runRound(long nowNs) {
+        localDelays.endRound(nextRoundNs, nowNs);
+        // A fixed interval could always miss the periodic stalls of a CPU quota.
+        nextRoundNs = nowNs + MEAN_ROUND_NS / 2 + context.random.nextLong(MEAN_ROUND_NS);
+        long localDelayNs = localDelays.computeDelayNs();
+        for (int replica : context.peers) {
+            Peer peer = peers[replica];
+            context.sender
+                    .beginMessage(encoder)
+                    .nonce(nonce)
+                    .sendTimeNs(nowNs)
+                    .echoNonce(peer.nonce)
+                    .echoTimeNs(peer.sendTimeNs)
+                    .echoDelayNs(nowNs - peer.receiveTimeNs)
+                    .thirdRoundTripNs(getRoundTripNs(context.getThirdReplica(replica)))
+                    .localDelayNs(localDelayNs)
+                    .penaltyNs(context.history.getPenaltyNs(nowNs))
+                    .flags()
+                    .clear()
+                    .declinesLeadership(context.history.declinesLeadership(nowNs));
+            context.termClock.encodeOwnTerm(encoder, nowNs);
+            context.sender.queueMessage(replica);
+        }
+    }
+
+    void onProbe(int replica, ProbeDecoder probe, long nowNs) {
+        Peer peer = peers[replica];
+        peer.hasReported = true;
+        peer.nonce = probe.nonce();
+        peer.sendTimeNs = probe.sendTimeNs();
+        peer.receiveTimeNs = nowNs;
+        peer.thirdRoundTripNs = probe.thirdRoundTripNs();
+        peer.localDelayNs = probe.localDelayNs();
+        peer.penaltyNs = probe.penaltyNs();
+        peer.declinesLeadership = probe.flags().declinesLeadership();
+        // The clock of an earlier process had another origin.
+        if (probe.echoNonce() == nonce) {
+            peer.roundTrips.addSample(nowNs - probe.echoTimeNs() - probe.echoDelayNs());
+            context.termClock.onProbe(probe);
+        }
+    }
+
+    boolean hasRecentReport(int replica, long nowNs) {
+        Peer peer = peers[replica];
+        return peer.hasReported && nowNs - peer.receiveTimeNs < MAX_REPORT_AGE_NS;
+    }
+
+    /** Returns the sum of the disk, CPU and network delays of any replica. */
+    long computeDelayNs(int replica, long nowNs) {
+        long localDelayNs = replica == context.self ? localDelays.computeDelayNs() : peers[replica].localDelayNs;
+        return localDelayNs + computeNetworkDelayNs(replica, nowNs);
+    }
+
+    long computeOwnWorkDelayNs() {
+        return localDelays.computeOwnWorkDelayNs();
+    }
+
+    long getPenaltyNs(int replica) {
+        return peers[replica].penaltyNs;
+    }
+
+    boolean declinesLeadership(int replica) {
+        return peers[replica].declinesLeadership;
+    }
+
+    /** Each round trip is the sum of the shares of its two ends. Two replicas alone cannot tell which of them is slow. */
+    private long computeNetworkDelayNs(int replica, long nowNs) {
+        int first = context.peers[0];
+        int second = context.peers[1];
+        if (!hasRecentReport(first, nowNs) || !hasRecentReport(second, nowNs)) {
+            return 0;
+        }
+        long peersRoundTripNs = Math.max(peers[first].thirdRoundTripNs, peers[second].thirdRoundTripNs);
+        long sumNs = (getRoundTripNs(first) + getRoundTripNs(second) + peersRoundTripNs) / 2;
+        long oppositeNs = replica == context.self ? peersRoundTripNs : getRoundTripNs(context.getThirdReplica(replica));
+        return Math.max(0, sumNs - oppositeNs);
+    }
+
+    private long getRoundTripNs(int replica) {
+        return peers[replica].roundTrips.computeMinimumNs();
+    }
+
+    /** The latest probe of one peer. */
+    private static final class Peer {
+        final DelaySamples roundTrips = new DelaySamples(ROUND_TRIP_SAMPLE_COUNT);
+        boolean hasReported;
+        long nonce;
+        long sendTimeNs;
+        long receiveTimeNs;
+        long thirdRoundTripNs;
+        long localDelayNs;
+        long penaltyNs;
+        boolean declinesLeadership;
+    }
+}

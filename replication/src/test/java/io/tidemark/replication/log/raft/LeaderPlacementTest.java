@@ -1,0 +1,152 @@
+package io.tidemark.replication.log.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.simulated.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Handovers that no operator requests, in simulated time. Replica 0 is preferred, and leads at the start of each test. */
+class LeaderPlacementTest {
+    enum Slowdown {
+        NETWORK,
+        DISK,
+        CPU
+    }
+
+    private final RaftGroup group = RaftGroup.startGroup(LogConfig.builder());
+
+    /** The leader of each term so far. */
+    private final List<Integer> leaders = new ArrayList<>(List.of(0));
+
+    private long term = group.getTerm();
+
+    @ParameterizedTest
+    @EnumSource
+    void slowLeaderHandsOverOnceAndLeadershipReturnsAfterwards(Slowdown slowdown) {
+        runLoad(2000);
+        setSlow(slowdown, 0, true);
+        runLoad(1000);
+        assertThat(leaders).hasSize(2).doesNotHaveDuplicates();
+
+        runLoad(40_000);
+        assertThat(leaders).hasSize(2);
+        assertThat(group.commitCommand()).isLessThan(4);
+
+        setSlow(slowdown, 0, false);
+        runLoad(12_000);
+        assertThat(leaders).hasSize(3).endsWith(0);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void slowdownOfAllHostsCausesNoHandover(Slowdown slowdown) {
+        for (int durationMs : new int[] {50, 300, 1000, 10_000}) {
+            runLoad(3000);
+            group.cluster.getNodes().forEach(node -> setSlow(slowdown, node.getId(), true));
+            runLoad(durationMs);
+            group.cluster.getNodes().forEach(node -> setSlow(slowdown, node.getId(), false));
+        }
+        runLoad(3000);
+
+        assertThat(leaders).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void slowFollowerCausesNoHandover(Slowdown slowdown) {
+        setSlow(slowdown, 1, true);
+        runLoad(10_000);
+
+        assertThat(leaders).containsExactly(0);
+    }
+
+    @Test
+    void shortStallsOfLeaderCauseNoHandover() {
+        for (int stall = 0; stall < 20; stall++) {
+            runLoad(500);
+            group.getNode(0).pauseProcess();
+            runLoad(50);
+            group.getNode(0).resumeProcess();
+        }
+
+        assertThat(leaders).containsExactly(0);
+    }
+
+    @Test
+    void hostThatIsSlowOnlyAsLeaderIsRetriedWithBackoff() {
+        runLoad(120_000, leader -> setSlow(Slowdown.CPU, 0, leader.getId() == 0));
+
+        assertThat(leaders.stream().filter(leader -> leader == 0)).hasSize(3);
+    }
+
+    @Test
+    void loadThatSlowsEveryLeaderDoesNotRotateLeadershipContinuously() {
+        runLoad(
+                300_000,
+                leader -> group.cluster
+                        .getNodes()
+                        .forEach(node -> setSlow(Slowdown.CPU, node.getId(), node.getId() == leader.getId())));
+
+        assertThat(leaders).as("the leaders of five minutes").hasSizeLessThan(20);
+    }
+
+    @Test
+    void leadershipReturnsToRestartedReplica() {
+        group.getNode(0).crashProcess();
+        runLoad(1000);
+        group.getNode(0).startProcess();
+        runLoad(8000);
+        assertThat(leaders).hasSize(2);
+
+        runLoad(4000);
+
+        assertThat(leaders).hasSize(3).endsWith(0);
+    }
+
+    @Test
+    void requestedHandoverHoldsForFiveMinutes() {
+        group.getLeader().getReplica().startHandover();
+        runLoad(100);
+        group.runForMs(295_000);
+        assertThat(group.getLeader().getId()).isNotZero();
+
+        group.runForMs(20_000);
+
+        assertThat(group.getLeader().getId()).isZero();
+    }
+
+    private void setSlow(Slowdown slowdown, int replica, boolean isSlow) {
+        SimulatedNode<?> node = group.getNode(replica);
+        long delayNs = isSlow ? MILLISECONDS.toNanos(20) : 0;
+        switch (slowdown) {
+            case NETWORK -> group.cluster.getNetwork().setSendDelay(replica, delayNs);
+            case DISK -> node.getDisk().setLatency(100_000 + delayNs / 2, 500_000 + delayNs / 2);
+            case CPU -> node.setMaxCpuWait(delayNs);
+        }
+    }
+
+    private void runLoad(int durationMs) {
+        runLoad(durationMs, leader -> {});
+    }
+
+    private void runLoad(int durationMs, Consumer<SimulatedNode<?>> leaderAction) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 5) {
+            group.submitCommand(100);
+            group.runForMs(5);
+            if (group.hasLeader()) {
+                leaderAction.accept(group.getLeader());
+                if (group.getTerm() != term) {
+                    term = group.getTerm();
+                    leaders.add(group.getLeader().getId());
+                }
+            }
+        }
+    }
+}

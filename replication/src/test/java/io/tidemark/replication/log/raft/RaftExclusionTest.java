@@ -1,0 +1,165 @@
+package io.tidemark.replication.log.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.simulated.SimulatedDisk;
+import io.tidemark.replication.simulated.SimulatedNetwork;
+import io.tidemark.replication.simulated.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Restarts while a replica is dead. Replica 0 leads at the start of each test. */
+class RaftExclusionTest {
+    private static final int OUTAGE_MS = 10_000;
+    private static final long STALLED_SYNC_NS = TimeUnit.HOURS.toNanos(1);
+
+    private final RaftGroup group = RaftGroup.startGroup(LogConfig.builder());
+    private final SimulatedNetwork network = group.cluster.getNetwork();
+    private final SimulatedNode<HashChainMachine> first = group.getNode(0);
+    private final SimulatedNode<HashChainMachine> second = group.getNode(1);
+    private final SimulatedNode<HashChainMachine> third = group.getNode(2);
+
+    @ParameterizedTest
+    @CsvSource({"0,1,intact", "0,2,old", "0,1,empty", "2,0,intact", "2,0,old", "2,0,empty", "2,1,old", "1,2,empty"})
+    void groupResumesWhenSecondReplicaRestarts(int deadReplica, int restartedReplica, String diskState) {
+        SimulatedNode<HashChainMachine> restartedNode = group.getNode(restartedReplica);
+        SimulatedDisk.Backup backup = restartedNode.getDisk().createBackup();
+        group.getNode(deadReplica).losePower();
+        group.runLoad(OUTAGE_MS, 100);
+
+        restartedNode.losePower();
+        if (diskState.equals("old")) {
+            restartedNode.getDisk().restoreBackup(backup);
+        } else if (diskState.equals("empty")) {
+            restartedNode.getDisk().wipe();
+        }
+        group.runForMs(1000);
+        restartedNode.startProcess();
+
+        assertThat(group.commitCommand()).isLessThan(1000);
+        group.getNode(deadReplica).startProcess();
+        group.waitForConvergence();
+    }
+
+    @Test
+    void bothSurvivorsRestartRepeatedly() {
+        first.losePower();
+        group.runForMs(OUTAGE_MS);
+
+        for (int restart = 0; restart < 3; restart++) {
+            List.of(second, third).forEach(SimulatedNode::losePower);
+            List.of(second, third).forEach(SimulatedNode::startProcess);
+            assertThat(group.commitCommand()).isLessThan(1000);
+        }
+    }
+
+    @Test
+    void readmittedReplicaCountsAgain() {
+        network.isolateNode(third.getId());
+        group.runLoad(OUTAGE_MS, 100);
+        network.healPartitions();
+        group.runLoad(300, 100);
+
+        first.crashProcess();
+
+        assertThat(group.commitCommand()).isLessThan(20);
+    }
+
+    @Test
+    void oldDiskDoesNotReviveEndedExclusion() {
+        network.isolateNode(third.getId());
+        group.runLoad(OUTAGE_MS, 100);
+        SimulatedDisk.Backup backup = first.getDisk().createBackup();
+        network.healPartitions();
+        group.runLoad(300, 100);
+        network.isolateNode(second.getId());
+        group.runLoad(1000, 100);
+
+        restoreLeaderWithoutThirdReplica(backup);
+    }
+
+    @Test
+    void exclusionDoesNotEndWithoutPartner() {
+        network.isolateNode(third.getId());
+        group.runLoad(OUTAGE_MS, 100);
+        SimulatedDisk.Backup backup = first.getDisk().createBackup();
+        network.healPartitions();
+        network.isolateNode(second.getId());
+        int entryCount = group.getCommittedEntryCount();
+        group.runLoad(2000, 100);
+        assertThat(group.getCommittedEntryCount()).isEqualTo(entryCount);
+
+        third.losePower();
+        first.losePower();
+        first.getDisk().restoreBackup(backup);
+        network.healPartitions();
+        first.startProcess();
+
+        group.waitForConvergence();
+    }
+
+    @Test
+    void excludedReplicaGetsNoVoteEvenWithWholeLog() {
+        group.runForMs(1000);
+        network.isolateNode(third.getId());
+        group.runForMs(OUTAGE_MS);
+        first.losePower();
+        network.healPartitions();
+
+        assertNoLeaderEmerges();
+        first.startProcess();
+        group.waitForConvergence();
+    }
+
+    @Test
+    void exclusionThatPartnerHasNotSyncedDoesNotApply() {
+        group.runForMs(1000);
+        network.isolateNode(third.getId());
+        second.getDisk().setLatency(STALLED_SYNC_NS, STALLED_SYNC_NS);
+        group.runForMs(OUTAGE_MS);
+        first.losePower();
+        second.losePower();
+        second.getDisk().setLatency(100_000, 500_000);
+
+        first.startProcess();
+        second.startProcess();
+
+        assertNoLeaderEmerges();
+    }
+
+    @Test
+    void operatorCanDeclarePartnerLost() {
+        network.isolateNode(third.getId());
+        group.runLoad(OUTAGE_MS, 100);
+        group.cluster.getNodes().forEach(SimulatedNode::losePower);
+        network.healPartitions();
+        group.config.setLostReplica(first.getId());
+
+        second.startProcess();
+        third.startProcess();
+
+        group.waitForConvergence();
+    }
+
+    /** Only the first and the third replica have the latest entries. */
+    private void restoreLeaderWithoutThirdReplica(SimulatedDisk.Backup backup) {
+        third.losePower();
+        first.losePower();
+        first.getDisk().restoreBackup(backup);
+        network.healPartitions();
+        first.startProcess();
+
+        assertNoLeaderEmerges();
+        third.startProcess();
+        group.waitForConvergence();
+    }
+
+    private void assertNoLeaderEmerges() {
+        assertThat(group.cluster.getScheduler().runUntil(group::hasLeader, TimeUnit.SECONDS.toNanos(10)))
+                .isFalse();
+    }
+}
