@@ -19,6 +19,7 @@
     <field name="timeInForce" id="10" type="TimeInForce"/>
     <field name="gatewayQuantity" id="11" type="int32" sinceVersion="2" description="The order's first lots, which the gateway's limit slices cover. The engine's cover the rest. Null means all"/>
     <field name="refusal" id="12" type="Reason" sinceVersion="2" description="Unless NONE, the order has no funds, and ends for this reason or for a limit that it exceeds"/>
+    <field name="cancelOnDisconnect" id="13" type="Flag" sinceVersion="2"/>
   </sbe:message>
 
   <!-- Gateway to engine. Ignored if the order has ended, because its final report is already in the channel. -->
@@ -49,7 +50,7 @@
   <!-- Engine to gateway: the order's open lots are cancelled. -->
   <sbe:message name="OrderRemoved" id="111">
     <field name="orderKey" id="1" type="int64"/>
-    <field name="reason" id="2" type="Reason" description="NONE if a RemoveOrder caused it"/>
+    <field name="reason" id="2" type="Reason" description="NONE if a RemoveOrder or a ForwardedCancel caused it"/>
   </sbe:message>
 
   <!-- Engine to gateway: the outcome of the order's oldest unanswered AmendOrder. -->
@@ -345,5 +346,34 @@
   <!-- The second frame of each end. -->
   <sbe:message name="PeerProof" id="201">
     <data name="mac" id="1" type="Bytes" description="HMAC-SHA256 of the sender's side and both PeerHellos under the peer secret"/>
+  </sbe:message>
+
+  <!-- A command in an engine's log: cancel a member's orders, also those that are still in a channel. -->
+  <sbe:message name="CancelAll" id="210" sinceVersion="2">
+    <field name="member" id="1" type="int32"/>
+    <field name="account" id="2" type="int32" description="Null for all of the member's accounts"/>
+  </sbe:message>
+
+  <!-- A command in an engine's log: no replica of the gateway responds to the engine's leader. -->
+  <sbe:message name="GatewayLost" id="211" sinceVersion="2">
+    <field name="gateway" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Engine to gateway, after a CancelAll or a GatewayLost. The engine cancels each such order that precedes the
+       CancelNoticeAck. -->
+  <sbe:message name="CancelNotice" id="212" sinceVersion="2">
+    <field name="member" id="1" type="int32" description="Null for the orders with cancelOnDisconnect"/>
+    <field name="account" id="2" type="int32" description="Null for all accounts"/>
+  </sbe:message>
+
+  <sbe:message name="CancelNoticeAck" id="213" sinceVersion="2">
+    <field name="member" id="1" type="int32"/>
+    <field name="account" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- A gateway's leader to an engine's log, outside the channel: a RemoveOrder that the gateway has yet to commit. -->
+  <sbe:message name="ForwardedCancel" id="214" sinceVersion="2">
+    <field name="orderKey" id="1" type="int64"/>
+    <field name="gateway" id="2" type="int32"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -114,6 +114,36 @@ paths:
           content:
             application/json: { schema: { $ref: '#/components/schemas/OrderPage' } }
         default: { $ref: '#/components/responses/Error' }
+  /members/{member}/cancel-all:
+    post:
+      operationId: cancelAllOrders
+      summary: Cancel the orders of a member or an account at the engines, also while their gateway is lost
+      description: For the member itself and for operators. A read-only user gets status 403.
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                account: { type: [string, 'null'], description: Omit it for all of the member's accounts }
+      responses:
+        '200':
+          description: No order that was accepted before the request can trade
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [awaited_gateways]
+                properties:
+                  awaited_gateways:
+                    type: array
+                    items: { type: string }
+                    description: Until such a gateway has acknowledged, the engines also cancel its later orders of the member or account
+        default: { $ref: '#/components/responses/Error' }
   /members/{member}/positions:
     get:
       operationId: listPositions

@@ -10,11 +10,13 @@ import io.tidemark.protocol.wire.Side;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A clearing member's connection to the exchange. It routes each request to its account's gateway, and hides
@@ -92,15 +94,28 @@ public final class MemberClient implements AutoCloseable {
     /** Cancels the account's live orders. The future gives {@code NONE} once that has begun; each order's event follows. */
     public CompletableFuture<Reason> cancelAllOrders(String accountName) {
         Directory.Account account = resolveTradingAccount(accountName);
-        return agent.submitCommand(
-                account.gateway(),
-                Duration.ZERO,
-                core -> core.sendMassCancel(
-                        account.gateway(),
-                        account.member().index(),
-                        account.index(),
-                        /* contract= */ -1,
-                        Side.NULL_VAL));
+        return sendMassCancel(account.gateway(), account.member().index(), account.index());
+    }
+
+    /**
+     * Cancels the orders of {@code accountName}, or all of the member's if it is null, also while their gateway is lost.
+     * When the future completes, no order that was accepted before the call can trade. Each order's event follows from its gateway.
+     */
+    public CompletableFuture<CancelAllResult> cancelAtEngines(String memberName, @Nullable String accountName) {
+        checkIsTrading();
+        int member = directory.resolveMember(memberName).index();
+        List<Directory.Account> accounts =
+                accountName == null ? getDirectory().listAccounts() : List.of(directory.resolveAccount(accountName));
+        int selectedAccount = accountName == null ? -1 : accounts.get(0).index();
+        // These follow the orders that this client has sent and that no gateway has received yet.
+        accounts.stream()
+                .filter(account -> account.member().index() == member)
+                .map(Directory.Account::gateway)
+                .distinct()
+                .forEach(gateway -> {
+                    var unused = sendMassCancel(gateway, member, selectedAccount);
+                });
+        return EngineCancels.cancelAll(agent, memberName, accountName);
     }
 
     /** Returns the contracts and the member's accounts, as last loaded. */
@@ -134,10 +149,21 @@ public final class MemberClient implements AutoCloseable {
         return gateways.collect(Collectors.toSet());
     }
 
+    private CompletableFuture<Reason> sendMassCancel(int gateway, int member, int account) {
+        return agent.submitCommand(
+                gateway,
+                Duration.ZERO,
+                core -> core.sendMassCancel(gateway, member, account, /* contract= */ -1, Side.NULL_VAL));
+    }
+
     private Directory.Account resolveTradingAccount(String name) {
+        checkIsTrading();
+        return directory.resolveAccount(name);
+    }
+
+    private void checkIsTrading() {
         if (isDropCopy) {
             throw new IllegalStateException("a drop copy cannot send order requests");
         }
-        return directory.resolveAccount(name);
     }
 }

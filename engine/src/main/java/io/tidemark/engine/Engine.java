@@ -23,6 +23,8 @@ import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
+import io.tidemark.protocol.wire.CancelAllDecoder;
+import io.tidemark.protocol.wire.CancelNoticeAckDecoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
@@ -30,6 +32,9 @@ import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FeedProbeDecoder;
 import io.tidemark.protocol.wire.FenceDecoder;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.ForwardedCancelDecoder;
+import io.tidemark.protocol.wire.GatewayLostDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
@@ -43,6 +48,7 @@ import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
+import io.tidemark.replication.PeerWatcher;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.entry.InputCursor;
 import java.io.DataInput;
@@ -55,7 +61,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of one matching engine: the authority on the fills and the marks of its contracts. */
-public final class Engine implements StateMachine, GroupView.EngineView {
+public final class Engine implements StateMachine, PeerWatcher, GroupView.EngineView {
     // Growth pauses trading, so the engines together start with room for this many orders of each account.
     private static final int INITIAL_ORDERS_PER_ACCOUNT = 4;
     private static final int MAX_INITIAL_ORDER_COUNT = 1 << 19;
@@ -72,12 +78,14 @@ public final class Engine implements StateMachine, GroupView.EngineView {
     private final Matcher matcher;
     private final LimitCheck limitCheck;
     private final DayCloser dayCloser;
+    private final DirectCancels directCancels;
     private final MarkRequests requests;
     private final int[] firstUnfencedEpoch;
     private final Uptime uptime = new Uptime();
 
     private final PlaceOrderDecoder placeDecoder = new PlaceOrderDecoder();
     private final RemoveOrderDecoder removeDecoder = new RemoveOrderDecoder();
+    private final ForwardedCancelDecoder cancelDecoder = new ForwardedCancelDecoder();
     private final AmendOrderDecoder amendDecoder = new AmendOrderDecoder();
     private final FenceDecoder fenceDecoder = new FenceDecoder();
     private final SetMarkDecoder setMarkDecoder = new SetMarkDecoder();
@@ -110,6 +118,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
                 index, exchange.referenceData(), orders, books, new WaitingOrders(pool), holder, lots, reporter, marks);
         limitCheck = new LimitCheck(lots, holder, matcher, reporter);
         dayCloser = new DayCloser(index, layout.gatewayCount(), orders, matcher, marks, reporter);
+        directCancels = new DirectCancels(layout.gatewayCount(), orders, matcher, writer);
         firstUnfencedEpoch = new int[layout.gatewayCount()];
     }
 
@@ -142,6 +151,15 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         return orders.getOrderCount();
     }
 
+    public int getLiveOrderCount(int gateway) {
+        return orders.getOrderCount(gateway);
+    }
+
+    /** Returns how often the engine has cancelled the orders with cancel on disconnect of {@code gateway}. */
+    public long getLossCount(int gateway) {
+        return directCancels.getLossCount(gateway);
+    }
+
     public int getFirstUnfencedEpoch(int gateway) {
         return firstUnfencedEpoch[gateway];
     }
@@ -167,7 +185,31 @@ public final class Engine implements StateMachine, GroupView.EngineView {
 
     @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
-        requests.onCommand(buffer, offset, length);
+        prefetcher.beforeInput();
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case ForwardedCancelDecoder.TEMPLATE_ID ->
+                onRemove(Messages.wrapDecoder(cancelDecoder, buffer, offset).gateway(), cancelDecoder.orderKey());
+            case CancelAllDecoder.TEMPLATE_ID ->
+                directCancels.onCancelAll(Messages.wrapDecoder(new CancelAllDecoder(), buffer, offset));
+            case GatewayLostDecoder.TEMPLATE_ID ->
+                directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
+            default -> requests.onCommand(buffer, offset, length);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] encodeLossCommand(int group) {
+        return directCancels.encodeLossCommand(group);
+    }
+
+    @Override
+    public byte[] encodeCancelAll(String member, @Nullable String account) {
+        return directCancels.encodeCancelAll(member, account);
+    }
+
+    @Override
+    public List<Integer> listAwaitedGateways(String member, @Nullable String account) {
+        return directCancels.listAwaitedGateways(member, account);
     }
 
     @Override
@@ -177,10 +219,15 @@ public final class Engine implements StateMachine, GroupView.EngineView {
             case PlaceOrderDecoder.TEMPLATE_ID ->
                 onPlace(sourceGroup, Messages.wrapDecoder(placeDecoder, buffer, offset));
             case RemoveOrderDecoder.TEMPLATE_ID ->
-                onRemove(sourceGroup, Messages.wrapDecoder(removeDecoder, buffer, offset));
+                onRemove(
+                        sourceGroup,
+                        Messages.wrapDecoder(removeDecoder, buffer, offset).orderKey());
             case AmendOrderDecoder.TEMPLATE_ID ->
                 onAmend(sourceGroup, Messages.wrapDecoder(amendDecoder, buffer, offset));
             case FenceDecoder.TEMPLATE_ID -> onFence(Messages.wrapDecoder(fenceDecoder, buffer, offset));
+            case CancelNoticeAckDecoder.TEMPLATE_ID ->
+                directCancels.onNoticeAcknowledged(
+                        sourceGroup, Messages.wrapDecoder(new CancelNoticeAckDecoder(), buffer, offset));
             case MarkTradeDecoder.TEMPLATE_ID -> marks.onRemoteTrade(buffer, offset);
             case MarkAnchorDecoder.TEMPLATE_ID -> marks.onRemoteAnchor(buffer, offset);
             case FeedProbeDecoder.TEMPLATE_ID -> marks.onProbe(sourceGroup);
@@ -221,6 +268,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         reporter.writeSnapshot(output);
         matcher.writeSnapshot(output);
         lots.writeSnapshot(output);
+        directCancels.writeSnapshot(output);
     }
 
     @Override
@@ -240,6 +288,7 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         matcher.readSnapshot(input);
         if (Snapshots.getVersion(input) >= 2) {
             lots.readSnapshot(input, orders);
+            directCancels.readSnapshot(input);
         }
     }
 
@@ -251,6 +300,8 @@ public final class Engine implements StateMachine, GroupView.EngineView {
                         getLedgerRequestCount(),
                         "trades_total",
                         getTradeCount(),
+                        "gateway_losses_total",
+                        directCancels.sumLossCounts(),
                         "book_orders",
                         (long) getLiveOrderCount()),
                 Map.of());
@@ -330,19 +381,23 @@ public final class Engine implements StateMachine, GroupView.EngineView {
         order.setBuy(message.sideRaw() == Side.BUY.value());
         order.setOpening(message.effectRaw() == Effect.OPEN.value());
         order.setImmediateOrCancel(message.timeInForceRaw() == TimeInForce.IOC.value());
+        order.setCancelsOnDisconnect(message.cancelOnDisconnectRaw() == Flag.TRUE.value());
+        Reason cancelReason = directCancels.checkOrder(order);
         if (order.getEpoch() < firstUnfencedEpoch[gateway]) {
             matcher.endOrder(order, Reason.GATEWAY_FENCED);
         } else if (dayCloser.isBehind(gateway)) {
             matcher.endOrder(order, Reason.EXPIRED);
         } else if (settings.isBlocked(order.getAccount())) {
             matcher.endOrder(order, Reason.KILL_SWITCH);
+        } else if (cancelReason != Reason.NONE) {
+            matcher.endOrder(order, cancelReason);
         } else {
             limitCheck.placeOrder(order, isFromFirstRelease ? Reason.NONE : message.refusal());
         }
     }
 
-    private void onRemove(int gateway, RemoveOrderDecoder message) {
-        Order order = orders.findOrder(gateway, message.orderKey());
+    private void onRemove(int gateway, long orderKey) {
+        Order order = orders.findOrder(gateway, orderKey);
         if (order != null) {
             matcher.cancelOrder(order, Reason.NONE);
         }

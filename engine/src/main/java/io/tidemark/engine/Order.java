@@ -35,6 +35,7 @@ final class Order {
     private static final int IS_RESTING = 79;
     private static final int GATEWAY_QUANTITY = 80;
     private static final int IS_UNDECIDED = 84;
+    private static final int CANCELS_ON_DISCONNECT = 87;
 
     private final OrderPool pool;
     private long[] chunk;
@@ -256,6 +257,14 @@ final class Order {
         UnsafeApi.putBoolean(getChunk(), offset + IS_UNDECIDED, isUndecided);
     }
 
+    boolean cancelsOnDisconnect() {
+        return UnsafeApi.getBoolean(getChunk(), offset + CANCELS_ON_DISCONNECT);
+    }
+
+    void setCancelsOnDisconnect(boolean cancelsOnDisconnect) {
+        UnsafeApi.putBoolean(getChunk(), offset + CANCELS_ON_DISCONNECT, cancelsOnDisconnect);
+    }
+
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(getGateway());
         output.writeLong(getKey());
@@ -272,6 +281,7 @@ final class Order {
         output.writeBoolean(isOpening());
         output.writeBoolean(isImmediateOrCancel());
         output.writeInt(getGatewayQuantity());
+        output.writeBoolean(cancelsOnDisconnect());
     }
 
     static Order readSnapshot(DataInput input, OrderTable orders) throws IOException {
@@ -289,6 +299,7 @@ final class Order {
         order.setOpening(input.readBoolean());
         order.setImmediateOrCancel(input.readBoolean());
         order.setGatewayQuantity(Snapshots.getVersion(input) >= 2 ? input.readInt() : order.getQuantity());
+        order.setCancelsOnDisconnect(Snapshots.getVersion(input) >= 2 && input.readBoolean());
         order.setUndecided(false);
         return order;
     }

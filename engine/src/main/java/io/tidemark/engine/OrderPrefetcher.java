@@ -5,6 +5,7 @@ import static io.tidemark.protocol.Messages.wrapDecoder;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
+import io.tidemark.protocol.wire.ForwardedCancelDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
 import io.tidemark.replication.entry.InputCursor;
@@ -23,6 +24,7 @@ final class OrderPrefetcher extends WindowPrefetcher {
     private final BookPrefetcher bookPrefetcher;
     private final PlaceOrderDecoder place = new PlaceOrderDecoder();
     private final RemoveOrderDecoder remove = new RemoveOrderDecoder();
+    private final ForwardedCancelDecoder cancel = new ForwardedCancelDecoder();
     private final AmendOrderDecoder amend = new AmendOrderDecoder();
 
     // Each message searches the order table, a new order for a duplicate of its key.
@@ -53,6 +55,8 @@ final class OrderPrefetcher extends WindowPrefetcher {
             case PlaceOrderDecoder.TEMPLATE_ID -> addNewOrder(sourceGroup, wrapDecoder(place, buffer, offset));
             case RemoveOrderDecoder.TEMPLATE_ID ->
                 addSearch(sourceGroup, wrapDecoder(remove, buffer, offset).orderKey());
+            case ForwardedCancelDecoder.TEMPLATE_ID ->
+                addSearch(wrapDecoder(cancel, buffer, offset).gateway(), cancel.orderKey());
             case AmendOrderDecoder.TEMPLATE_ID ->
                 addSearch(sourceGroup, wrapDecoder(amend, buffer, offset).orderKey());
             default -> {}

@@ -108,6 +108,10 @@ final class OrderTable {
         return selection;
     }
 
+    int getOrderCount(int gateway) {
+        return orderCountsByGateway[gateway];
+    }
+
     int getOrderCount() {
         return orderCount;
     }

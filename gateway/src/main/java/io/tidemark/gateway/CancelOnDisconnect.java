@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.protocol.base.KeyedHash;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The clients whose orders are cancelled when their session ends. A leader that dies cannot log the end of its sessions,
@@ -33,6 +35,9 @@ final class CancelOnDisconnect {
     /** The clients whose orders the next scan cancels, each with {@link OrderTable#getKeyBound} at its disconnect. */
     private final Map<Long, Long> keyBoundsByClient = new TreeMap<>();
 
+    /** The {@link KeyedHash#mixValue} of the connected and the missing clients, for the order path. */
+    private final LongHashSet mixedClientIds = new LongHashSet();
+
     private long graceEndNs;
 
     /** No later than the end of the first grace period. */
@@ -45,6 +50,10 @@ final class CancelOnDisconnect {
         this.cancellations = cancellations;
     }
 
+    boolean isEnabled(long clientId) {
+        return !mixedClientIds.isEmpty() && mixedClientIds.contains(KeyedHash.mixValue(clientId));
+    }
+
     void onConnected(long clientId) {
         onConnected(clientId, 0);
     }
@@ -52,6 +61,7 @@ final class CancelOnDisconnect {
     void onConnected(long clientId, long detectionTimeNs) {
         missingClients.remove(clientId);
         connectedClients.put(clientId, detectionTimeNs);
+        mixedClientIds.add(KeyedHash.mixValue(clientId));
     }
 
     void onDisconnected(long clientId) {
@@ -107,6 +117,7 @@ final class CancelOnDisconnect {
         boolean hasDetectionTimes = Snapshots.getVersion(input) >= 2;
         for (Map<Long, Long> clients : List.of(connectedClients, missingClients)) {
             Snapshots.readEach(input, () -> clients.put(input.readLong(), hasDetectionTimes ? input.readLong() : 0));
+            clients.keySet().forEach(clientId -> mixedClientIds.add(KeyedHash.mixValue(clientId)));
         }
         nextExpiryNs = hasDetectionTimes ? input.readLong() : graceEndNs;
     }
@@ -127,6 +138,7 @@ final class CancelOnDisconnect {
 
     private void scheduleCancels(long clientId) {
         cancellations.rejectParkedRequests(clientId);
+        mixedClientIds.remove(KeyedHash.mixValue(clientId));
         keyBoundsByClient.put(clientId, orders.getKeyBound());
     }
 }

@@ -2,20 +2,27 @@ package io.tidemark.gateway;
 
 import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.PlaceOrderEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
 import io.tidemark.replication.Outbox;
+import java.util.function.LongPredicate;
 
 /** Sends orders to the engines that own their contracts. */
 final class EngineChannels {
     private final Outbox outbox;
     private final Contracts contracts;
+
+    /** Takes a client id. */
+    private final LongPredicate cancelsOnDisconnect;
+
     private final FixedMessage<PlaceOrderEncoder> place;
     private final FixedMessage<AmendOrderEncoder> amend;
     private final FixedMessage<RemoveOrderEncoder> remove;
 
-    EngineChannels(Contracts contracts, Outbox outbox) {
+    EngineChannels(Contracts contracts, Outbox outbox, LongPredicate cancelsOnDisconnect) {
+        this.cancelsOnDisconnect = cancelsOnDisconnect;
         this.contracts = contracts;
         this.outbox = outbox;
         place = new FixedMessage<>(new PlaceOrderEncoder(), outbox);
@@ -39,6 +46,7 @@ final class EngineChannels {
                 .side(order.getSide())
                 .effect(order.getEffect())
                 .timeInForce(order.getTimeInForce())
+                .cancelOnDisconnect(cancelsOnDisconnect.test(order.clientId) ? Flag.TRUE : Flag.FALSE)
                 .gatewayQuantity(order.gatewayQuantity)
                 .refusal(refusal);
         place.sendTo(contracts.getEngineGroup(order.contract));

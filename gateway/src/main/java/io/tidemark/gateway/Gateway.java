@@ -16,8 +16,11 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
+import io.tidemark.protocol.wire.CancelNoticeAckEncoder;
+import io.tidemark.protocol.wire.CancelNoticeDecoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.ClientConnectedDecoder;
 import io.tidemark.protocol.wire.ClientDisconnectedDecoder;
@@ -45,6 +48,7 @@ import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.entry.InputCursor;
@@ -62,7 +66,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request passes {@link RequestDispatcher}, {@link ParkedRequests}, {@link Admission} and {@link CreditCheck}. From
  * then on, an order belongs to {@link OrderLifecycle}. Nothing is allocated unless a request has to wait.
  */
-public final class Gateway implements StateMachine {
+public final class Gateway implements StateMachine, CommandForwarder {
     // A slice takes 150 bytes. A gateway at full size uses a third of the base count in 25 s of peak traffic.
     private static final int BASE_RESERVED_SLICE_COUNT = 1 << 15;
     private static final int RESERVED_SLICES_PER_ACCOUNT = 3;
@@ -83,6 +87,8 @@ public final class Gateway implements StateMachine {
     private final Cancellations cancellations;
     private final MassCancels massCancels;
     private final CancelOnDisconnect cancelOnDisconnect;
+    private final CancelForwarder cancelForwarder;
+    private final EarlyRemovals earlyRemovals;
     private final Prefetcher prefetcher;
     private final RequestDispatcher dispatcher;
     private final FixAcceptor fixAcceptor;
@@ -122,7 +128,7 @@ public final class Gateway implements StateMachine {
         orders = new OrderTable(accounts);
         credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, counters);
         reserves = new CloseReserves(accounts, contracts, positions, holder);
-        var engines = new EngineChannels(contracts, outbox);
+        var engines = new EngineChannels(contracts, outbox, this::cancelsOnDisconnect);
         fixAcceptor = new FixAcceptor(index, new FixOrderEntry(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
         lifecycle = new OrderLifecycle(
@@ -133,6 +139,8 @@ public final class Gateway implements StateMachine {
         cancellations = new Cancellations(accounts, orders, pendingRequests, parkedRequests, lifecycle, events);
         massCancels = new MassCancels(accounts, contracts, orders, cancellations);
         cancelOnDisconnect = new CancelOnDisconnect(orders, cancellations);
+        cancelForwarder = new CancelForwarder(index, deduplicator, contracts, orders);
+        earlyRemovals = new EarlyRemovals(orders, lifecycle);
         prefetcher = new Prefetcher(accounts, contracts, positions, orders);
         dispatcher = new RequestDispatcher(
                 deduplicator, prefetcher, accounts, parkedRequests, cancellations, massCancels, listener);
@@ -172,6 +180,11 @@ public final class Gateway implements StateMachine {
         return leases.areAllHeld();
     }
 
+    /** Returns the wall time of the latest entry. */
+    public long getWallTimeUs() {
+        return wallTimeUs;
+    }
+
     /** Returns the position of the next account event. */
     public long getEventPosition() {
         return counters.eventCount;
@@ -200,6 +213,7 @@ public final class Gateway implements StateMachine {
         leases.beginEntry(logTimeNs, wallTimeUs);
         parkedRequests.beginEntry(logTimeNs);
         massCancels.beginEntry(logTimeNs);
+        cancelForwarder.beginEntry();
         fixAcceptor.beginEntry(logTimeNs, wallTimeUs);
     }
 
@@ -231,7 +245,8 @@ public final class Gateway implements StateMachine {
     public void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
         prefetcher.beforeInput();
         switch (Messages.getTemplateId(buffer, offset)) {
-            case OrderRemovedDecoder.TEMPLATE_ID -> lifecycle.onRemoved(wrapDecoder(removed, buffer, offset));
+            case OrderRemovedDecoder.TEMPLATE_ID ->
+                earlyRemovals.onRemoved(wrapDecoder(removed, buffer, offset), nowNs);
             case OrderAmendedDecoder.TEMPLATE_ID -> lifecycle.onAmended(wrapDecoder(amended, buffer, offset));
             case OrderAdmittedDecoder.TEMPLATE_ID -> lifecycle.onAdmitted(wrapDecoder(admitted, buffer, offset));
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
@@ -243,6 +258,11 @@ public final class Gateway implements StateMachine {
     }
 
     @Override
+    public void forwardCommand(DirectBuffer buffer, int offset, int length, boolean isSpeculative, MessageSink peers) {
+        cancelForwarder.forwardCancels(buffer, offset, length, isSpeculative, peers);
+    }
+
+    @Override
     public void previewInput(InputCursor input) {
         prefetcher.setInput(input);
     }
@@ -250,6 +270,7 @@ public final class Gateway implements StateMachine {
     @Override
     public void endEntry() {
         leases.sendRenewals(holder.getEpoch());
+        earlyRemovals.endEntry(nowNs);
         fixAcceptor.endEntry();
         cancelOnDisconnect.endEntry(nowNs);
         parkedRequests.endEntry();
@@ -260,7 +281,8 @@ public final class Gateway implements StateMachine {
     public long getNextDeadlineNs() {
         long creditDeadlineNs = Math.min(holder.getNextDeadlineNs(), parkedRequests.getNextDeadlineNs());
         long sessionDeadlineNs = Math.min(cancelOnDisconnect.getNextDeadlineNs(), fixAcceptor.getNextDeadlineNs());
-        return Math.min(leases.getNextDeadlineNs(), Math.min(creditDeadlineNs, sessionDeadlineNs));
+        long controlDeadlineNs = Math.min(leases.getNextDeadlineNs(), earlyRemovals.getNextDeadlineNs());
+        return Math.min(controlDeadlineNs, Math.min(creditDeadlineNs, sessionDeadlineNs));
     }
 
     @Override
@@ -281,6 +303,7 @@ public final class Gateway implements StateMachine {
         reserves.writeSnapshot(output);
         cancelOnDisconnect.writeSnapshot(output);
         fixAcceptor.writeSnapshot(output);
+        earlyRemovals.writeSnapshot(output);
     }
 
     @Override
@@ -301,6 +324,26 @@ public final class Gateway implements StateMachine {
         reserves.readSnapshot(input);
         cancelOnDisconnect.readSnapshot(input);
         fixAcceptor.readSnapshot(input);
+        earlyRemovals.readSnapshot(input);
+    }
+
+    private boolean cancelsOnDisconnect(long clientId) {
+        return cancelOnDisconnect.isEnabled(clientId);
+    }
+
+    /** The engine cancels the orders that precede the acknowledgement, which leaves those that still wait here. */
+    private void onCancelNotice(int engineGroup, CancelNoticeDecoder notice) {
+        int member = notice.member();
+        int selectedAccount = notice.account();
+        parkedRequests.rejectMatchingRequests(
+                (account, request) -> !request.isReplace
+                        && account.member.index == member
+                        && (selectedAccount == CancelNoticeDecoder.accountNullValue()
+                                || account.index == selectedAccount),
+                Reason.CANCEL_REQUESTED);
+        writer.send(
+                engineGroup,
+                writer.begin(new CancelNoticeAckEncoder()).member(member).account(selectedAccount));
     }
 
     private void onClientConnected(ClientConnectedDecoder command) {
@@ -332,6 +375,8 @@ public final class Gateway implements StateMachine {
                 holder.recordLedgerRoundTrip(grant.requestTimeNs());
                 parkedRequests.retryLeaseWaits();
             }
+            case CancelNoticeDecoder.TEMPLATE_ID ->
+                onCancelNotice(sourceGroup, wrapDecoder(new CancelNoticeDecoder(), buffer, offset));
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case EpochFencedDecoder.TEMPLATE_ID -> onEpochFenced(wrapDecoder(new EpochFencedDecoder(), buffer, offset));
             case MarginCallStatusDecoder.TEMPLATE_ID -> {

@@ -3,6 +3,7 @@ package io.tidemark.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.replication.channel.ChannelTransport;
 import io.tidemark.replication.channel.RelayEnvelope;
 import io.tidemark.replication.entry.ReplicatedState;
@@ -28,6 +29,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     private final PredecessorFactory predecessorFactory;
     private final NodeEnvironment environment;
     private final ChannelTransport channels;
+    private final MessageSink forwardingSink;
     private final ReplicatedLog log;
     private LeadershipListener leadershipListener = isLeader -> {};
     private @Nullable SpeculationListener speculationListener;
@@ -70,6 +72,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 environment.network(),
                 environment.clock(),
                 this::checkIsDeposed);
+        forwardingSink = channels::forwardCommand;
         log = config.logFactory().openLog(config.node(), environment, new LogHost());
     }
 
@@ -109,6 +112,10 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
             return false;
         }
         leader.getRecords().addCommand(buffer, offset, length);
+        // An entry interval is set where packets are the bottleneck, and forwarding would double those to a group.
+        if (config.minEntryIntervalNs() == 0 && getStateMachine() instanceof CommandForwarder forwarder) {
+            forwarder.forwardCommand(buffer, offset, length, isSpeculative, forwardingSink);
+        }
         return true;
     }
 
@@ -138,9 +145,12 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 return deadlineNs;
             }
             long nowNs = environment.clock().nanoTime();
-            if (!isSpeculative) {
-                deadlineNs = Math.min(deadlineNs, channels.poll(nowNs, log.getNetworkCommitTimeNs()));
-            }
+            long commitTimeNs = log.getNetworkCommitTimeNs();
+            deadlineNs = Math.min(
+                    deadlineNs,
+                    isSpeculative
+                            ? channels.pollForwardedCommands(nowNs, commitTimeNs)
+                            : channels.poll(nowNs, commitTimeNs));
             if (!appender.tryAppendEntry(nowNs, channels)) {
                 return Math.min(deadlineNs, appender.getDeadlineNs());
             }

@@ -46,6 +46,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole exchange in one thread: the production state machines, logs and channels on a simulated clock, network and
@@ -110,6 +112,29 @@ public final class SimulatedExchange {
 
     public Call sendRequest(Request request) {
         return sessions.get(request.getGroup(getReferenceData(), layout)).sendRequest(request);
+    }
+
+    public void enableCancelOnDisconnect(int gateway) {
+        sessions.get(gateway).enableCancelOnDisconnect();
+    }
+
+    public boolean cancelsOnDisconnect(int gateway) {
+        return sessions.get(gateway).cancelsOnDisconnect();
+    }
+
+    /** Makes one attempt to cancel the orders of {@code account} at {@code engine}, or all of the member's if it is null. */
+    public void sendCancelAll(int engine, String member, @Nullable String account, Runnable onConfirmed) {
+        byte[] command = getEngine(engine).encodeCancelAll(member, account);
+        cluster.findLeader(layout.getEngineGroup(engine)).ifPresent(leader -> {
+            if (leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length)) {
+                leader.getReplica().addReadBarrier(isCurrent -> {
+                    if (isCurrent) {
+                        onConfirmed.run();
+                    }
+                });
+                leader.wakeUp();
+            }
+        });
     }
 
     /** Sends {@code request}, runs until it is answered, and returns {@link Call#getReason}. */

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
@@ -42,6 +43,8 @@ final class SimulatedSession implements OutputListener {
     private int firstUnansweredIndex;
     private long leaderTerm;
     private boolean isRetryScheduled;
+    private boolean cancelsOnDisconnect;
+    private boolean isConnectionReported;
 
     SimulatedSession(
             int group,
@@ -65,6 +68,15 @@ final class SimulatedSession implements OutputListener {
             submitRequests();
         });
         return call;
+    }
+
+    /** Applies to the later orders. The session returns to each new leader in time, so the gateway cancels none. */
+    void enableCancelOnDisconnect() {
+        cancelsOnDisconnect = true;
+    }
+
+    boolean cancelsOnDisconnect() {
+        return cancelsOnDisconnect;
     }
 
     boolean isIdle() {
@@ -139,7 +151,12 @@ final class SimulatedSession implements OutputListener {
         long term = leader.getReplica().getCounters().term();
         if (term != leaderTerm) {
             leaderTerm = term;
+            isConnectionReported = false;
             submittedCount = Math.max(0, firstUnansweredIndex - REDUNDANT_RETRANSMISSION_COUNT);
+        }
+        if (cancelsOnDisconnect && !isConnectionReported) {
+            byte[] command = Messages.encode(new ClientConnectedEncoder(), connected -> connected.clientId(clientId));
+            isConnectionReported = leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length);
         }
         for (; submittedCount < arrivedCount; submittedCount++) {
             byte[] command = encodeCommand(submittedCount);

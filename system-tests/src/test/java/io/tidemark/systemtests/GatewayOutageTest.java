@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.EventListener;
 import io.tidemark.client.MemberClient;
+import io.tidemark.client.OperatorClient;
 import io.tidemark.client.Order;
 import io.tidemark.client.OrderEvent;
 import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.SessionOptions;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
@@ -74,10 +77,19 @@ class GatewayOutageTest {
                     .filter(node -> node.group().equals("gateway-0"))
                     .toList();
 
-            for (NodeReport replica : replicas) {
-                cluster.pauseNode(replica);
+            try (var quoter = MemberClient.connect(
+                            cluster.createMemberConfig("BOTH"), SessionOptions.CANCEL_ON_DISCONNECT, event -> {});
+                    var trader = MemberClient.connect(cluster.createMemberConfig("BOTH"), event -> {})) {
+                buyLot(quoter, "BOTH-0");
+                buyLot(trader, "BOTH-0");
+                buyLot(trader, "BOTH-1");
+                waitForBookOrders(4);
+                for (NodeReport replica : replicas) {
+                    cluster.pauseNode(replica);
+                }
+                listener.waitForState(0, false);
+                checkOrdersLeaveTheBookWithoutTheirGateway(trader);
             }
-            listener.waitForState(0, false);
             checkClientConnectsAndTrades();
             for (NodeReport replica : replicas) {
                 cluster.resumeNode(replica);
@@ -101,6 +113,32 @@ class GatewayOutageTest {
             buyLot(trader, "SINGLE-0");
         }
         assertThat(listener.events.take().account()).isEqualTo("SINGLE-0");
+    }
+
+    private void checkOrdersLeaveTheBookWithoutTheirGateway(MemberClient trader) throws Exception {
+        waitForBookOrders(3);
+        assertThat(trader.cancelAtEngines("BOTH", "BOTH-0").get().awaitedGateways())
+                .containsExactly("gateway-0");
+        assertThat(readEngineCounter("book_orders")).isEqualTo(2);
+        CommandResult result = cluster.runCommand("desk", "cancel-all", "SINGLE");
+        result.assertSuccess();
+        assertThat(result.output()).contains("gateway-0");
+        assertThat(readEngineCounter("book_orders")).isOne();
+        assertThat(readEngineCounter("gateway_losses_total")).isOne();
+    }
+
+    private void waitForBookOrders(long count) throws Exception {
+        TestCluster.waitUntil("the engine has " + count + " orders", () -> readEngineCounter("book_orders") == count);
+    }
+
+    private long readEngineCounter(String name) throws Exception {
+        try (var operator = OperatorClient.connect(cluster.createOperatorConfig())) {
+            return operator.call(
+                            operator.getLayout().getEngineGroup(0), new AdminRequest.GetCounters(), TestCluster.TIMEOUT)
+                    .get()
+                    .values()
+                    .get(name);
+        }
     }
 
     /** The request timeout exceeds that of the test, so {@code connect} must not wait for it. */

@@ -118,6 +118,8 @@ class RiskDeskApiTest {
             400 | PUT  | /kill-switches/group/G1    | {'engaged':null}                     | engaged
             422 | PUT  | /kill-switches/group/NONE  | {'engaged':true}                     | unknown group
             422 | POST | /settlements               | {'trading_day':7}                    | trading_day
+            400 | POST | /members/FIRST/cancel-all  | {'account':'NONE'}                   | has no account
+            400 | POST | /members/FIRST/cancel-all  | {'acount':'NONE'}                    | acount
             404 | GET  | /members/NONE              | ""                                   | unknown member
             404 | GET  | /statements/7              | ""                                   | trading_day
             400 | GET  | /changes?limit=1001        | ""                                   | limit
@@ -362,10 +364,11 @@ class RiskDeskApiTest {
         boolean isAllowed = false;
         for (UserRole role : List.of(UserRole.MEMBER, UserRole.READ_ONLY, UserRole.OPERATOR)) {
             isAllowed |= Codes.getCode(role).equals(leastRole);
+            boolean isReadOnlyChange = role == UserRole.READ_ONLY && !method.equals("GET");
             ApiTestClient client = ApiTestClient.create(cluster, nodes.get(4), role);
             assertThat(client.sendRequest(method, ApiRouter.PREFIX + path, "").statusCode())
                     .as("%s %s as %s", method, path, role)
-                    .isIn(isAllowed ? List.of(200, 400, 404) : List.of(403));
+                    .isIn(isAllowed && !isReadOnlyChange ? List.of(200, 400, 404) : List.of(403));
             if (role == UserRole.MEMBER && path.contains("FIRST")) {
                 client.expectStatus(403, method, path.replace("FIRST", "LARGE"), "");
             }

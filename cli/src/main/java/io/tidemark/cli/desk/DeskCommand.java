@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             ControlCommands.SetPositionLimit.class,
             ControlCommands.SetMaxOrderSize.class,
             ControlCommands.SetKillSwitch.class,
+            CancelAllCommand.class,
             ControlCommands.SetCloseExemption.class,
             TokenCommand.AddMember.class,
             TokenCommand.ReplaceToken.class,

@@ -1,5 +1,7 @@
 package io.tidemark.client.desk;
 
+import io.tidemark.client.CancelAllResult;
+import io.tidemark.client.EngineCancels;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
@@ -61,6 +63,11 @@ public final class RiskDesk extends MemberQueries {
                 () -> getChange(key),
                 change -> change.status() != Change.Status.IN_PROGRESS,
                 COMPLETION_TIMEOUT);
+    }
+
+    /** Cancels the orders of {@code account} at the engines, or all of the member's if it is null. Needs no key. */
+    public CancelAllResult cancelAllOrders(String member, @Nullable String account) throws IOException {
+        return GroupCalls.awaitResult(EngineCancels.cancelAll(client, member, account));
     }
 
     public Change getChange(String key) throws IOException {

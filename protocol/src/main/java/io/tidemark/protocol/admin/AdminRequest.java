@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>It checks {@link #isAllowedFor} and {@link #isServedBy}.
- *   <li>For a {@link LedgerRequest.Submit} only, it appends {@link AdminCodec#encodeLoggedCommand} to the log.
+ *   <li>For a {@link LedgerRequest.Submit} or a {@link CancelRequest.CancelAll} only, it appends a command to the log.
  *   <li>It waits for a read barrier, then calls {@link #readResult} on the event-loop thread. Results are immutable, so
  *       any thread may encode them.
  * </ol>
@@ -28,6 +28,7 @@ public sealed interface AdminRequest<R>
                 AdminRequest.ListWorkingLots,
                 AdminRequest.GetEngineProgress,
                 ArchiveQuery,
+                CancelRequest,
                 GatewayQuery,
                 LedgerRequest {
     boolean isServedBy(Role role);

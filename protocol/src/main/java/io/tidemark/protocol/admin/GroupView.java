@@ -36,6 +36,12 @@ public interface GroupView {
     interface EngineView extends HolderView {
         /** Returns one position per shard. It includes the marks of trades that are not published yet. */
         List<FeedPosition> listFeedPositions();
+
+        /** Returns the log command for a {@link CancelRequest.CancelAll}. */
+        byte[] encodeCancelAll(String member, @Nullable String account);
+
+        /** Returns the result of a {@link CancelRequest}. */
+        List<Integer> listAwaitedGateways(String member, @Nullable String account);
     }
 
     /** Each method answers the {@link LedgerRequest} of the same name. */

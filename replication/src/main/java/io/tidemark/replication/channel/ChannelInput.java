@@ -4,6 +4,9 @@ import org.agrona.DirectBuffer;
 
 /** Takes what a leader's channels have to put through the log, in log order. */
 public interface ChannelInput {
+    /** Returns the length of the input that waits for an entry. */
+    int getByteCount();
+
     /** Adds a command that did not come from a client of this group. */
     void addCommand(DirectBuffer buffer, int offset, int length);
 

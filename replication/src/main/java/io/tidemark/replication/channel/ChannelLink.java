@@ -3,6 +3,7 @@ package io.tidemark.replication.channel;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.NodeIds;
 import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's packet exchange with one other group. Both directions share it, so data carries acknowledgements. */
@@ -16,6 +17,7 @@ final class ChannelLink {
     private final ChannelReceiver receiver;
     private final ChannelRoute route;
     private final SilenceMonitor silence;
+    private final ForwardedCommands forwardedCommands = new ForwardedCommands();
     private @Nullable PeerLeader peerLeader;
     private boolean isBroadcastDue = true;
     private boolean isAnswerDue;
@@ -47,7 +49,9 @@ final class ChannelLink {
             retryNs = Long.MIN_VALUE;
             sender.rewind();
         }
-        if (receiver.acceptPayload(packet)) {
+        if (packet.hasFlag(ChannelPacket.COMMANDS)) {
+            ForwardedCommands.acceptPayload(packet, context.input());
+        } else if (receiver.acceptPayload(packet)) {
             pendingFlags |= ChannelPacket.REWIND;
         }
         isAnswerDue |= packet.hasFlag(ChannelPacket.PROBE);
@@ -70,6 +74,18 @@ final class ChannelLink {
         } else if (peerLeader == null && sender.hasUnacknowledgedMessages()) {
             sendPacket(node, ChannelPacket.PROBE, 0);
         }
+    }
+
+    void forwardCommand(DirectBuffer buffer, int offset, int length) {
+        if (peerLeader != null) {
+            forwardedCommands.addCommand(buffer, offset, length);
+        }
+    }
+
+    /** Sends the forwarded commands if they are due, and returns the next deadline. Reads no replicated state. */
+    long pollForwardedCommands(long nowNs, long nextRoundNs) {
+        sender.setNextRoundNs(nextRoundNs);
+        return sendForwardedCommands(nowNs, sender.getNextFlushNs());
     }
 
     void logDeferredAck() {
@@ -104,7 +120,22 @@ final class ChannelLink {
         if (route.pollDirectProbe(nowNs)) {
             sendPacket(peerLeader.node(), ChannelPacket.PROBE, 0);
         }
-        return Math.min(Math.min(deadlineNs, route.getDeadlineNs()), sendDuePackets(getNextHop(peerLeader), nowNs));
+        // Forwarded commands leave with the messages and behind them, so that they overtake few.
+        long flushNs = sender.getNextFlushNs();
+        deadlineNs = Math.min(deadlineNs, sendDuePackets(getNextHop(peerLeader), nowNs));
+        return Math.min(Math.min(deadlineNs, route.getDeadlineNs()), sendForwardedCommands(nowNs, flushNs));
+    }
+
+    private long sendForwardedCommands(long nowNs, long flushNs) {
+        if (forwardedCommands.isEmpty() || peerLeader == null) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs < flushNs) {
+            return flushNs;
+        }
+        sendPacket(getNextHop(peerLeader), ChannelPacket.COMMANDS, forwardedCommands.movePayload(context.packet()));
+        sender.onFlushed(nowNs);
+        return Long.MAX_VALUE;
     }
 
     private void reportLoss() {

@@ -26,6 +26,8 @@ final class ChannelPacket {
     static final int SURVEY = 4;
     /** Marks a follower's response to a survey. It shows that the group runs, and its other fields mean nothing. */
     static final int PRESENCE = 8;
+    /** Marks a payload of {@link ForwardedCommands}, which is no part of the stream. */
+    static final int COMMANDS = 16;
 
     static final int HEADER_LENGTH = 26;
     static final int MAX_PAYLOAD_LENGTH = 0xFFFF;

@@ -92,8 +92,17 @@ final class ChannelSender {
     void onPayloadSent(int length, long nowNs) {
         nextPosition += length;
         if (nextPosition == backlog.getEndPosition()) {
-            nextFlushNs = Math.max(nowNs + context.config().minFlushIntervalNs(), nextRoundNs);
+            onFlushed(nowNs);
         }
+    }
+
+    /** Returns when the pacing next permits a partly filled packet. */
+    long getNextFlushNs() {
+        return nextFlushNs;
+    }
+
+    void onFlushed(long nowNs) {
+        nextFlushNs = Math.max(nowNs + context.config().minFlushIntervalNs(), nextRoundNs);
     }
 
     private void logAck() {

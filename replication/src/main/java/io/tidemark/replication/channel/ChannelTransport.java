@@ -126,14 +126,34 @@ public final class ChannelTransport implements Network.Listener {
             return Long.MAX_VALUE;
         }
         pollLoopback(leader);
-        if (nowNs >= nextRoundNs) {
-            nextRoundNs = nowNs + Math.min(commitTimeNs, MAX_ROUND_INTERVAL_NS);
-        }
+        advanceRound(nowNs, commitTimeNs);
         long deadlineNs = Long.MAX_VALUE;
         for (int group = 0; group < links.length; group++) {
             if (links[group] != null || (group != localGroup && isInUse(group, leader.state()))) {
                 deadlineNs = Math.min(
                         deadlineNs, getOrCreateLink(group, leader).poll(nowNs, paced[group] ? nextRoundNs : nowNs));
+            }
+        }
+        return deadlineNs;
+    }
+
+    /** Passes a command to the log of {@code group} with the next packet, at most once and outside the channel. */
+    public void forwardCommand(int group, DirectBuffer buffer, int offset, int length) {
+        ChannelLink link = links[group];
+        if (link != null) {
+            link.forwardCommand(buffer, offset, length);
+        }
+    }
+
+    /** The part of {@link #poll} that may run while the state includes an uncommitted entry. */
+    public long pollForwardedCommands(long nowNs, long commitTimeNs) {
+        advanceRound(nowNs, commitTimeNs);
+        long deadlineNs = Long.MAX_VALUE;
+        for (int group = 0; group < links.length; group++) {
+            ChannelLink link = links[group];
+            if (link != null) {
+                deadlineNs =
+                        Math.min(deadlineNs, link.pollForwardedCommands(nowNs, paced[group] ? nextRoundNs : nowNs));
             }
         }
         return deadlineNs;
@@ -217,6 +237,12 @@ public final class ChannelTransport implements Network.Listener {
         ChannelLink link = links[NodeIds.getGroup(node)];
         if (link != null) {
             link.onDisconnected(node);
+        }
+    }
+
+    private void advanceRound(long nowNs, long commitTimeNs) {
+        if (nowNs >= nextRoundNs) {
+            nextRoundNs = nowNs + Math.min(commitTimeNs, MAX_ROUND_INTERVAL_NS);
         }
     }
 

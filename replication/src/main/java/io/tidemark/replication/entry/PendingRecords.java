@@ -19,6 +19,7 @@ public final class PendingRecords implements ChannelInput {
         return records.getLength() == 0;
     }
 
+    @Override
     public int getByteCount() {
         return records.getLength();
     }

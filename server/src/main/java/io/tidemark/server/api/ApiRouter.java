@@ -12,8 +12,8 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
 
 /**
- * Adds the routes under {@link #PREFIX}. Each class of request has its own concurrency limit, and a kill switch has
- * none, so that no number of slow queries or withdrawals can delay it.
+ * Adds the routes under {@link #PREFIX}. Each class of request has its own concurrency limit, and a kill switch or
+ * a cancel has none, so that no number of slow queries or withdrawals can delay it.
  */
 public final class ApiRouter {
     public static final String PREFIX = "/api/v1";
@@ -47,6 +47,7 @@ public final class ApiRouter {
         QueryRoutes.addRoutes(api);
         ArchiveRoutes.addRoutes(api);
         ChangeRoutes.addRoutes(api);
+        CancelRoutes.addRoutes(api);
         new OverviewRoutes(sessions.getTopology()).addRoutes(api);
     }
 
@@ -61,8 +62,8 @@ public final class ApiRouter {
         router.addRoute(method, PREFIX + path, Access.OPERATOR, request -> runWithinLimit(changes, request, operation));
     }
 
-    void addUrgentChange(String method, String path, Operation operation) {
-        router.addRoute(method, PREFIX + path, Access.OPERATOR, request -> runOperation(request, operation));
+    void addUrgentChange(String method, String path, Access access, Operation operation) {
+        router.addRoute(method, PREFIX + path, access, request -> runOperation(request, operation));
     }
 
     private Response runWithinLimit(ConcurrencyLimit limit, Request request, Operation operation) {

@@ -17,6 +17,7 @@ import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.util.List;
@@ -66,7 +67,7 @@ public final class ChangeRoutes {
     private ChangeRoutes() {}
 
     static void addRoutes(ApiRouter api) {
-        api.addUrgentChange("PUT", "/kill-switches/{scope}/{id}", ChangeRoutes::setKillSwitch);
+        api.addUrgentChange("PUT", "/kill-switches/{scope}/{id}", Access.OPERATOR, ChangeRoutes::setKillSwitch);
         api.addChange("POST", "/members/{member}/deposits", call -> transferFunds(call, TransferType.DEPOSIT));
         api.addChange("POST", "/members/{member}/withdrawals", call -> transferFunds(call, TransferType.WITHDRAW));
         api.addChange("PUT", "/contracts/{contract}/mark", ChangeRoutes::setMark);

@@ -3,6 +3,8 @@ package io.tidemark.server.session;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.CancelRequest;
+import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.AdminStatus;
@@ -53,6 +55,9 @@ record AdminCall(
                 throw new InvalidInputException(
                         name + " is not served by the role " + service.getRole().getCode());
             }
+            if (request instanceof CancelRequest.CancelAll cancel) {
+                return () -> submitCancel(cancel);
+            }
             List<byte[]> parts = request instanceof LedgerRequest.Submit submit
                     ? AdminCodec.splitLoggedCommand(AdminCodec.encodeLoggedCommand(
                             identity.getPrimaryPrincipal().name(), submit))
@@ -60,6 +65,15 @@ record AdminCall(
             return () -> submitRequest(request, parts);
         } catch (RuntimeException e) {
             return () -> sendFailure(e);
+        }
+    }
+
+    private void submitCancel(CancelRequest.CancelAll request) {
+        try {
+            var engine = (GroupView.EngineView) service.getView();
+            submitRequest(request, List.of(engine.encodeCancelAll(request.member(), request.account())));
+        } catch (InvalidInputException e) {
+            sendFailure(e);
         }
     }
 

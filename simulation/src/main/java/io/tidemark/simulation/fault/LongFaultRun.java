@@ -26,6 +26,7 @@ final class LongFaultRun {
     private final RandomCluster cluster;
     private final GroupLayout layout;
     private final ProgressCheck progressCheck;
+    private final DisconnectCheck disconnectCheck;
     private final List<LongFault> faults = new ArrayList<>();
 
     /** Most faults hit the same gateway or shard 0, because the hard cases are sequences of such faults. */
@@ -36,6 +37,7 @@ final class LongFaultRun {
         cluster = new RandomCluster(random, trace, counts);
         layout = cluster.exchange.getLayout();
         progressCheck = new ProgressCheck(cluster);
+        disconnectCheck = new DisconnectCheck(cluster);
         preferredGateway = random.nextInt(layout.gatewayCount());
         cluster.workload.enableOperatorCommands();
         cluster.workload.enableSettingChanges();
@@ -114,6 +116,7 @@ final class LongFaultRun {
     private void applyFaults() {
         SimulatedCluster<?> simulated = cluster.exchange.getCluster();
         progressCheck.setFaults(faults);
+        disconnectCheck.setFaults(faults);
         simulated.getNetwork().healPartitions();
         for (LongFault fault : faults) {
             for (int node : fault.nodes()) {

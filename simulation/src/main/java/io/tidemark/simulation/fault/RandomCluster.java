@@ -35,6 +35,7 @@ final class RandomCluster {
     private final Consumer<String> trace;
     private final Map<String, Long> counts;
     private final ChangeCheck changeCheck;
+    private final CancelCheck cancelCheck;
 
     /** Adds what happens to {@code counts}, by name. */
     RandomCluster(SplittableRandom random, Consumer<String> trace, Map<String, Long> counts) {
@@ -43,6 +44,13 @@ final class RandomCluster {
         this.counts = counts;
         exchange = new SimulatedExchange(RandomExchange.createExchange(random.split()), drawConfig());
         changeCheck = new ChangeCheck(exchange);
+        cancelCheck = new CancelCheck(exchange);
+        // The seed's bits decide, so that the other draws stay the same.
+        for (int gateway = 0; gateway < exchange.getLayout().gatewayCount(); gateway++) {
+            if ((exchange.getConfig().seed() >>> (Byte.SIZE + gateway) & 1) != 0) {
+                exchange.enableCancelOnDisconnect(gateway);
+            }
+        }
         // Segments hold from one record to a few hundred, and no day expires.
         int segmentBytes = 32 << Math.floorMod(exchange.getConfig().seed(), 9);
         exchange.setArchiveConfig(new ArchiveConfig(Integer.MAX_VALUE, segmentBytes, 0));
@@ -66,12 +74,16 @@ final class RandomCluster {
         for (int index = 0; index < requestCount; index++) {
             getScheduler().schedule(random.nextLong(durationNs), () -> recordCall(workload.sendRequest()));
         }
+        cancelCheck.scheduleCancelAlls(durationNs);
     }
 
     /** Runs the final checks. All faults must have ended. */
     void verifyRecovery() {
         addCount("archive files", new ArchiveCheck(exchange, calls).verifyArchives());
+        exchange.waitUntilQuiescent();
+        cancelCheck.verifyCancels(calls);
         new RecoveryCheck(exchange, calls).verifyRecovery();
+        addCount("confirmed cancel-alls", cancelCheck.getConfirmationCount());
         addCount("orders that a change in force forbade", changeCheck.verifyForbiddenOrders());
         countOutcomes();
     }

@@ -1,0 +1,54 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.CancelRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Cancels the orders of a member or an account at all engines, without a gateway or a ledger shard. */
+public final class EngineCancels {
+    /** Covers several failovers of an engine. */
+    private static final Duration ENGINE_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A healthy gateway acknowledges within two commits. A lost one must not delay the result. */
+    private static final long GATEWAY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final Executor POLL_DELAY =
+            CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
+
+    private EngineCancels() {}
+
+    /** The future fails with an {@link OutcomeUnknownException} that names an engine which did not respond. */
+    public static CompletableFuture<CancelAllResult> cancelAll(
+            AdminCaller caller, String member, @Nullable String account) {
+        long deadlineNs = System.nanoTime() + GATEWAY_TIMEOUT_NS;
+        var query = new CancelRequest.ListAwaitedGateways(member, account);
+        List<CompletableFuture<List<Integer>>> calls = caller.getLayout()
+                .listGroups(Role.ENGINE)
+                .mapToObj(engine -> caller.call(engine, new CancelRequest.CancelAll(member, account), ENGINE_TIMEOUT)
+                        .thenCompose(gateways -> awaitGateways(caller, engine, query, gateways, deadlineNs)))
+                .toList();
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
+                .thenApply(unused -> new CancelAllResult(calls.stream()
+                        .flatMap(call -> call.join().stream())
+                        .distinct()
+                        .sorted()
+                        .map(caller.getLayout()::getGroupName)
+                        .toList()));
+    }
+
+    /** Waits for the acknowledgements, so that an order which the caller places after the result is not cancelled. */
+    private static CompletableFuture<List<Integer>> awaitGateways(
+            AdminCaller caller, int engine, CancelRequest query, List<Integer> gateways, long deadlineNs) {
+        if (gateways.isEmpty() || System.nanoTime() - deadlineNs >= 0) {
+            return CompletableFuture.completedFuture(gateways);
+        }
+        return CompletableFuture.completedFuture(query)
+                .thenComposeAsync(request -> caller.call(engine, request, ENGINE_TIMEOUT), POLL_DELAY)
+                .thenCompose(remaining -> awaitGateways(caller, engine, query, remaining, deadlineNs));
+    }
+}

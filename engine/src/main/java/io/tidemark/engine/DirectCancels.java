@@ -1,0 +1,150 @@
+package io.tidemark.engine;
+
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.CancelAllDecoder;
+import io.tidemark.protocol.wire.CancelAllEncoder;
+import io.tidemark.protocol.wire.CancelNoticeAckDecoder;
+import io.tidemark.protocol.wire.GatewayLostDecoder;
+import io.tidemark.protocol.wire.GatewayLostEncoder;
+import io.tidemark.protocol.wire.Reason;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The cancels that need no gateway: a member's cancel-all, and cancel on disconnect when a whole gateway is lost. */
+final class DirectCancels {
+    private final OrderTable orders;
+    private final Matcher matcher;
+
+    // By gateway.
+    private final CancelBarriers[] barriers;
+    private final long[] lossCounts;
+
+    /** Whether an order with cancel on disconnect has been placed since the last loss. */
+    private final boolean[] watched;
+
+    DirectCancels(int gatewayCount, OrderTable orders, Matcher matcher, MessageWriter writer) {
+        this.orders = orders;
+        this.matcher = matcher;
+        barriers = new CancelBarriers[gatewayCount];
+        Arrays.setAll(barriers, gateway -> new CancelBarriers(gateway, writer));
+        lossCounts = new long[gatewayCount];
+        watched = new boolean[gatewayCount];
+    }
+
+    /** Notes an order that arrives, and returns why it must end at once, or {@code NONE}. */
+    Reason checkOrder(Order order) {
+        CancelBarriers gatewayBarriers = barriers[order.getGateway()];
+        if (!gatewayBarriers.isEmpty()) {
+            int member = matcher.getReferenceData().getAccountMember(order.getAccount());
+            if (gatewayBarriers.containsScope(new CancelScope(member, CancelScope.ANY))
+                    || gatewayBarriers.containsScope(new CancelScope(member, order.getAccount()))) {
+                return Reason.CANCEL_REQUESTED;
+            }
+            if (order.cancelsOnDisconnect() && gatewayBarriers.containsScope(CancelScope.ON_DISCONNECT)) {
+                return Reason.DISCONNECTED;
+            }
+        }
+        watched[order.getGateway()] |= order.cancelsOnDisconnect();
+        return Reason.NONE;
+    }
+
+    void onCancelAll(CancelAllDecoder command) {
+        var scope = new CancelScope(command.member(), command.account());
+        ReferenceData referenceData = matcher.getReferenceData();
+        listGateways(scope).forEach(gateway -> barriers[gateway].addScope(scope));
+        matcher.cancelOrders(
+                orders.selectOrders(order -> scope.includesOrder(order, referenceData)), scope.getReason());
+    }
+
+    void onGatewayLost(GatewayLostDecoder command) {
+        int gateway = command.gateway();
+        CancelScope scope = CancelScope.ON_DISCONNECT;
+        ReferenceData referenceData = matcher.getReferenceData();
+        watched[gateway] = false;
+        lossCounts[gateway]++;
+        barriers[gateway].addScope(scope);
+        matcher.cancelOrders(
+                orders.selectOrders(
+                        order -> order.getGateway() == gateway && scope.includesOrder(order, referenceData)),
+                scope.getReason());
+    }
+
+    void onNoticeAcknowledged(int gateway, CancelNoticeAckDecoder message) {
+        barriers[gateway].onAcknowledged(new CancelScope(message.member(), message.account()));
+    }
+
+    byte @Nullable [] encodeLossCommand(int group) {
+        return group < watched.length && watched[group]
+                ? Messages.encode(new GatewayLostEncoder(), command -> command.gateway(group))
+                : null;
+    }
+
+    byte[] encodeCancelAll(String member, @Nullable String account) {
+        CancelScope scope = resolveScope(member, account);
+        return Messages.encode(
+                new CancelAllEncoder(),
+                command -> command.member(scope.member()).account(scope.account()));
+    }
+
+    List<Integer> listAwaitedGateways(String member, @Nullable String account) {
+        CancelScope scope = resolveScope(member, account);
+        return listGateways(scope)
+                .filter(gateway -> barriers[gateway].containsScope(scope))
+                .boxed()
+                .toList();
+    }
+
+    long getLossCount(int gateway) {
+        return lossCounts[gateway];
+    }
+
+    long sumLossCounts() {
+        return Arrays.stream(lossCounts).sum();
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        for (int gateway = 0; gateway < barriers.length; gateway++) {
+            barriers[gateway].writeSnapshot(output);
+            output.writeLong(lossCounts[gateway]);
+            output.writeBoolean(watched[gateway]);
+        }
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        for (int gateway = 0; gateway < barriers.length; gateway++) {
+            barriers[gateway].readSnapshot(input);
+            lossCounts[gateway] = input.readLong();
+            watched[gateway] = input.readBoolean();
+        }
+    }
+
+    private IntStream listGateways(CancelScope scope) {
+        return scope.account() == CancelScope.ANY
+                ? IntStream.range(0, barriers.length)
+                : IntStream.of(matcher.getReferenceData().getAccountGateway(scope.account()));
+    }
+
+    /** An account of another member gives the same error as an unknown one. */
+    private CancelScope resolveScope(String memberName, @Nullable String accountName) {
+        ReferenceData referenceData = matcher.getReferenceData();
+        int member = referenceData.requireMember(memberName);
+        if (accountName == null) {
+            return new CancelScope(member, CancelScope.ANY);
+        }
+        int account = referenceData.findAccount(accountName);
+        if (account == ReferenceData.NOT_FOUND || referenceData.getAccountMember(account) != member) {
+            throw new InvalidInputException(
+                    "member " + Decimals.quote(memberName) + " has no account " + Decimals.quote(accountName));
+        }
+        return new CancelScope(member, account);
+    }
+}

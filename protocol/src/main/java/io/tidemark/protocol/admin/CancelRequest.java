@@ -1,0 +1,37 @@
+package io.tidemark.protocol.admin;
+
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.wire.UserRole;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request about the cancel of all orders of {@code member} at one engine, or of {@code account} unless that is null. The
+ * result lists the gateways that have not acknowledged it. The engine cancels each such order that arrives from them.
+ */
+public sealed interface CancelRequest extends AdminRequest<List<Integer>> {
+    String member();
+
+    @Nullable
+    String account();
+
+    /** The node logs {@link GroupView.EngineView#encodeCancelAll} before it reads the result. */
+    record CancelAll(String member, @Nullable String account) implements CancelRequest {}
+
+    record ListAwaitedGateways(String member, @Nullable String account) implements CancelRequest {}
+
+    @Override
+    default boolean isServedBy(Role role) {
+        return role == Role.ENGINE;
+    }
+
+    @Override
+    default boolean isAllowedFor(Principal principal) {
+        return principal.role() != UserRole.READ_ONLY && principal.canRead(member());
+    }
+
+    @Override
+    default List<Integer> readResult(GroupView view) {
+        return ((GroupView.EngineView) view).listAwaitedGateways(member(), account());
+    }
+}

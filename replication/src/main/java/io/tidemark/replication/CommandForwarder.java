@@ -1,0 +1,18 @@
+package io.tidemark.replication;
+
+import io.tidemark.protocol.base.MessageSink;
+import org.agrona.DirectBuffer;
+
+/** A {@link StateMachine} whose leader tells other groups of some commands before those are committed. */
+public interface CommandForwarder {
+
+    /**
+     * Called on the leader with each command that it has put into its log. Must change no state.
+     *
+     * <p>What is sent to {@code peers} becomes a command in the receiver's log, outside the channel. It may be lost, arrive
+     * late or overtake messages, and it may arrive although the original command never commits.
+     *
+     * @param isSpeculative whether the latest applied entry is uncommitted, so that nothing may be derived from it
+     */
+    void forwardCommand(DirectBuffer buffer, int offset, int length, boolean isSpeculative, MessageSink peers);
+}

@@ -1,0 +1,181 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.replication.simulated.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cancels that an engine makes without the order's gateway. */
+class DirectCancelTest extends ScriptedTest {
+
+    @ParameterizedTest
+    @ValueSource(strings = {"crash", "pause", "power", "isolation"})
+    void lostGatewayLosesOnlyItsCancelOnDisconnectOrdersWithinOneSecond(String fault) {
+        Request.NewOrder lastingOrder = createBuy(0, 1, "90");
+        assertSucceeds(lastingOrder);
+        exchange.enableCancelOnDisconnect(1);
+        Request.NewOrder otherGatewayQuote = createBuy(1, 1, "90");
+        assertSucceeds(otherGatewayQuote);
+        Request.NewOrder quote = placeQuote();
+
+        exchange.getCluster().getGroupNodes(0).forEach(node -> injectFault(node, fault));
+        runForMs(1000);
+
+        assertAnswer(createSell(COUNTERPARTY, 1, "100"), Reason.NONE);
+        healFaults();
+        assertThat(describeEvents(quote)).containsExactly("accepted 2", "cancelled 2 disconnected");
+        assertThat(describeEvents(lastingOrder)).containsExactly("accepted 1");
+        assertThat(describeEvents(otherGatewayQuote)).containsExactly("accepted 1");
+        Request.NewOrder laterQuote = createBuy(0, 1, "99");
+        assertSucceeds(laterQuote);
+        assertThat(describeEvents(laterQuote)).containsExactly("accepted 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"crash", "pause", "power", "isolation"})
+    void electionCancelsNothing(String fault) {
+        Request.NewOrder quote = placeQuote();
+
+        injectFault(exchange.getCluster().findLeader(0).orElseThrow(), fault);
+        injectFault(exchange.getCluster().findLeader(getEngineGroup(0)).orElseThrow(), fault);
+        runForMs(15_000);
+
+        assertThat(describeEvents(quote)).containsExactly("accepted 2");
+    }
+
+    @Test
+    void electionThatOutlastsTheTimeoutCancelsNothing() {
+        Request.NewOrder quote = placeQuote();
+        SimulatedNode<?> leader = exchange.getCluster().findLeader(0).orElseThrow();
+        SimulatedNode<?> follower = exchange.getCluster().getNodes().get((leader.getId() + 1) % 3);
+
+        leader.crashProcess();
+        follower.pauseProcess();
+        runForMs(1800);
+        follower.resumeProcess();
+        runForMs(15_000);
+
+        assertThat(describeEvents(quote)).containsExactly("accepted 2");
+    }
+
+    @Test
+    void lostMajorityCancelsWithinThreeAndAHalfSeconds() {
+        placeQuote();
+
+        exchange.getCluster().getGroupNodes(0).subList(0, 2).forEach(SimulatedNode::losePower);
+        runForMs(3500);
+
+        assertThat(exchange.getEngine(0).getLiveOrderCount()).isZero();
+    }
+
+    @Test
+    void pausedEngineCancelsNothing() {
+        Request.NewOrder quote = placeQuote();
+
+        exchange.getCluster().getGroupNodes(getEngineGroup(0)).forEach(SimulatedNode::pauseProcess);
+        runForMs(5000);
+        healFaults();
+        runForMs(2000);
+
+        assertThat(describeEvents(quote)).containsExactly("accepted 2");
+    }
+
+    @Test
+    void quoteInTheChannelOfALostGatewayNeverTrades() {
+        placeQuote();
+        assertSucceeds(createSell(COUNTERPARTY, 1, "101"));
+        exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
+        Request.NewOrder delayedQuote = createBuy(0, 1, "101");
+        exchange.sendRequest(delayedQuote);
+
+        runForMs(1000);
+        healFaults();
+
+        assertThat(describeEvents(delayedQuote)).last().asString().endsWith("1 disconnected");
+    }
+
+    @Test
+    void cancelAllOfAMemberNeedsNeitherItsGatewayNorAShard() {
+        List<Request.NewOrder> orders = List.of(createBuy(0, 1, "100"), createBuy(1, 1, "100"));
+        Request.NewOrder otherMemberOrder = createBuy(COUNTERPARTY_ON_GATEWAY_0, 1, "90");
+        assertSucceeds(orders.get(0), orders.get(1), otherMemberOrder);
+        exchange.getCluster().getGroupNodes(0).forEach(SimulatedNode::pauseProcess);
+        exchange.getCluster().getGroupNodes(getMemberShardGroup()).forEach(SimulatedNode::pauseProcess);
+
+        cancelAll(null);
+
+        assertThat(exchange.getEngine(0).getLiveOrderCount()).isOne();
+        assertThat(exchange.getEngine(0).listAwaitedGateways("M0", null)).containsExactly(0);
+        healFaults();
+        orders.forEach(order ->
+                assertThat(describeEvents(order)).containsExactly("accepted 1", "cancelled 1 cancel_requested"));
+        assertThat(describeEvents(otherMemberOrder)).containsExactly("accepted 1");
+        assertThat(exchange.getEngine(0).listAwaitedGateways("M0", null)).isEmpty();
+        assertWithdrawable("1000");
+    }
+
+    @Test
+    void cancelAllOfAnAccountCoversOrdersInTheChannelAndNoLaterOnes() {
+        Request.NewOrder otherAccountOrder = createBuy(1, 1, "90");
+        assertSucceeds(otherAccountOrder, createSell(COUNTERPARTY, 1, "100"));
+        exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
+        Request.NewOrder beforeFirstNotice = createBuy(0, 1, "100");
+        exchange.sendRequest(beforeFirstNotice);
+        runForMs(20);
+        cancelAll("A0");
+        Request.NewOrder behindFirstAcknowledgement = createBuy(0, 1, "100");
+        exchange.sendRequest(behindFirstAcknowledgement);
+        runForMs(20);
+
+        cancelAll("A0");
+        healFaults();
+
+        assertThat(describeEvents(beforeFirstNotice)).last().asString().endsWith("1 cancel_requested");
+        assertThat(describeEvents(behindFirstAcknowledgement)).last().asString().endsWith("1 cancel_requested");
+        assertThat(describeEvents(otherAccountOrder)).containsExactly("accepted 1");
+        Request.NewOrder laterOrder = createBuy(0, 1, "100");
+        assertSucceeds(laterOrder);
+        assertThat(describeEvents(laterOrder)).containsExactly("accepted 1", "filled 1");
+    }
+
+    @Test
+    void cancelAllRejectsAnOrderThatWaitsForCredit() {
+        exchange.getCluster().getGroupNodes(getMemberShardGroup()).forEach(SimulatedNode::pauseProcess);
+        Call call = exchange.sendRequest(createBuy(0, 9, "100"));
+        runForMs(5);
+
+        cancelAll("A0");
+
+        assertThat(call.isAnswered()).isTrue();
+        assertThat(call.getReason()).isEqualTo(Reason.CANCEL_REQUESTED);
+    }
+
+    private Request.NewOrder placeQuote() {
+        exchange.enableCancelOnDisconnect(0);
+        Request.NewOrder quote = createBuy(0, 2, "100");
+        assertSucceeds(quote);
+        return quote;
+    }
+
+    private void cancelAll(@Nullable String account) {
+        var isConfirmed = new AtomicBoolean();
+        exchange.sendCancelAll(0, "M0", account, () -> isConfirmed.set(true));
+        runForMs(10);
+        assertThat(isConfirmed).isTrue();
+    }
+
+    private void injectFault(SimulatedNode<?> node, String fault) {
+        switch (fault) {
+            case "crash" -> node.crashProcess();
+            case "pause" -> node.pauseProcess();
+            case "power" -> node.losePower();
+            default -> exchange.getCluster().getNetwork().isolateNode(node.getId());
+        }
+    }
+}
