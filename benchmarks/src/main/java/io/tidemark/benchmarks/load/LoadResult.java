@@ -14,10 +14,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The outcome of a {@link LoadRun}. It counts if it was audited and {@link #listFailures} is empty. */
 public record LoadResult(
-        Duration startDuration, ReplayReport report, ClusterFigures figures, Optional<AuditReport> audit) {
+        Duration startDuration,
+        ReplayReport report,
+        ClusterFigures figures,
+        OptionalLong offBookP99Us,
+        Optional<AuditReport> audit) {
     private static final double MAX_FALSE_REJECT_RATIO = 1e-5;
     private static final Duration CORRECTION_CYCLE = Duration.ofSeconds(2);
     private static final long MAX_FINAL_MEDIAN_US = 100_000;
@@ -49,7 +54,7 @@ public record LoadResult(
         LatencyDistribution accept = report.getLatency(LatencyKind.ACCEPT);
         return String.format(
                 Locale.ROOT,
-                "rate=%.0f p50=%.2f p99=%.2f p999=%.1f worst_second=%.1f max=%.0f cancel_p99=%.1f send_p99=%.2f"
+                "rate=%.0f p50=%.2f p99=%.2f p999=%.1f worst_second=%.1f max=%.0f off_book_p99=%s cancel_p99=%.1f send_p99=%.2f"
                         + " slice_hits=%.3f%% rejects=%d false_rejects=%s elections=%d correction=%d cores=%.1f rss_mb=%d start_s=%d %s",
                 report.getOrdersPerSecond(),
                 accept.getPercentileUs(50) / 1e3,
@@ -57,6 +62,7 @@ public record LoadResult(
                 accept.getPercentileUs(99.9) / 1e3,
                 accept.getWorstSecondP99Us() / 1e3,
                 accept.getPercentileUs(100) / 1e3,
+                offBookP99Us.isPresent() ? String.format(Locale.ROOT, "%.1f", offBookP99Us.getAsLong() / 1e3) : "?",
                 report.getLatency(LatencyKind.CANCEL).getPercentileUs(99) / 1e3,
                 report.getLatency(LatencyKind.SEND).getPercentileUs(99) / 1e3,
                 100 * report.getSliceHitRatio(),

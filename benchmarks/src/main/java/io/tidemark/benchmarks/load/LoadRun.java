@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +132,10 @@ public final class LoadRun implements AutoCloseable {
         }
         Optional<AuditReport> audit =
                 historyFile == null ? Optional.empty() : Optional.of(ClusterAudit.run(cluster.topology(), historyFile));
-        return new LoadResult(startDuration, report, figures, audit);
+        OptionalLong offBookP99Us = historyFile == null
+                ? OptionalLong.empty()
+                : OffBookLatency.measureP99Us(cluster.topology(), historyFile);
+        return new LoadResult(startDuration, report, figures, offBookP99Us, audit);
     }
 
     @Override

@@ -1,0 +1,101 @@
+package io.tidemark.benchmarks.load;
+
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.gateway.Gateway;
+import io.tidemark.gateway.GatewayListener;
+import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.replication.LogReplayer;
+import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.log.store.CommittedLogReader;
+import io.tidemark.server.NodeSettings;
+import io.tidemark.server.config.Topology;
+import io.tidemark.workload.history.HistoryReader;
+import io.tidemark.workload.history.HistoryRow;
+import io.tidemark.workload.history.HistoryType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Bounds the time from a cancel's scheduled send until its engine has committed the removal. The bound is the wall time of the
+ * gateway's entry that holds the engine's report, so it includes one hop and the wait for that entry. It is read from the logs
+ * after the run, which costs the run nothing. The nodes and the client must share a clock.
+ */
+final class OffBookLatency {
+    private static final int MAX_SAMPLED_GATEWAY_COUNT = 4;
+    private static final int SIGNIFICANT_DIGITS = 3;
+
+    private record OrderKey(String account, long orderId) {}
+
+    private final Topology topology;
+    private final Exchange exchange;
+    private final OpeningAllocation opening;
+    private final Map<OrderKey, Long> removalTimesUs = new HashMap<>();
+    private final Histogram latenciesUs = new Histogram(SIGNIFICANT_DIGITS);
+
+    private OffBookLatency(Topology topology) throws IOException {
+        this.topology = topology;
+        exchange = Exchange.readBinaryFile(topology.exchangeFile());
+        opening = NodeSettings.createOpeningAllocation(topology, exchange);
+    }
+
+    /** Returns nothing if the retained logs of the first gateways hold no confirmed cancel of the history. */
+    static OptionalLong measureP99Us(Topology topology, Path historyFile) throws IOException {
+        var latency = new OffBookLatency(topology);
+        for (int gateway = 0;
+                gateway < Math.min(topology.layout().gatewayCount(), MAX_SAMPLED_GATEWAY_COUNT);
+                gateway++) {
+            latency.readRemovalTimes(gateway);
+        }
+        HistoryReader.readBatches(historyFile, rows -> rows.forEach(latency::recordRow));
+        return latency.latenciesUs.getTotalCount() == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(latency.latenciesUs.getValueAtPercentile(99));
+    }
+
+    private void readRemovalTimes(int gateway) throws IOException {
+        List<OrderKey> removedOrders = new ArrayList<>();
+        var event = new AccountEventDecoder();
+        GatewayListener listener = (position, member, buffer, offset, length) -> {
+            if (Messages.wrapDecoder(event, buffer, offset).eventType() == EventType.CANCELLED) {
+                removedOrders.add(
+                        new OrderKey(exchange.referenceData().getAccountName(event.account()), event.orderId()));
+            }
+        };
+        var replayer = new LogReplayer<>(
+                new CommittedLogReader(
+                        topology.nodes().get(NodeIds.getNode(gateway, 0)).dataDirectory()),
+                topology.layout().getGroupCount(),
+                outbox -> new Gateway(
+                        gateway,
+                        topology.layout(),
+                        exchange,
+                        opening,
+                        topology.tuning().createAllocationPolicy(),
+                        outbox,
+                        listener),
+                (group, buffer, offset, length) -> {});
+        while (replayer.applyNextEntry()) {
+            removedOrders.forEach(order ->
+                    removalTimesUs.put(order, replayer.getStateMachine().getWallTimeUs()));
+            removedOrders.clear();
+        }
+    }
+
+    private void recordRow(HistoryRow row) {
+        if (row.type() == HistoryType.CANCELLED && row.scheduledUs() != HistoryRow.ABSENT) {
+            Long removalTimeUs = removalTimesUs.get(new OrderKey(row.account(), row.orderId()));
+            if (removalTimeUs != null) {
+                latenciesUs.recordValue(Math.max(0, removalTimeUs - row.scheduledUs()));
+            }
+        }
+    }
+}
