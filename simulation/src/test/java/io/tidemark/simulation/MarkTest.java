@@ -72,6 +72,27 @@ class MarkTest extends ScriptedTest {
     }
 
     @Test
+    void lastCentIsUsableAtThePriceOfASevenPercentRise() {
+        executeMarketTrade(0, Side.BUY, 20, "107");
+        assertSucceeds(createDeposit("70"));
+
+        assertSucceeds(createBuy(0, 10, "107"));
+
+        assertFunds("1070", "0");
+    }
+
+    @Test
+    void gainFromTradingAtAMovedMarkIsNotWithdrawableBeforeTheSettlement() {
+        executeMarketTrade(0, Side.BUY, 20, "130");
+        assertSucceeds(createBuy(COUNTERPARTY, 5, "130"), createSell(0, 5, "130"));
+        executeMarketTrade(0, Side.BUY, 20, "100");
+        assertSucceeds(createMark("100"));
+
+        assertThat(exchange.getLedgerFunds(MEMBER).markedEquity()).isEqualTo(Money.parse("2500"));
+        assertWithdrawable("500");
+    }
+
+    @Test
     void concurrentFallsOnTwoEnginesDoNotAddUp() {
         assertSucceeds(
                 createOrder(COUNTERPARTY, 0, Side.BUY, Effect.OPEN, 20, "93"),

@@ -93,7 +93,7 @@ public final class AdminCodec {
         byte[] compressed = new byte[command.requestLength()];
         command.getRequest(compressed, 0, compressed.length);
         try (var input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
-            return (LedgerRequest.Submit) AdminJson.read(input.readAllBytes(), AdminRequest.class);
+            return AdminJson.readLoggedRequest(input.readAllBytes());
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

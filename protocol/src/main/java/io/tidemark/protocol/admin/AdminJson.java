@@ -94,6 +94,11 @@ public final class AdminJson {
         }
     }
 
+    /** Parses a command in a log, which {@link #read} has checked before. This runs on a shard's event loop. */
+    static LedgerRequest.Submit readLoggedRequest(byte[] json) {
+        return MAPPER.readerFor(AdminRequest.class).without(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readValue(json);
+    }
+
     /** Parses a node's answer to {@code request}. */
     public static <R> R readResult(byte[] json, AdminRequest<R> request) {
         return MAPPER.readValue(json, getResultType(request.getClass()));
