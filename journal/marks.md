@@ -61,3 +61,19 @@ Two members of different groups who trade 20 lots move a mark anywhere within th
 Meanwhile orders at that price count as near the mark. If the daily limits are wider than the margin, one of them can take a
 loss beyond its funds, which the other collects at the settlement. `CollusionPropertyTest` lets members withdraw at such a mark,
 but restores it before their next order. Closing the gap needs a price from outside the exchange, or limits within the margin.
+
+In the simulator, with a margin rate of 0.1, limits of 50 and 150, and a member with 1,000 whose partner sells at 130:
+
+| Route | Equity once the market is back at 100 |
+|---|---|
+| The mark is moved to 130, and the member opens 7 lots there | -1,100 |
+| The member is short 7 lots from 100, the mark is moved to 130, and it closes there | -1,100 |
+| The mark is not moved, and the member buys 6 lots with a market order | -800 |
+
+The partner cannot withdraw its gain before the settlement, whose dry run shows the deficit. Three remedies were compared on paper:
+
+| Option | Outcome |
+|---|---|
+| An order also freezes its loss at the anchor, and the shard withholds that after the fill | Stops the first route only. Five of the six generated products have a margin rate of at most 7%, so a real 7% move would raise freezes too |
+| The same for closes | A member in a margin call could not leave after a real move, until an operator's mark |
+| The engine matches only within one lot margin of the anchor | Stops all three, and halts a real move of that size until an operator's mark |
