@@ -53,3 +53,17 @@ freshly started client of `RiskDesk`:
 The first kill switch misses the 100 ms target. It was the first command that the client and the cluster had ever run, and
 how the time divides between them was not measured. The node's warm-up now also builds the encoder of the reply; the gain
 of that is not measured either. [risk-desk.md](risk-desk.md) has the later figures and the paged scan of the limits.
+
+## The longest commands
+
+Measured on 15 processes with 30,000 contracts, on 32 shared cores at load averages of 20 to 70. Times include the start of the `desk` JVM.
+
+| Variant | Add 100,000 accounts | Settle 30,000 contracts | Elections |
+|---|---|---|---|
+| Each message of 400 rows copies the reference data; each row is checked by reflection (1 run) | 24.0 s | 9.2 s | 10 |
+| A change applies at its last message, and the reflection is cached (1 run) | 6.1 s | 3.6 s | 1 |
+| And a logged command is not checked again (3 runs) | 5.6 to 5.7 s | 3.2 to 3.4 s | 1 in each |
+| And shard 0 parses, hashes, plans and applies in four entries (2 runs) | 5.0 and 5.6 s | 3.1 and 3.2 s | 0 |
+
+In one entry those four steps took 1 s on a cold JVM, 450 ms of it to parse, and the election timeout is 350 ms. The guess that the followers
+would stall at the same moment, and so not count the leader's silence, was wrong: they applied the entry after the leader.

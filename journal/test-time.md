@@ -27,3 +27,8 @@ figures within a table only.
 
 Parallel modules and all the changes of the last two tables are in use. For a node's start, a shorter class path, no bytecode
 verification and a class-data archive gained nothing above the noise. No test was shortened or merged.
+
+## On 32 cores
+
+At load averages near 60 a build took 682 s. The system tests took 281 s in four JVMs, and waited for `FaultSimulationTest`, which took
+136 s on two threads. They now use eight JVMs and start with the fault tests, and the seeds use up to eight threads. Nothing changes on two cores.

@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,14 +58,26 @@ final class ChangeAuthority {
     }
 
     void onCommand(LoggedCommandDecoder command) {
-        String actor = command.actor();
-        LedgerRequest.Submit request = AdminCodec.decodeLoggedRequest(command);
+        applyCommand(new ParsedCommand(command));
+    }
+
+    void onCommand(CommandAssembler.Step step) {
+        switch (step.index()) {
+            case CommandAssembler.Step.CHECKSUM -> step.command().getChecksum();
+            case CommandAssembler.Step.PLAN -> step.command().preparePlan(planner, shard.getReferenceData());
+            case CommandAssembler.Step.APPLY -> applyCommand(step.command());
+            default -> {}
+        }
+    }
+
+    private void applyCommand(ParsedCommand command) {
+        LedgerRequest.Submit request = command.request;
         if (shard.index != LedgerRequest.AUTHORITY_SHARD || changeLog.findCommand(request.key()) != null) {
             return;
         }
         String description = planner.describeCommand(request.command());
-        changeLog.addCommand(actor, request, description);
-        ChangePlan plan = planOrReject(request.key(), request.command());
+        changeLog.addCommand(command, description);
+        ChangePlan plan = planOrReject(request.key(), () -> command.getPlan(planner, shard.getReferenceData()));
         if (plan != null && plan.kind() == ChangePlan.Kind.SETTLEMENT) {
             review.startReview((Command.Settle) request.command());
             startRollout(request.key(), planner.createProbe());
@@ -158,9 +170,9 @@ final class ChangeAuthority {
         }
     }
 
-    private @Nullable ChangePlan planOrReject(String key, Command command) {
+    private @Nullable ChangePlan planOrReject(String key, Supplier<ChangePlan> planSupplier) {
         try {
-            ChangePlan plan = planner.createPlan(command);
+            ChangePlan plan = planSupplier.get();
             checkConflicts(plan.kind());
             return plan;
         } catch (InvalidInputException error) {
@@ -187,7 +199,7 @@ final class ChangeAuthority {
             changeLog.finishCommand(probe.key, Change.Status.REJECTED, objection);
             return;
         }
-        ChangePlan plan = planOrReject(probe.key, settlement.command());
+        ChangePlan plan = planOrReject(probe.key, () -> planner.createPlan(settlement.command()));
         if (plan != null) {
             startRollout(probe.key, plan);
         }

@@ -70,9 +70,10 @@ final class ChangeLog {
         }
     }
 
-    void addCommand(String actor, LedgerRequest.Submit request, String description) {
-        long timeUs = addChange(actor, request.key(), description, Change.Status.IN_PROGRESS, "");
-        commandsByKey.put(request.key(), new CommandRecord(timeUs, computeChecksum(request.command())));
+    void addCommand(ParsedCommand command, String description) {
+        String key = command.request.key();
+        long timeUs = addChange(command.actor, key, description, Change.Status.IN_PROGRESS, "");
+        commandsByKey.put(key, new CommandRecord(timeUs, command.getChecksum()));
         if (commandsByKey.size() > MAX_RECORD_COUNT) {
             Iterator<CommandRecord> oldestFirst = commandsByKey.values().iterator();
             changesByTime.remove(oldestFirst.next().timeUs());
@@ -187,7 +188,7 @@ final class ChangeLog {
                 records.lowerEntry(timeUs), Objects::nonNull, entry -> records.lowerEntry(entry.getKey()));
     }
 
-    private static int computeChecksum(Command command) {
+    static int computeChecksum(Command command) {
         CRC32C checksum = new CRC32C();
         checksum.update(AdminJson.write(command));
         return (int) checksum.getValue();

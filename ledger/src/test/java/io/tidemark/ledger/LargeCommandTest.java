@@ -12,6 +12,7 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.Replica;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,25 @@ class LargeCommandTest {
         assertThat(exchange.getChange("key").status()).isEqualTo(Change.Status.COMPLETED);
         assertThat(exchange.getStatus(exchange.placeBuyOrder("N49999", 1, "100")))
                 .isEqualTo("accepted");
+    }
+
+    @Test
+    void accountThatIsAddedBeforeTheLastPartRejectsALongCommandThatRepeatsIt() {
+        TestExchange exchange = TestExchange.createDefault();
+        int group = exchange.cluster.layout.getShardGroup(0);
+        List<Command.NewAccount> accounts = IntStream.range(0, 30_000)
+                .mapToObj(index -> new Command.NewAccount("N" + index, "LARGE", 0, null))
+                .toList();
+        List<byte[]> parts = new ArrayList<>(splitCommand(new Command.AddAccounts(accounts)));
+        assertThat(parts).hasSizeGreaterThan(AdminCodec.EMPTY_PART_COUNT);
+        var single = new LedgerRequest.Submit("single", new Command.AddAccounts(accounts.subList(7, 8)));
+        parts.add(parts.size() - 1, AdminCodec.encodeLoggedCommand("operator", single));
+
+        parts.forEach(part -> exchange.cluster.submitCommand(group, part));
+        exchange.cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+
+        assertThat(exchange.getChange("single").status()).isEqualTo(Change.Status.COMPLETED);
+        assertThat(exchange.getChange("key").detail()).contains("duplicate account 'N7'");
     }
 
     @Test

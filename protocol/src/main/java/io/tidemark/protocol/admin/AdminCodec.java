@@ -29,6 +29,9 @@ public final class AdminCodec {
     /** The longest command in a log. */
     private static final int MAX_COMMAND_LENGTH = 59_000;
 
+    /** The empty parts behind the content of a long command, which let a shard spread its work over several log entries. */
+    public static final int EMPTY_PART_COUNT = 7;
+
     private AdminCodec() {}
 
     /** Returns an {@code AdminCall}. */
@@ -78,13 +81,18 @@ public final class AdminCodec {
             return List.of(command);
         }
         long digest = UUID.nameUUIDFromBytes(command).getLeastSignificantBits();
-        return IntStream.iterate(0, start -> start < command.length, start -> start + MAX_COMMAND_LENGTH)
+        return IntStream.concat(
+                        IntStream.iterate(0, start -> start < command.length, start -> start + MAX_COMMAND_LENGTH),
+                        IntStream.range(command.length, command.length + EMPTY_PART_COUNT))
                 .mapToObj(start -> Messages.encode(
                         new LoggedCommandPartEncoder(),
                         part -> part.digest(digest)
                                 .start(start)
                                 .totalLength(command.length)
-                                .putContent(command, start, Math.min(MAX_COMMAND_LENGTH, command.length - start))))
+                                .putContent(
+                                        command,
+                                        Math.min(start, command.length),
+                                        Math.max(0, Math.min(MAX_COMMAND_LENGTH, command.length - start)))))
                 .toList();
     }
 

@@ -96,7 +96,9 @@ public final class AdminJson {
 
     /** Parses a command in a log, which {@link #read} has checked before. This runs on a shard's event loop. */
     static LedgerRequest.Submit readLoggedRequest(byte[] json) {
-        return MAPPER.readerFor(AdminRequest.class).without(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readValue(json);
+        return MAPPER.readerFor(AdminRequest.class)
+                .without(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .readValue(json);
     }
 
     /** Parses a node's answer to {@code request}. */
