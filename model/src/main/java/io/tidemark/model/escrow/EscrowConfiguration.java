@@ -42,7 +42,7 @@ public record EscrowConfiguration(
             3,
             5);
     private static final EscrowConfiguration LIMITS = new EscrowConfiguration(
-            "limits", false, 5, 2, List.of(1, 4), Set.of(CLAIM, CANCEL, FILL, CLOSE, INCREASE, DECREASE, FENCE), 3, 5);
+            "limits", false, 5, 3, List.of(1, 4), Set.of(CLAIM, CANCEL, FILL, CLOSE, INCREASE, DECREASE, FENCE), 3, 4);
     private static final List<EscrowConfiguration> ALL = List.of(
             WITHDRAWALS,
             LIMITS,
