@@ -127,8 +127,11 @@ class ClusterCommandTest {
                                                 "node", "--config", bundle.resolve("absent.toml"), "--id", "engine-0-a")
                                         .exitCode());
         Topology topology = Topology.read(bundle.resolve("cluster.toml"));
-        assertThat(topology.createNodeTlsContext(topology.getNode("engine-0-a")))
-                .isNotNull();
+        assertThat(topology.nodes())
+                .filteredOn(node -> node.address().host().equals("d.test"))
+                .isNotEmpty()
+                .allSatisfy(
+                        node -> assertThat(topology.createNodeTlsContext(node)).isNotNull());
     }
 
     @Test
