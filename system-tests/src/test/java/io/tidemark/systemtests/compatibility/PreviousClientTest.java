@@ -32,7 +32,8 @@ class PreviousClientTest {
     @Test
     void clientTradesAndRunsEveryQuery(@TempDir Path workDirectory) throws Exception {
         Queue<OrderEvent> events = new ConcurrentLinkedQueue<>();
-        try (var cluster = TestCluster.start(workDirectory, FixtureRecorder.EXCHANGE);
+        try (var cluster = TestCluster.start(
+                        workDirectory, FixtureRecorder.EXCHANGE, TestCluster.MAX_PARK_TIMEOUT_OPTION);
                 var operator = OperatorClient.connect(convertConfig(cluster.createOperatorConfig()));
                 var buyer = MemberClient.connect(convertConfig(cluster.createMemberConfig("BUYER")), events::add);
                 var seller = MemberClient.connect(convertConfig(cluster.createMemberConfig("SELLER")), event -> {})) {
