@@ -110,6 +110,11 @@ public final class AdminJson {
     public static void warmUp(Role role) {
         read(write(new AdminRequest.GetCounters()), AdminRequest.class);
         write(new Counters(Map.of(Counters.ORDERS, 0L), Map.of()));
+        if (role == Role.ENGINE) {
+            read(write(new CancelRequest.CancelAll("member", null)), AdminRequest.class);
+            read(write(new CancelRequest.ListAwaitedGateways("member", null)), AdminRequest.class);
+            write(List.of(0));
+        }
         if (role == Role.LEDGER) {
             // Every replica of a shard parses commands on its event loop.
             read(
