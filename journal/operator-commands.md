@@ -65,5 +65,6 @@ Measured on 15 processes with 30,000 contracts, on 32 shared cores at load avera
 | And a logged command is not checked again (3 runs) | 5.6 to 5.7 s | 3.2 to 3.4 s | 1 in each |
 | And shard 0 parses, hashes, plans and applies in four entries (2 runs) | 5.0 and 5.6 s | 3.1 and 3.2 s | 0 |
 
-In one entry those four steps took 1 s on a cold JVM, 450 ms of it to parse, and the election timeout is 350 ms. The guess that the followers
+In one entry those four steps took 1 s on a cold JVM, 450 ms of it to parse, and the election timeout in all these runs was 350 ms.
+Single steps take more than 110 ms, so a timeout that short can still expire. The guess that the followers
 would stall at the same moment, and so not count the leader's silence, was wrong: they applied the entry after the leader.
