@@ -4,6 +4,7 @@ import io.tidemark.benchmarks.bulk.BulkCommand;
 import io.tidemark.benchmarks.channels.ChannelsCommand;
 import io.tidemark.benchmarks.check.CheckCommand;
 import io.tidemark.benchmarks.check.ColdEntriesCommand;
+import io.tidemark.benchmarks.check.StateMachinesCommand;
 import io.tidemark.benchmarks.correction.CorrectionCommand;
 import io.tidemark.benchmarks.failover.FailoverCommand;
 import io.tidemark.benchmarks.fix.FixCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
             FloorCommand.class,
             CheckCommand.class,
             ColdEntriesCommand.class,
+            StateMachinesCommand.class,
             PeerCommand.class,
             ChannelsCommand.class,
             PoliciesCommand.class,

@@ -65,7 +65,7 @@ public final class ColdEntriesCommand implements Callable<Integer> {
         List<Integer> orderCounts = List.copyOf(orderCountsByOffset.values());
         int lastIndex = orderCounts.size() - 1;
         int timedOrderCount = orderCounts.get(lastIndex) - orderCounts.get(lastIndex - TIMED_ENTRY_COUNT);
-        List<byte[]> entries = exchange.getRecordedEntries()
+        List<InputLog.LogEntry> entries = exchange.getRecordedEntries()
                 .encodeLogEntries(factory.getLayout().getGroupCount());
         for (int round = 0; round < ROUND_COUNT; round++) {
             long timeNs = timeLastEntries(factory, group, entries);
@@ -86,7 +86,7 @@ public final class ColdEntriesCommand implements Callable<Integer> {
                         () -> new InvalidInputException("--group " + groupName + " is not a gateway or an engine"));
     }
 
-    private static long timeLastEntries(StateMachineFactory factory, int group, List<byte[]> entries) {
+    private static long timeLastEntries(StateMachineFactory factory, int group, List<InputLog.LogEntry> entries) {
         var ring = new EventRing(EVENT_RING_CAPACITY);
         int groupCount = factory.getLayout().getGroupCount();
         var state = new ReplicatedState<>(
@@ -97,7 +97,7 @@ public final class ColdEntriesCommand implements Callable<Integer> {
             boolean isTimed = index >= entries.size() - TIMED_ENTRY_COUNT;
             evictionBuffer.prefetchRange(0, isTimed ? EVICTION_LENGTH : 0);
             // A node has just copied the entry that it applies, so that alone is in the cache.
-            var entry = new HeapBuffer(entries.get(index).clone());
+            var entry = new HeapBuffer(entries.get(index).bytes().clone());
             long startNs = System.nanoTime();
             state.applyEntry(entry, 0, entry.capacity());
             timeNs += isTimed ? System.nanoTime() - startNs : 0;

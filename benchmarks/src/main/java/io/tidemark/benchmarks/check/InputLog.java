@@ -25,6 +25,9 @@ final class InputLog {
     private static final int RECORD_HEADER_LENGTH = 2 * Integer.BYTES;
     private static final int MAX_LOG_ENTRY_LENGTH = 1 << 20;
 
+    @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
+    record LogEntry(long logTimeNs, byte[] bytes) {}
+
     private final HeapBuffer records;
     private final HeapBuffer currentBatch = new HeapBuffer(new byte[0]);
     private final InputCursor preview = new InputCursor();
@@ -85,8 +88,8 @@ final class InputLog {
     }
 
     /** Returns the entries in the format of a replica's log. */
-    List<byte[]> encodeLogEntries(int groupCount) {
-        List<byte[]> logEntries = new ArrayList<>();
+    List<LogEntry> encodeLogEntries(int groupCount) {
+        List<LogEntry> logEntries = new ArrayList<>();
         var pending = new PendingRecords();
         var entry = new HeapBuffer(new byte[MAX_LOG_ENTRY_LENGTH]);
         long[] channelPositions = new long[groupCount];
@@ -97,8 +100,8 @@ final class InputLog {
             switch (source) {
                 case ENTRY_START -> logTimeNs = records.getLong(offset);
                 case ENTRY_END ->
-                    logEntries.add(Arrays.copyOf(
-                            entry.byteArray(), pending.buildEntry(entry, /* isFirst= */ false, logTimeNs, 0)));
+                    logEntries.add(new LogEntry(logTimeNs, Arrays.copyOf(
+                            entry.byteArray(), pending.buildEntry(entry, /* isFirst= */ false, logTimeNs, 0))));
                 case NEW_ORDERS, CANCELS_AND_REPLACES -> pending.addCommand(records, offset, inputLength);
                 default -> {
                     pending.addMessages(source, channelPositions[source], records, offset, inputLength);

@@ -66,6 +66,7 @@ final class LockstepExchange {
 
     private final List<Group> groups = new ArrayList<>();
     private final Group recordedGroup;
+    private boolean recordsAllGroups;
 
     LockstepExchange(StateMachineFactory factory, int recordedGroup) {
         for (int group = 0; group < factory.getLayout().getGroupCount(); group++) {
@@ -90,6 +91,13 @@ final class LockstepExchange {
         }
     }
 
+    /** Plays the workload, and returns the entries of each group. */
+    List<InputLog> recordAllGroups(Workload workload, long stepUs) {
+        recordsAllGroups = true;
+        playWorkload(workload, stepUs, orderCount -> {});
+        return groups.stream().map(group -> group.entries).toList();
+    }
+
     InputLog getRecordedEntries() {
         return recordedGroup.entries;
     }
@@ -109,7 +117,7 @@ final class LockstepExchange {
             group.orderCount += group.newOrders.size();
             group.submitBatch(InputLog.NEW_ORDERS, group.newOrders);
             group.submitBatch(InputLog.CANCELS_AND_REPLACES, group.otherRequests);
-            if (group != recordedGroup) {
+            if (group != recordedGroup && !recordsAllGroups) {
                 group.entries.clear();
             }
             if (group.inputs.getLength() > 0 || group.machine.getNextDeadlineNs() <= logTimeNs) {
