@@ -116,7 +116,9 @@ final class EntryAppender {
         long earliestNs = lastAppendNs + minEntryIntervalNs;
         if (isEntryRequested || !records.isEmpty()) {
             // Waiting cannot make a full entry larger.
-            return records.getByteCount() >= entry.capacity() ? lastAppendNs : earliestNs;
+            return records.getByteCount() >= PendingRecords.getMaxRecordsLength(entry.capacity())
+                    ? lastAppendNs
+                    : earliestNs;
         }
         boolean isTimerInFlight = appendedCount > appliedCount && lastAppendNs >= timerDeadlineNs;
         return isTimerInFlight ? Long.MAX_VALUE : Math.max(timerDeadlineNs, earliestNs);

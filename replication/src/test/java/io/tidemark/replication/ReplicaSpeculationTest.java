@@ -37,6 +37,8 @@ class ReplicaSpeculationTest {
         network.blockLink(leader.getId(), (leader.getId() + 1) % nodes.size());
         DirectBuffer command = SequenceMachine.createSendCommand(1, 1, 8);
         var paddedCommand = new UnsafeBuffer(new byte[2 * (int) LOG_CONFIG.getSnapshotIntervalBytes()]);
+        // Zero bytes would not be stored.
+        paddedCommand.setMemory(0, paddedCommand.capacity(), (byte) 1);
         paddedCommand.putBytes(0, command, 0, command.capacity());
         cluster.submitCommand(0, paddedCommand);
         cluster.waitUntil(leader.getReplica()::isSpeculative, 100);

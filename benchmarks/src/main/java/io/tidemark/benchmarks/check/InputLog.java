@@ -100,8 +100,10 @@ final class InputLog {
             switch (source) {
                 case ENTRY_START -> logTimeNs = records.getLong(offset);
                 case ENTRY_END ->
-                    logEntries.add(new LogEntry(logTimeNs, Arrays.copyOf(
-                            entry.byteArray(), pending.buildEntry(entry, /* isFirst= */ false, logTimeNs, 0))));
+                    logEntries.add(new LogEntry(
+                            logTimeNs,
+                            Arrays.copyOf(
+                                    entry.byteArray(), pending.buildEntry(entry, /* isFirst= */ false, logTimeNs, 0))));
                 case NEW_ORDERS, CANCELS_AND_REPLACES -> pending.addCommand(records, offset, inputLength);
                 default -> {
                     pending.addMessages(source, channelPositions[source], records, offset, inputLength);

@@ -6,7 +6,8 @@ import io.tidemark.protocol.base.Invariant;
 import org.agrona.DirectBuffer;
 
 /**
- * The layout of a log entry: a header, then records up to the end of the entry. Integers are little-endian.
+ * The layout of a log entry: a header, then records up to the end of the entry. The records, if there are any, are packed
+ * as a whole by {@link ZeroSuppression}. Integers are little-endian.
  *
  * <pre>
  * header           uint8 version, uint8 isFirst, int64 leaderTimeNs, int64 wallTimeUs
@@ -19,7 +20,7 @@ import org.agrona.DirectBuffer;
  * its predecessor's last entry and so cannot know the log time yet. A first entry may end with a {@link TermAgeTrailer}.
  */
 final class EntryFormat {
-    /** Names the state machines that give the entry its meaning. Version 1 has no trailer. */
+    /** Names the state machines that give the entry its meaning. Version 1 has no trailer, and is not packed. */
     static final byte VERSION = 2;
 
     static final byte PREDECESSOR_VERSION = 1;

@@ -64,10 +64,11 @@ public final class PendingRecords implements ChannelInput {
 
         DirectBuffer buffer = records.getBuffer();
         int offset = records.getOffset(records.getStartPosition());
+        int maxLength = getMaxRecordsLength(entry.capacity());
         int length = 0;
         while (length < records.getLength()) {
             int recordLength = EntryFormat.getRecordLength(buffer, offset + length);
-            if (EntryFormat.HEADER_LENGTH + length + recordLength > entry.capacity()) {
+            if (length + recordLength > maxLength) {
                 break;
             }
             if (buffer.getByte(offset + length) == EntryFormat.COMMAND) {
@@ -75,9 +76,16 @@ public final class PendingRecords implements ChannelInput {
             }
             length += recordLength;
         }
-        entry.putBytes(EntryFormat.HEADER_LENGTH, buffer, offset, length);
+        int entryLength = length == 0
+                ? EntryFormat.HEADER_LENGTH
+                : ZeroSuppression.packBytes(buffer, offset, length, entry, EntryFormat.HEADER_LENGTH);
         records.removeBefore(records.getStartPosition() + length);
-        return EntryFormat.HEADER_LENGTH + length;
+        return entryLength;
+    }
+
+    /** Returns how many bytes of records an entry of {@code entryCapacity} bytes takes. */
+    public static int getMaxRecordsLength(int entryCapacity) {
+        return ZeroSuppression.getMaxInputLength(entryCapacity - EntryFormat.HEADER_LENGTH);
     }
 
     private int appendChannelRecord(byte type, int group, long position, int payloadLength) {

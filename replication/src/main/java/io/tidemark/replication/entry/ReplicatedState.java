@@ -3,6 +3,7 @@ package io.tidemark.replication.entry;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PredecessorFactory;
@@ -18,6 +19,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Function;
+import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ public final class ReplicatedState<S extends StateMachine> {
     /** A shorter entry sends to few groups, so loading all backlogs would cost more than it saves. */
     private static final int MIN_PREFETCHED_ENTRY_LENGTH = 1 << 10;
 
+    private static final int INITIAL_RECORDS_CAPACITY = 16 << 10;
+
+    private final HeapBuffer unpackedRecords = new HeapBuffer(new byte[INITIAL_RECORDS_CAPACITY]);
     private final InputCursor preview = new InputCursor();
     private final ChannelState channels;
     private final Function<Outbox, S> stateMachineFactory;
@@ -116,14 +121,10 @@ public final class ReplicatedState<S extends StateMachine> {
             target.onLeaderChange();
         }
         int recordOffset = offset + EntryFormat.HEADER_LENGTH;
-        if (length >= MIN_PREFETCHED_ENTRY_LENGTH) {
-            channels.prefetchBacklogs();
-        }
-        target.previewInput(preview.wrapRecords(buffer, recordOffset, endOffset));
-        while (recordOffset < endOffset) {
-            int recordLength = EntryFormat.getRecordLength(buffer, recordOffset);
-            applyRecord(target, buffer, recordOffset, recordLength);
-            recordOffset += recordLength;
+        if (predecessor != null || recordOffset == endOffset) {
+            applyRecords(target, buffer, recordOffset, endOffset);
+        } else {
+            applyRecords(target, unpackedRecords, 0, unpackRecords(buffer, recordOffset, endOffset));
         }
         target.endEntry();
     }
@@ -175,6 +176,28 @@ public final class ReplicatedState<S extends StateMachine> {
             Invariant.check(input.available() == 0, "the upgrade reads the whole snapshot", input.available());
         } catch (IOException error) {
             throw new UncheckedIOException("cannot upgrade the state of the previous release", error);
+        }
+    }
+
+    /** Fills {@link #unpackedRecords}, and returns the length of the records. */
+    private int unpackRecords(DirectBuffer buffer, int offset, int endOffset) {
+        int length = ZeroSuppression.getUnpackedLength(buffer, offset);
+        if (length > unpackedRecords.capacity()) {
+            unpackedRecords.wrap(new byte[BitUtil.findNextPositivePowerOfTwo(length)]);
+        }
+        ZeroSuppression.unpackBytes(buffer, offset, endOffset, unpackedRecords);
+        return length;
+    }
+
+    private void applyRecords(StateMachine target, DirectBuffer buffer, int startOffset, int endOffset) {
+        if (endOffset - startOffset >= MIN_PREFETCHED_ENTRY_LENGTH) {
+            channels.prefetchBacklogs();
+        }
+        target.previewInput(preview.wrapRecords(buffer, startOffset, endOffset));
+        for (int recordOffset = startOffset; recordOffset < endOffset; ) {
+            int recordLength = EntryFormat.getRecordLength(buffer, recordOffset);
+            applyRecord(target, buffer, recordOffset, recordLength);
+            recordOffset += recordLength;
         }
     }
 

@@ -70,9 +70,9 @@ public record LogConfig(
         return new Builder();
     }
 
-    /** Returns how many bytes of entries are appended between two snapshots. */
+    /** Returns how many bytes of entries are appended between two snapshots, which bounds the replay at a restart. */
     public long getSnapshotIntervalBytes() {
-        return retentionBytes / 4;
+        return retentionBytes / 8;
     }
 
     public long getSegmentSize() {

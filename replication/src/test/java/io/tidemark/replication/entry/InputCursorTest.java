@@ -18,10 +18,12 @@ class InputCursorTest {
         records.addCommand(new HeapBuffer(new byte[] {'d', 'e'}), 0, 2);
         records.addMessages(0, 0, new HeapBuffer(new byte[] {1, 0, 'f'}), 0, 3);
         records.addAcknowledgement(2, 0, false);
+        var packed = new HeapBuffer(new byte[256]);
+        int length = records.getByteCount();
         var entry = new HeapBuffer(new byte[256]);
-        int length = records.buildEntry(entry, false, 0, 0);
+        ZeroSuppression.unpackBytes(packed, EntryFormat.HEADER_LENGTH, records.buildEntry(packed, false, 0, 0), entry);
 
-        InputCursor cursor = new InputCursor().wrapRecords(entry, EntryFormat.HEADER_LENGTH, length);
+        InputCursor cursor = new InputCursor().wrapRecords(entry, 0, length);
         List<Input> inputs = new ArrayList<>();
         while (cursor.moveToNext()) {
             String text =

@@ -49,8 +49,8 @@ class FaultTest {
     /** Longer than the fastest sync of a slow disk. */
     private static final long SLOW_HOP_MS = 20;
 
-    /** An order takes more than 32 bytes of log, so this many push every earlier entry out of the retention budget. */
-    private static final int FLOOD_ORDER_COUNT = FaultyCluster.LOG_RETENTION_KIB * 1_024 / 32;
+    /** An order takes at least 14 bytes of log, so this many push every earlier entry out of the retention budget. */
+    private static final int FLOOD_ORDER_COUNT = FaultyCluster.LOG_RETENTION_KIB * 1_024 / 14;
 
     /** {@code ON_SUCCESS} would delete a static directory after a failure in {@link #checkPromises}. */
     @TempDir(cleanup = CleanupMode.NEVER)

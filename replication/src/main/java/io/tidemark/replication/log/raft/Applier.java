@@ -8,10 +8,10 @@ import io.tidemark.replication.log.store.Snapshot;
 /** Delivers committed entries to the host, and saves and loads its snapshots. */
 final class Applier {
     /** Bounds the time of one poll, so that a replica with a backlog still acknowledges and votes promptly. */
-    private static final int MAX_BYTES_PER_POLL = 32 << 10;
+    private static final int MAX_BYTES_PER_POLL = 16 << 10;
 
     /** A follower in a shared process also delays the leaders on its loop. */
-    private static final int MAX_SHARED_BYTES_PER_POLL = 4 << 10;
+    private static final int MAX_SHARED_BYTES_PER_POLL = 2 << 10;
 
     private static final long NO_TERM = -1;
 

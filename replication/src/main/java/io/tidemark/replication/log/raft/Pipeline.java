@@ -80,7 +80,7 @@ final class Pipeline {
             return Long.MAX_VALUE;
         }
         // A large entry indicates a backlog, and waiting cannot make the next entry much larger.
-        if (uncommittedCount == 0 || lastEntryLength == 0 || lastEntryLength > ReplicatedLog.MAX_ENTRY_LENGTH / 2) {
+        if (uncommittedCount == 0 || lastEntryLength == 0 || lastEntryLength > ReplicatedLog.MAX_ENTRY_LENGTH / 4) {
             return lastAppendNs;
         }
         // An entry that would only queue for a disk is better merged into the next one. This disk does not matter while
