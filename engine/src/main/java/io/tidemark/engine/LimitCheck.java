@@ -9,8 +9,8 @@ import io.tidemark.protocol.wire.Reason;
  * that lacks them here too waits for the ledger, and only the later replaces of the same order wait behind it.
  */
 final class LimitCheck {
-    /** The ledger may have to sweep the gateways and then the other engines, and the client's order is under way already. */
-    private static final int PARK_TIMEOUTS_PER_WAIT = 2;
+    /** The ledger may have to sweep the gateways and then the other engines, and no other order waits behind this one. */
+    private static final int PARK_TIMEOUTS_PER_WAIT = 4;
 
     private final EngineLots lots;
     private final Holder holder;

@@ -142,6 +142,7 @@ public final class Holder {
         slice.queuedAmount -= Math.min(amount, MAX_QUEUED_CLAIM);
         // The claim counts as demand again when it is taken.
         slice.subtractDemand(amount);
+        slice.grossDemand = Math.max(0, slice.grossDemand - amount);
         Invariant.check(slice.queuedAmount >= 0, "only an announced claim leaves the queue", slice.resource);
     }
 

@@ -14,7 +14,13 @@ public final class Slice {
     /** The peak claim decays by 1/128 with each claim. */
     private static final int PEAK_DECAY_SHIFT = 7;
 
-    // The order path touches only the first ten fields, which the JVM lays out in this order.
+    /**
+     * A busy holder's releases balance its claims on average, so its net demand says little about the next burst. Its trend
+     * is at least its gross demand divided by this.
+     */
+    private static final int GROSS_DEMAND_DIVISOR = 2;
+
+    // The order path touches only the first eleven fields, which the JVM lays out in this order.
     long idle;
 
     /** An early request needs less idle than this. It falls with each short grant, which bounds their number. */
@@ -29,6 +35,9 @@ public final class Slice {
     long netDemand;
 
     long demandWindow;
+
+    /** Like {@link #netDemand}, without the releases. */
+    long grossDemand;
 
     /** A claim of at least this amount is denied without asking the ledger. */
     long denialThreshold = NO_DENIAL;
@@ -95,7 +104,8 @@ public final class Slice {
     }
 
     void addDemand(long amount, long currentWindow) {
-        netDemand = SaturatingMath.add(getNetDemand(currentWindow), amount);
+        netDemand = SaturatingMath.add(decayDemand(netDemand, currentWindow), amount);
+        grossDemand = SaturatingMath.add(decayDemand(grossDemand, currentWindow), amount);
         demandWindow = currentWindow;
     }
 
@@ -103,13 +113,14 @@ public final class Slice {
         netDemand = Math.max(0, netDemand - amount);
     }
 
-    long getNetDemand(long currentWindow) {
-        return netDemand >> Math.min(currentWindow - demandWindow, Long.SIZE - 1);
+    private long decayDemand(long demand, long currentWindow) {
+        return demand >> Math.min(currentWindow - demandWindow, Long.SIZE - 1);
     }
 
     /** Returns what the slice needs until a refill can arrive. One large claim is not a trend. */
     long getExpectedDemand(long currentWindow) {
-        long trend = Math.max(0, getNetDemand(currentWindow) - peakClaim);
+        long demand = decayDemand(Math.max(netDemand, grossDemand / GROSS_DEMAND_DIVISOR), currentWindow);
+        long trend = Math.max(0, demand - peakClaim);
         return SaturatingMath.add(SaturatingMath.add(trend, trend), peakClaim);
     }
 
@@ -159,6 +170,7 @@ public final class Slice {
         output.writeLong(peakClaim);
         output.writeLong(netDemand);
         output.writeLong(demandWindow);
+        output.writeLong(grossDemand);
         output.writeLong(grantedTotal);
         output.writeLong(returnedTotal);
         output.writeLong(denialThreshold);
@@ -191,6 +203,7 @@ public final class Slice {
         slice.peakClaim = input.readLong();
         slice.netDemand = input.readLong();
         slice.demandWindow = input.readLong();
+        slice.grossDemand = Snapshots.getVersion(input) >= 2 ? input.readLong() : 0;
         slice.grantedTotal = input.readLong();
         slice.returnedTotal = input.readLong();
         slice.denialThreshold = input.readLong();

@@ -4,6 +4,7 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.base.MessageSink;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -29,7 +30,7 @@ final class EscrowFixture {
     static final long FUNDS = ResourceIds.getFunds(0);
     static final long LIMIT = ResourceIds.getMemberLimit(0, 0, true);
 
-    private static final GroupLayout LAYOUT = new GroupLayout(GATEWAY_COUNT, 1, 1);
+    static final GroupLayout LAYOUT = new GroupLayout(GATEWAY_COUNT, 1, 1);
     private static final AllocationPolicy POLICY = AllocationPolicy.createDefault();
     private static final OpeningAllocation OPENING = new OpeningAllocation(createExchange(), LAYOUT, POLICY);
 
@@ -40,6 +41,7 @@ final class EscrowFixture {
     final long[] frozen = new long[HOLDER_COUNT];
 
     final BitSet unreachableHolders = new BitSet();
+    boolean isLenderChannelFull;
     Lender lender;
     long nowNs;
     long messageCount;
@@ -182,7 +184,17 @@ final class EscrowFixture {
                     LAYOUT,
                     OPENING,
                     POLICY,
-                    (group, buffer, offset, length) -> enqueue(toLender.get(holder), buffer, offset, length),
+                    new MessageSink() {
+                        @Override
+                        public void send(int group, DirectBuffer buffer, int offset, int length) {
+                            enqueue(toLender.get(holder), buffer, offset, length);
+                        }
+
+                        @Override
+                        public boolean isFull(int group) {
+                            return isLenderChannelFull;
+                        }
+                    },
                     (claimId, result) -> recordResult(holder, claimId, result));
         }
     }
@@ -205,7 +217,7 @@ final class EscrowFixture {
                 .toList();
     }
 
-    private static Exchange createExchange() {
+    static Exchange createExchange() {
         ReferenceDataBuilder builder = ReferenceData.builder()
                 .addProduct("P", "0.1", "0", CAPACITY, CAPACITY)
                 .addContract("C", "P", 0, "1", "1", "100", "50", "150", "0", 1)

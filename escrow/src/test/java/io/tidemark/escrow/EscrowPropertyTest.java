@@ -42,7 +42,7 @@ class EscrowPropertyTest {
         SplittableRandom random = new SplittableRandom(seed);
         long maxClaim = CAPACITY >> random.nextInt(7);
         for (int step = 1; step <= STEP_COUNT; step++) {
-            runRandomStep(escrow, random, random.nextInt(isFunds ? HOLDER_COUNT : GATEWAY_COUNT), maxClaim);
+            runRandomStep(escrow, random, random.nextInt(HOLDER_COUNT), maxClaim);
             Pool pool = escrow.getPool();
             long spendable = Arrays.stream(escrow.frozen).sum() + sumIdle(escrow) + pool.getFree();
             assertThat(spendable + pool.getSettled()).as("step %d", step).isLessThanOrEqualTo(pool.getCapacity());

@@ -10,6 +10,8 @@ import static io.tidemark.escrow.EscrowFixture.GATEWAY_COUNT;
 import static io.tidemark.escrow.EscrowFixture.LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.LimitPolicy;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +104,38 @@ class EscrowTest {
         assertThat(escrow.completeClaim(0, CAPACITY - 10)).isEqualTo(GRANTED);
         escrow.unreachableHolders.clear();
         assertThat(escrow.completeClaim(1, 1)).as("after the late return").isEqualTo(DENIED);
+    }
+
+    @Test
+    void returnsToAFullChannelAddUpToOneMessage() {
+        escrow.completeClaim(0, CAPACITY);
+        escrow.completeClaim(1, 1);
+        long messageCount = escrow.messageCount;
+        escrow.isLenderChannelFull = true;
+        for (int index = 0; index < 100; index++) {
+            escrow.release(0, 1);
+        }
+        escrow.restartFromSnapshots();
+        assertThat(escrow.messageCount).isEqualTo(messageCount);
+
+        escrow.isLenderChannelFull = false;
+        escrow.advanceTime(1);
+
+        assertThat(escrow.messageCount).isEqualTo(messageCount + 1);
+        assertThat(escrow.completeClaim(0, 100)).isEqualTo(GRANTED);
+    }
+
+    @Test
+    void clusterOfTheFirstReleaseKeepsItsOpeningSlices() {
+        Exchange current = EscrowFixture.createExchange();
+        var first = new Exchange(current.referenceData(), current.positions(), LimitPolicy.FIRST_RELEASE);
+        var opening = new OpeningAllocation(first, EscrowFixture.LAYOUT, AllocationPolicy.createDefault());
+
+        assertThat(opening.getHolders(LIMIT)).containsExactly(0, 1, 2, 3);
+        assertThat(opening.getSlice(LIMIT, 0)).isEqualTo(18_750);
+        assertThat(opening.getSlice(LIMIT, GATEWAY_COUNT)).isZero();
+        assertThat(escrow.holders[0].getIdle(LIMIT)).isEqualTo(12_500);
+        assertThat(escrow.holders[GATEWAY_COUNT].getIdle(LIMIT)).isEqualTo(50_000);
     }
 
     @Test

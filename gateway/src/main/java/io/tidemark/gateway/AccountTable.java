@@ -35,7 +35,7 @@ final class AccountTable {
         this.layout = layout;
         this.settings = settings;
         this.holder = holder;
-        limits = new LimitSlices(holder, settings.getReferenceData().getProductCount());
+        limits = new LimitSlices(holder, settings, settings.getReferenceData().getProductCount());
         applySettings();
     }
 

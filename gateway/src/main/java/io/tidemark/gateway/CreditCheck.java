@@ -59,10 +59,13 @@ final class CreditCheck {
      */
     Reason acquireCredit(
             Request request, AccountState account, Contract contract, boolean isLong, int lots, long cents) {
+        long weightedLots = (long) lots * contract.weight();
+        if (lots > 0 && limits.exceedMemberLimit(account, contract.product(), isLong, weightedLots)) {
+            return Reason.MEMBER_POSITION_LIMIT;
+        }
         Reason outcome = leases.areHeld(account) ? takeFunds(request, account, cents) : waitForLeases(request, account);
         request.hasLots = outcome == Reason.NONE
-                && (lots == 0
-                        || limits.tryTakeLots(account, contract.product(), isLong, (long) lots * contract.weight()));
+                && (lots == 0 || limits.tryTakeLots(account, contract.product(), isLong, weightedLots));
         if (!request.hasWaitedForLedger) {
             request.hasWaitedForLedger = outcome == Request.PARKED;
             boolean isSliceHit = outcome == Reason.NONE ? request.hasLots : isFundsDenial(outcome);
@@ -185,6 +188,9 @@ final class CreditCheck {
         if (missingCents <= 0) {
             holder.unreserveCredit(slice, -missingCents);
         } else if (!holder.tryTake(slice, missingCents, request.arrivalNs)) {
+            if (request.isOvertaking) {
+                return Request.PARKED;
+            }
             // Two requests that each kept a part could both be denied although one of them fits.
             releaseReserved(request, account);
             request.claimedCents = cents;

@@ -3,6 +3,8 @@ package io.tidemark.gateway;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.Slice;
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.LimitScope;
 import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +18,13 @@ final class LimitSlices {
     static final int MAX_LENGTH = 1 << 21;
 
     private final Holder holder;
+    private final ExchangeSettings settings;
     private final int rowLength;
     private @Nullable Slice[] slices = new Slice[1];
     private int rowCount;
 
-    LimitSlices(Holder holder, int productCount) {
+    LimitSlices(Holder holder, ExchangeSettings settings, int productCount) {
+        this.settings = settings;
         this.holder = holder;
         rowLength = 2 * productCount;
     }
@@ -39,6 +43,14 @@ final class LimitSlices {
         return getMemberSlice(account, product, isLong).getIdle() >= weightedLots
                 && (!account.hasGroup()
                         || getGroupSlice(account, product, isLong).getIdle() >= weightedLots);
+    }
+
+    /** Returns whether {@code weightedLots} are more than the member's whole limit, so that nobody need be asked. */
+    boolean exceedMemberLimit(AccountState account, int product, boolean isLong, long weightedLots) {
+        return weightedLots > getMemberSlice(account, product, isLong).getIdle()
+                && weightedLots
+                        > settings.getReferenceData()
+                                .getPositionLimit(LimitScope.MEMBER, account.member.index, product);
     }
 
     /** Takes {@code weightedLots} from both slices, or from neither. */

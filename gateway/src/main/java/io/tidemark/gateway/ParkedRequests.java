@@ -15,8 +15,9 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 
 /**
- * The slow path. An account whose request waits for credit or a lease has a queue, in which its later new orders and
- * replaces wait too, so that they are decided in order of arrival. Other accounts are not delayed.
+ * The slow path. An account whose request waits for credit or a lease has a queue, in which its later new orders wait
+ * too, so that they are decided in order of arrival. A replace joins it only behind a request of the same order, or for funds.
+ * Other accounts are not delayed.
  */
 final class ParkedRequests {
     static final int MAX_COUNT_PER_ACCOUNT = 1 << 14;
@@ -55,7 +56,11 @@ final class ParkedRequests {
     boolean decideOrPark(Request request, AccountState account) {
         request.arrivalNs = nowNs;
         request.creditDeadlineNs = nowNs + parkTimeoutNs;
-        if (account.queue == null && admission.tryDecide(request, account)) {
+        request.isOvertaking =
+                account.queue != null && request.isReplace && !account.queue.hasRequests(request.orderId);
+        boolean isDecided = (account.queue == null || request.isOvertaking) && admission.tryDecide(request, account);
+        request.isOvertaking = false;
+        if (isDecided) {
             return true;
         }
         // An account's first request may always wait, so that the queues of others cannot cause its rejection.

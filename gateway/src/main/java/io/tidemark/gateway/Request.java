@@ -51,6 +51,9 @@ final class Request {
     long announcedCents = NOT_ANNOUNCED;
 
     boolean hasWaitedForLedger;
+
+    /** Whether the current evaluation is ahead of the account's queue, and so must not claim funds. */
+    boolean isOvertaking;
     /** The amount of the pending claim, or 0. */
     long claimedCents;
 

@@ -37,6 +37,10 @@ final class RequestQueue {
         return orderRequests == null ? List.of() : List.copyOf(orderRequests);
     }
 
+    boolean hasRequests(long orderId) {
+        return requestsByOrderId.containsKey(orderId);
+    }
+
     void add(Request request) {
         requests.add(request);
         requestsByOrderId

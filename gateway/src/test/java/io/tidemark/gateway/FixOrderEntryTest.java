@@ -300,7 +300,7 @@ class FixOrderEntryTest extends GatewayFixture {
         trader.sendOrder("a", 1, "100");
         sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
         trader.sendOrder("parked", 90, "100");
-        trader.sendMessage("G", "11=b|41=a|55=MINI|54=1|40=2|38=2|44=100|");
+        trader.sendMessage("G", "11=b|41=a|55=MINI|54=1|40=2|38=50|44=100|");
         removeOrder(-1, Reason.EXPIRED);
         trader.skipMessages();
 

@@ -25,6 +25,21 @@ class ParkingTest extends GatewayFixture {
     }
 
     @Test
+    void replaceOfAnotherOrderWaitsOnlyIfTheSliceLacksItsFunds() {
+        placeOrder(ACCOUNT, 1, 1, 100);
+        sendOrder(ACCOUNT, 2, 60, 100);
+        sendReplace(ACCOUNT, 1, 2, 100);
+        sendReplace(ACCOUNT, 1, 40, 100);
+        runEngine();
+        expectEvents("replaced 1 x2 20.00");
+
+        runLedger();
+        runEngine();
+
+        expectEvents("accepted 2 x60 600.00", "replaced 1 x40 400.00");
+    }
+
+    @Test
     void onlyTheSameAccountsLaterOrdersWait() {
         sendOrder(ACCOUNT, 1, 80, 100);
         sendOrder(ACCOUNT, 2, 1, 100);
@@ -181,13 +196,13 @@ class ParkingTest extends GatewayFixture {
     void fullQueueRejectsWithOverloadedAndLeavesOtherAccountsAlone() {
         sendOrder(ACCOUNT, 1, 80, 100);
         byte[] replace = Messages.encode(
-                new ReplaceOrderEncoder(), request -> request.account(ACCOUNT).orderId(2));
+                new ReplaceOrderEncoder(), request -> request.account(ACCOUNT).orderId(1));
 
         sendOrder(GROUP_ACCOUNT, 3, 1, 100);
         sendRequests(Collections.nCopies(ParkedRequests.MAX_COUNT_PER_ACCOUNT, replace));
         sendOrder(GROUP_ACCOUNT, 4, 1, 100);
 
-        expectEvents("accepted 3 x1 10.00", "replace_rejected 2 overloaded", "accepted 4 x1 10.00");
-        sendCancel(ACCOUNT, 2);
+        expectEvents("accepted 3 x1 10.00", "replace_rejected 1 overloaded", "accepted 4 x1 10.00");
+        sendCancel(ACCOUNT, 1);
     }
 }

@@ -21,8 +21,9 @@ class UndecidedOrderTest extends GatewayFixture {
 
     @Test
     void undecidedOrderUsesUpItsIdOnlyUntilItIsRejected() {
-        sendLimitedOrder(1, 31);
-        sendLimitedOrder(2, 31);
+        holdLots(1);
+        sendLimitedOrder(1, 30);
+        sendLimitedOrder(2, 30);
         sendOrder(ACCOUNT, 2, 1, 100);
         runEngine();
         sendOrder(ACCOUNT, 1, 1, 100);
@@ -53,7 +54,8 @@ class UndecidedOrderTest extends GatewayFixture {
 
     @Test
     void rejectionPrecedesThoseOfItsReplacesAndCancels() {
-        sendLimitedOrder(1, 31);
+        holdLots(1);
+        sendLimitedOrder(1, 30);
         sendReplace(ACCOUNT, 1, 5, 100);
         sendCancel(ACCOUNT, 1);
 
@@ -63,7 +65,7 @@ class UndecidedOrderTest extends GatewayFixture {
                 "rejected 1 member_position_limit",
                 "replace_rejected 1 unknown_order",
                 "cancel_rejected 1 unknown_order");
-        assertThat(view.getFrozenFunds(MEMBER)).isZero();
+        assertThat(view.getFrozenFunds(MEMBER)).isEqualTo(1_00);
     }
 
     @Test
@@ -85,15 +87,16 @@ class UndecidedOrderTest extends GatewayFixture {
 
     @Test
     void fundsOfAnOrderThatItsEngineRejectsServeAnOrderThatWaitedForThem() {
-        sendLimitedOrder(1, 31);
-        sendOrder(HOLDING_ACCOUNT, 1, 100, 100);
+        holdLots(10);
+        sendLimitedOrder(1, 30);
+        sendOrder(HOLDING_ACCOUNT, 1, 99, 100);
         while (peers.deliverMessage(nowNs)) {
             expectEvents();
         }
 
         runLedger();
 
-        expectEvents("rejected 1 member_position_limit", "accepted 1 x100 1000.00");
+        expectEvents("rejected 1 member_position_limit", "accepted 1 x99 990.00");
     }
 
     @Test
@@ -107,6 +110,19 @@ class UndecidedOrderTest extends GatewayFixture {
 
         expectEvents(
                 "accepted 1 x1 1.00", "replace_rejected 1 member_position_limit", "replace_rejected 1 margin_call");
+    }
+
+    @Test
+    void orderLargerThanTheWholeLimitIsRejectedAtOnce() {
+        sendLimitedOrder(1, 31);
+
+        expectEvents("rejected 1 member_position_limit");
+    }
+
+    private void holdLots(long quantity) {
+        sendOrder(GROUP_ACCOUNT, 1, quantity, 100, order -> order.contract(LIMITED));
+        runLedger();
+        skipEvents();
     }
 
     private void sendLimitedOrder(long orderId, long quantity) {

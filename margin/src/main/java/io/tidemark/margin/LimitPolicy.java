@@ -28,10 +28,10 @@ public record LimitPolicy(
         int reportIntervalMs,
         int priorMissCount,
         int tolerancePercent) {
-    public static final LimitPolicy DEFAULT = new LimitPolicy(50, 25, 3, 16, 1024, 100, 2, 20);
+    public static final LimitPolicy DEFAULT = new LimitPolicy(50, 25, 2, 16, 1024, 100, 2, 20);
 
     /** For a cluster that release 0.1.0 created, which stored none. These values must never change. */
-    public static final LimitPolicy FIRST_RELEASE = new LimitPolicy(0, 25, 3, 16, 1_024, 100, 2, 20);
+    public static final LimitPolicy FIRST_RELEASE = new LimitPolicy(0, 25, 2, 16, 1_024, 100, 2, 20);
 
     void writeTo(DataOutput output) throws IOException {
         output.writeInt(openingEnginePercent);

@@ -35,6 +35,14 @@ class VerifierTest {
     }
 
     @Test
+    void orderIdsMustIncreaseInTheOrderSentButNotInTheOrderAccepted() throws IOException {
+        Map<String, String> overtaken = script.sendOrder("A1", 1, "order_id=7");
+        script.placeOrder("A1", 1, "order_id=9");
+        script.acceptOrder(overtaken);
+        assertPlantedViolation(() -> script.placeOrder("A1", 1, "order_id=8"), Promise.EXACTLY_ONCE);
+    }
+
+    @Test
     void unfundedReplaceIsFound() throws IOException {
         Map<String, String> order = script.placeOrder("A1", 6, "");
         script.receiveRow(script.sendRequest(order, "type=replace quantity=10"), "type=replaced amount=100");

@@ -26,6 +26,16 @@ class FalseRejectCounterTest {
     }
 
     @Test
+    void orderThatALaterOneOvertookIsJudgedInTheOrderSent() {
+        script.add(HistoryType.NEW, "A", 7, 1)
+                .acceptOrder("A", 8, 1)
+                .add(HistoryType.REJECTED, "A", 7, 1, Reason.CANCEL_REQUESTED);
+        script.rejectOrder("A", 7, 1, Reason.DUPLICATE_ORDER_ID);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(3, 1, 0));
+    }
+
+    @Test
     void marginIsAvailableFromTheMomentItsCancelIsSent() {
         script.acceptOrder("A", 1, 10)
                 .add(HistoryType.CANCEL, "A", 1, 0)

@@ -1,0 +1,89 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import org.junit.jupiter.api.Test;
+
+/** The counterparty's two gateways and the two engines each start with 12 of its 50 lots. */
+class EngineSliceTest extends ScriptedTest {
+    private static final long LONG_LIMIT = ResourceIds.getMemberLimit(1, 0, true);
+
+    @Test
+    void orderThatMissesAtItsGatewayNeedsNoLedger() {
+        assertSucceeds(createBuy(COUNTERPARTY, 12, "100"));
+        pauseGroup(getCounterpartyShardGroup());
+
+        assertAnswer(createBuy(COUNTERPARTY, 12, "100"), Reason.NONE);
+    }
+
+    @Test
+    void orderThatWaitsAtItsEngineDelaysNoOtherOrderOfItsAccount() {
+        assertSucceeds(createSell(0, 1, "100"));
+        pauseGroup(getCounterpartyShardGroup());
+        Request.NewOrder waiting = createBuy(COUNTERPARTY, 30, "99");
+        Request.NewOrder later = createBuy(COUNTERPARTY, 1, "100");
+
+        exchange.sendRequest(waiting);
+        exchange.sendRequest(later);
+        runForMs(20);
+        assertThat(describeEvents(later)).containsExactly("accepted 1", "filled 1");
+        assertThat(describeEvents(waiting)).isEmpty();
+
+        healFaults();
+        assertThat(describeEvents(waiting)).containsExactly("accepted 30");
+    }
+
+    @Test
+    void orderThatIsCancelledWhileItWaitsIsRejectedAndHoldsNothing() {
+        pauseGroup(getCounterpartyShardGroup());
+        Request.NewOrder waiting = createBuy(COUNTERPARTY, 30, "100");
+        exchange.sendRequest(waiting);
+        assertAnswer(createCancel(waiting), Reason.UNKNOWN_ORDER);
+        healFaults();
+
+        assertThat(describeEvents(waiting)).startsWith("rejected 30 cancel_requested");
+        assertSucceeds(createOrder(COUNTERPARTY_ON_GATEWAY_0, 1, Side.BUY, Effect.OPEN, 50, "100"));
+    }
+
+    @Test
+    void lotsOfACancelAreUsableAtOnceAfterADenial() {
+        Request.NewOrder resting = createBuy(COUNTERPARTY, 10, "100");
+        assertSucceeds(resting, createBuy(COUNTERPARTY, 40, "100"));
+        assertAnswer(createOrder(COUNTERPARTY, 1, Side.BUY, Effect.OPEN, 1, "100"), Reason.MEMBER_POSITION_LIMIT);
+
+        assertAnswer(createCancel(resting), Reason.NONE);
+
+        assertAnswer(createOrder(COUNTERPARTY, 1, Side.BUY, Effect.OPEN, 10, "100"), Reason.NONE);
+    }
+
+    @Test
+    void fenceKeepsTheLotsThatAnEngineCoveredExact() {
+        assertSucceeds(createBuy(COUNTERPARTY_ON_GATEWAY_0, 20, "100"), createSell(1, 5, "100"));
+        pauseGroup(0);
+        runForMs(15_000);
+
+        assertThat(exchange.getPool(LONG_LIMIT).getSettled()).isEqualTo(5);
+        assertAnswer(createBuy(COUNTERPARTY, 46, "100"), Reason.MEMBER_POSITION_LIMIT);
+        assertAnswer(createBuy(COUNTERPARTY, 45, "100"), Reason.NONE);
+    }
+
+    @Test
+    void stoppedEngineKeepsOnlyItsOwnSlice() {
+        pauseGroup(getEngineGroup(1));
+
+        assertAnswer(createBuy(COUNTERPARTY, 38, "100"), Reason.NONE);
+        assertAnswer(createBuy(COUNTERPARTY, 1, "100"), Reason.CREDIT_UNAVAILABLE);
+    }
+
+    private void pauseGroup(int group) {
+        exchange.getCluster().getGroupNodes(group).forEach(node -> node.pauseProcess());
+    }
+
+    private int getCounterpartyShardGroup() {
+        return exchange.getLayout().getShardGroup(exchange.getLayout().getOwnerShard(1));
+    }
+}

@@ -1,0 +1,195 @@
+package io.tidemark.simulation.policy;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.LimitPolicy;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.workload.generate.Preset;
+import io.tidemark.workload.generate.Scenario;
+import io.tidemark.workload.generate.Workload;
+import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.history.HistoryType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Guards the false-reject and message counts, which a bad policy raises without breaking any safety test. */
+class AllocationPolicyTest {
+    private static final int GATEWAY_COUNT = 8;
+    private static final Duration COMMIT_TIME = Duration.ofMillis(2);
+
+    /** A response from the slice then takes about 18 ms, and a refill 36 ms. */
+    private static final Duration SLOW_COMMIT_TIME = Duration.ofMillis(12);
+
+    private final List<OrderEvent> events = new ArrayList<>();
+
+    @ParameterizedTest
+    @EnumSource(names = {"ORDINARY", "PRICE_MOVE", "OPENING_BURST"})
+    void realisticLimitsCauseAtMostOneFalseReject(Scenario scenario) {
+        PolicyTrial trial = runTrial(createOptions(scenario), COMMIT_TIME);
+
+        verifyFalseRejects(trial);
+        assertThat(trial.getCounts().requestCount()).isLessThan(350);
+        assertThat(trial.getLaterCounts().getForwardedRatio()).isLessThan(0.02);
+    }
+
+    @Test
+    void limitsWithoutAnyRoomCauseAtMostOneFalseReject() {
+        PolicyTrial trial = runTrial(
+                createOptions(Scenario.ORDINARY).limitRoomOrders(0).quoteLifetime(Duration.ofMillis(30)), COMMIT_TIME);
+
+        verifyFalseRejects(trial);
+        assertThat(trial.getCounts().requestCount()).isLessThan(500);
+    }
+
+    @Test
+    void slicesFollowADemandThatLasts() {
+        Workload workload =
+                WorkloadGenerator.generate(createOptions(Scenario.HOT_GATEWAY).build());
+        var withoutReports = new LimitPolicy(50, 25, 2, Integer.MAX_VALUE, Integer.MAX_VALUE, 100, 2, 20);
+        var fixedExchange = new Exchange(
+                workload.exchange().referenceData(), workload.exchange().positions(), withoutReports);
+
+        PolicyTrial adaptive = PolicyTrial.runTrial(workload, COMMIT_TIME, event -> {});
+        PolicyTrial fixed =
+                PolicyTrial.runTrial(new Workload(fixedExchange, workload.tape()), COMMIT_TIME, event -> {});
+
+        assertThat(adaptive.getLaterCounts().forwardedCount())
+                .isLessThan(fixed.getLaterCounts().forwardedCount() / 4);
+    }
+
+    @Test
+    void creditStopsMovingWhenOrdersStop() {
+        PolicyTrial trial = runTrial(
+                createOptions(Scenario.ORDINARY)
+                        .limitRoomOrders(0)
+                        .quoteLifetime(Duration.ofMillis(30))
+                        .seed(3),
+                SLOW_COMMIT_TIME);
+
+        assertThat(trial.countIdleMessages(Duration.ofSeconds(30))).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {70, 90})
+    void drainingMarketMakerHasNoFalseRejects(int utilizationPercent) {
+        PolicyTrial trial = runTrial(
+                createOptions(Scenario.MARKET_MAKER_DRAIN).utilizationPercent(utilizationPercent), COMMIT_TIME);
+
+        verifyFalseRejects(trial);
+        // Requests follow the number of slices, not of orders, so this short tape needs 8 to 12 for 1,000 orders.
+        assertThat(trial.getCounts().requestCount()).isLessThan(420);
+    }
+
+    @Test
+    void marketMakerBeyondItsCreditGetsPromptTrueRejects() {
+        // Seven members include only one market maker.
+        PolicyTrial trial = runTrial(
+                createOptions(Scenario.MARKET_MAKER_DRAIN)
+                        .utilizationPercent(150)
+                        .memberCount(7)
+                        .limitRoomOrders(16),
+                COMMIT_TIME);
+
+        assertThat(events)
+                .filteredOn(event -> event.type() == HistoryType.REJECTED)
+                .extracting(OrderEvent::reason)
+                .hasSizeGreaterThan(500)
+                .containsOnly(Reason.INSUFFICIENT_FUNDS);
+        // A growing queue reaches 500 ms, the shortest lifetime of a quote.
+        assertThat(trial.getResponseLatency(100)).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void switchOfGatewayCostsAboutOneRefillOnASlowNetwork() {
+        PolicyTrial trial = runTrial(
+                createOptions(Scenario.MARKET_MAKER_DRAIN)
+                        .utilizationPercent(90)
+                        .limitRoomOrders(16),
+                SLOW_COMMIT_TIME);
+
+        assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
+                .isZero();
+        assertThat(trial.getResponseLatency(99)).isLessThan(Duration.ofMillis(80));
+    }
+
+    @Test
+    void lateReleasesOfShortLivedQuotesCauseNoFalseRejects() {
+        var options = createOptions(Scenario.ORDINARY)
+                .utilizationPercent(80)
+                .gatewayCount(16)
+                .quoteLifetime(Duration.ofMillis(200));
+        PolicyTrial trial = runTrial(options, SLOW_COMMIT_TIME);
+
+        assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
+                .isZero();
+    }
+
+    @Test
+    void roomyLimitsStayLocalAndAnUnfundedFloodAddsOneRequestPerGateway() {
+        PolicyTrial ordinary = runTrial(createOptions(Scenario.ORDINARY).limitRoomOrders(16), COMMIT_TIME);
+        PolicyTrial flood = runTrial(createOptions(Scenario.UNFUNDED_FLOOD).limitRoomOrders(16), COMMIT_TIME);
+
+        assertThat(ordinary.getCounts().getForwardedRatio()).isLessThan(0.001);
+        assertThat(ordinary.getCounts().getRequestsPerThousandOrders()).isLessThan(10);
+        assertThat(events)
+                .filteredOn(event -> event.reason() == Reason.INSUFFICIENT_FUNDS)
+                .hasSizeGreaterThan(9_000);
+        // The flood also shifts the entry boundaries, which changes the other members' count by a few requests.
+        assertThat(flood.getCounts().requestCount() - ordinary.getCounts().requestCount())
+                .isLessThan(3L * GATEWAY_COUNT);
+    }
+
+    @Test
+    void racersOnEveryGatewayGetExactlyTheLimit() {
+        Workload workload = WorkloadGenerator.generate(
+                createOptions(Scenario.POSITION_LIMIT_RACE).build());
+        PolicyTrial trial = PolicyTrial.runTrial(workload, COMMIT_TIME, events::add);
+
+        Map<String, Long> acceptedLotsByRace = events.stream()
+                .filter(event -> event.type() == HistoryType.ACCEPTED)
+                .map(event -> workload.exchange()
+                        .referenceData()
+                        .getContract(event.contract())
+                        .name())
+                .filter(contract -> contract.startsWith("RACE"))
+                .collect(groupingBy(contract -> contract, counting()));
+        assertThat(acceptedLotsByRace.values()).hasSize(8).containsOnly(10L * GATEWAY_COUNT + 1);
+        verifyFalseRejects(trial);
+    }
+
+    /**
+     * An order far larger than its gateway's share of the funds waits for them, and can lose to a cancel that follows within
+     * milliseconds. That happens once in these 30,000 orders.
+     */
+    private void verifyFalseRejects(PolicyTrial trial) {
+        long cancelledCount = events.stream()
+                .filter(event -> event.type() != HistoryType.CANCELLED && event.reason() == Reason.CANCEL_REQUESTED)
+                .count();
+        assertThat(trial.countFalseRejects().getTotal().falseRejectCount())
+                .isLessThanOrEqualTo(Math.min(1, cancelledCount));
+        assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
+                .isZero();
+    }
+
+    private PolicyTrial runTrial(WorkloadOptions.Builder options, Duration commitTime) {
+        return PolicyTrial.runTrial(WorkloadGenerator.generate(options.build()), commitTime, events::add);
+    }
+
+    private static WorkloadOptions.Builder createOptions(Scenario scenario) {
+        return WorkloadOptions.builder(Preset.SMALL, scenario)
+                .gatewayCount(GATEWAY_COUNT)
+                .ordersPerSecond(15_000)
+                .duration(Duration.ofSeconds(2));
+    }
+}
