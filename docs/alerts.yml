@@ -46,10 +46,10 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Over 1 in 100,000 orders is rejected for a cause inside the cluster." }
       - alert: TidemarkSliceMisses
-        expr: sum(rate(tidemark_slice_misses_total[5m])) / sum(rate(tidemark_orders_total[5m])) > 0.001
+        expr: sum(rate(tidemark_slice_misses_total[5m])) / sum(rate(tidemark_orders_total[5m])) > 0.25
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "Over 0.1% of orders wait for the ledger. A member may be near its funds or a limit." }
+        annotations: { summary: "Over 25% of orders need the ledger or an engine for credit. A member may be near its funds or a limit." }
 
   - name: tidemark-archive
     rules:
