@@ -16,6 +16,8 @@ public final class NodeJavaOptions {
     public static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
 
     private static final int SHARED_HEAP_PERCENT = 66;
+    private static final long SHARED_BASE_HEAP_MIB = 512;
+    private static final long HEAP_MIB_PER_REPLICA = 96;
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
 
     private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
@@ -91,9 +93,17 @@ public final class NodeJavaOptions {
     private static List<String> listSharedOptions(Topology topology, ProcessConfig process) {
         int hostProcessCount =
                 topology.countProcessesOnHost(topology.listReplicas(process).get(0));
-        // A pause would stop every replica of the process.
+        long heapMib = SHARED_BASE_HEAP_MIB
+                + HEAP_MIB_PER_REPLICA * process.listReplicaIds().size();
         return List.of(
-                "-XX:+UseShenandoahGC", "-XX:MaxRAMPercentage=" + Math.max(1, SHARED_HEAP_PERCENT / hostProcessCount));
+                // A pause would stop every replica of the process.
+                "-XX:+UseShenandoahGC",
+                "-XX:MaxRAMPercentage=" + Math.max(1, SHARED_HEAP_PERCENT / hostProcessCount),
+                // The first touch of a page would stall a loop, for long on a virtual machine.
+                "-Xms" + heapMib + "m",
+                "-XX:+AlwaysPreTouch",
+                // One compiler thread for each loop finishes within the warm-up.
+                "-XX:CICompilerCount=" + (2 + process.loops().size()));
     }
 
     private static Role getRole(Topology topology, ProcessConfig process) {

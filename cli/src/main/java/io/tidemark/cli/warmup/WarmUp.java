@@ -22,6 +22,7 @@ import io.tidemark.workload.tape.Tape;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -50,6 +51,7 @@ public final class WarmUp {
     private static final long CPU_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final Duration YIELD_INTERVAL = Duration.ofMillis(40);
 
+    private static final Duration COMPILER_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final int CONNECT_TIMEOUT_MS = 200;
     private static final int ACCOUNTS_PER_CPU_SECOND = 200;
 
@@ -64,10 +66,13 @@ public final class WarmUp {
     }
 
     private final long startNs = System.nanoTime();
+    private final Duration cpuBudget;
     private final Duration endCpuTime;
     private long nextCheckNs = startNs;
+    private long compilationTimeMs;
 
     private WarmUp(Duration cpuBudget) {
+        this.cpuBudget = cpuBudget;
         endCpuTime = readCpuTime().plus(cpuBudget);
     }
 
@@ -176,7 +181,9 @@ public final class WarmUp {
         System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
         try (var nodes = new ScratchCluster()) {
             ClusterDirectory cluster = nodes.startNodes(directory, workload.exchange(), usesTls, isShared);
-            player.playTape(cluster, workload.tape(), new WarmUp(cpuBudget)::yieldUnlessBudgetSpent);
+            var warmUp = new WarmUp(cpuBudget);
+            player.playTape(
+                    cluster, workload.tape(), isShared ? warmUp::isCompilerDone : warmUp::yieldUnlessBudgetSpent);
         } finally {
             System.setErr(logStream);
             IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
@@ -195,6 +202,19 @@ public final class WarmUp {
         } catch (IOException unreachable) {
             return false;
         }
+    }
+
+    /** A shared process has cores for its compilers beside the trading, so it trades until they are nearly idle. */
+    private boolean isCompilerDone() {
+        long nowNs = System.nanoTime();
+        if (nowNs - nextCheckNs < 0) {
+            return false;
+        }
+        long previousTimeMs = compilationTimeMs;
+        compilationTimeMs = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+        nextCheckNs = nowNs + COMPILER_CHECK_INTERVAL.toNanos();
+        return nowNs - startNs >= cpuBudget.toNanos()
+                || compilationTimeMs - previousTimeMs < COMPILER_CHECK_INTERVAL.toMillis() / 2;
     }
 
     /** Suspends the trading while the compiler is busy, which would otherwise share its core with a dozen threads. */
