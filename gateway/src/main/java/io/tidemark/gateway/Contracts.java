@@ -14,85 +14,60 @@ import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
 
-/** The current terms and marks of the contracts. */
+/** The current terms and marks of the contracts. The terms are not copied, because the replicas of a process share them. */
 final class Contracts {
-    /** What the order path reads of one contract. In the reference data it is spread over many cache lines. */
-    private static final class Row {
-        final Contract definition;
-        final MarginTerms marginTerms;
-        final int product;
-        final int weight;
-        final int engineGroup;
-        final long maxOrderQuantity;
-        long mark;
-
-        Row(ReferenceData referenceData, GroupLayout layout, int contract) {
-            definition = referenceData.getContract(contract);
-            marginTerms = referenceData.getMarginTerms(contract);
-            product = definition.product();
-            weight = definition.weight();
-            engineGroup = layout.getEngineGroup(definition.engine());
-            maxOrderQuantity = referenceData.getProduct(product).maxOrderQuantity();
-            mark = definition.settlementPrice();
-        }
-    }
-
     private final ExchangeSettings settings;
     private final GroupLayout layout;
-    private final Row[] rows;
-    private ReferenceData appliedData;
+    private final int contractCount;
+    private ReferenceData terms;
     private PortfolioCalculator portfolio;
     private CloseCalculator closeCalculator;
 
     Contracts(ExchangeSettings settings, GroupLayout layout) {
         this.settings = settings;
         this.layout = layout;
-        rows = new Row[settings.getReferenceData().getContractCount()];
-        Arrays.setAll(rows, contract -> new Row(settings.getReferenceData(), layout, contract));
+        contractCount = settings.getReferenceData().getContractCount();
         createCalculators();
     }
 
-    /** Copies the terms from the settings, and keeps the marks. */
+    /** Takes the terms from the settings, and keeps the marks. */
     void applySettings() {
-        if (settings.getReferenceData() == appliedData) {
+        if (settings.getReferenceData() == terms) {
             return;
         }
+        PortfolioCalculator previous = portfolio;
         createCalculators();
-        for (int contract = 0; contract < rows.length; contract++) {
-            long mark = getMark(contract);
-            rows[contract] = new Row(settings.getReferenceData(), layout, contract);
-            setMark(contract, mark);
+        for (int contract = 0; contract < contractCount; contract++) {
+            setMark(contract, previous.getMark(contract));
         }
     }
 
     boolean isKnown(int contract) {
-        return contract >= 0 && contract < rows.length;
+        return contract >= 0 && contract < contractCount;
     }
 
     Contract getContract(int contract) {
-        return rows[contract].definition;
+        return terms.getContract(contract);
     }
 
     int getProduct(int contract) {
-        return rows[contract].product;
+        return getContract(contract).product();
     }
 
     int getWeight(int contract) {
-        return rows[contract].weight;
+        return getContract(contract).weight();
     }
 
     int getEngineGroup(int contract) {
-        return rows[contract].engineGroup;
+        return layout.getEngineGroup(getContract(contract).engine());
     }
 
     long getMark(int contract) {
-        return rows[contract].mark;
+        return portfolio.getMark(contract);
     }
 
     void setMark(int contract, long price) {
-        rows[contract].mark = price;
         portfolio.setMark(contract, price);
     }
 
@@ -107,7 +82,7 @@ final class Contracts {
 
     /** Returns the cents that a lot traded at {@code price} loses against the mark. */
     long computeLoss(int contract, boolean isBuy, long price) {
-        return OffMarketLoss.computeLoss(rows[contract].marginTerms, isBuy, price, rows[contract].mark);
+        return OffMarketLoss.computeLoss(terms.getMarginTerms(contract), isBuy, price, portfolio.getMark(contract));
     }
 
     /** Checks the price, which is {@link Messages#NO_PRICE} for a market order, and the range of the quantity. */
@@ -124,7 +99,7 @@ final class Contracts {
     }
 
     long getMaxOrderQuantity(int contract) {
-        return rows[contract].maxOrderQuantity;
+        return terms.getProduct(getProduct(contract)).maxOrderQuantity();
     }
 
     long selectFreezePrice(int contract, long price) {
@@ -132,37 +107,38 @@ final class Contracts {
     }
 
     long computeLotMargin(int contract, long price) {
-        return rows[contract].marginTerms.computeLotMargin(price);
+        return terms.getMarginTerms(contract).computeLotMargin(price);
     }
 
     /** For {@link Prefetcher}: reads the terms of known contracts, and returns a meaningless sum. */
     long loadContracts(int[] contracts, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            Row row = rows[contracts[index]];
-            sum += row.product + row.definition.product() + row.definition.weight();
-            sum += row.marginTerms.tickSize() + row.marginTerms.minMarginCents();
+            Contract contract = getContract(contracts[index]);
+            MarginTerms marginTerms = terms.getMarginTerms(contracts[index]);
+            sum += contract.product() + contract.weight() + getMark(contracts[index]);
+            sum += marginTerms.tickSize() + marginTerms.minMarginCents();
         }
         return sum;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        for (Row row : rows) {
-            output.writeLong(row.mark);
+        for (int contract = 0; contract < contractCount; contract++) {
+            output.writeLong(getMark(contract));
         }
     }
 
     /** The settings must be restored first. */
     void readSnapshot(DataInput input) throws IOException {
         applySettings();
-        for (int contract = 0; contract < rows.length; contract++) {
+        for (int contract = 0; contract < contractCount; contract++) {
             setMark(contract, input.readLong());
         }
     }
 
     private void createCalculators() {
-        appliedData = settings.getReferenceData();
-        portfolio = new PortfolioCalculator(appliedData);
-        closeCalculator = new CloseCalculator(appliedData, portfolio);
+        terms = settings.getReferenceData();
+        portfolio = new PortfolioCalculator(terms);
+        closeCalculator = new CloseCalculator(terms, portfolio);
     }
 }

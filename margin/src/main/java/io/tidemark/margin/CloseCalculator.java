@@ -4,8 +4,7 @@ import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 
 /**
  * Computes how far an account's live closes can raise its requirement, given that any of them may fill without the others.
- * The rules are in docs/formats.md, and the alternatives in journal/funded-closes.md. It allocates nothing once it has seen
- * its largest hedge. Not thread-safe.
+ * The rules are in docs/formats.md, and the alternatives in journal/funded-closes.md. It allocates nothing. Not thread-safe.
  *
  * <p>In every method, {@code held} has the account's positions and {@code closing} the open lots of its live closes.
  */
@@ -20,29 +19,30 @@ public final class CloseCalculator {
     private static final int ALL_CLOSES = LONG_CLOSES | SHORT_CLOSES;
 
     private static final int MAX_PASS_COUNT = 3;
-    private static final int SCENARIO_ACCOUNT = 0;
+    private static final int NO_CONTRACT = -1;
 
     private final PortfolioCalculator portfolio;
     private final ReferenceData referenceData;
     private final HedgeGroup group;
 
-    /** The positions of the selected group after {@link #outcomes}. */
-    private final PositionStore scenario = new PositionStore();
+    /** The totals of the selected group, with one variant for each outcome. {@link #outcomes} are selected. */
+    private final ProductTotals scenario;
 
     // By product of the selected group.
     private final int[] closingSides;
     private final int[] outcomes;
 
     // The arguments of the current computation.
-    private PositionStore held = scenario;
-    private PositionStore closing = scenario;
+    private PositionStore held = new PositionStore();
+    private PositionStore closing = held;
     private int account;
 
     /** Uses the current marks of {@code portfolio}, which must be of {@code referenceData}. */
     public CloseCalculator(ReferenceData referenceData, PortfolioCalculator portfolio) {
         this.referenceData = referenceData;
         this.portfolio = portfolio;
-        group = new HedgeGroup(referenceData);
+        group = new HedgeGroup(referenceData.portfolioTerms);
+        scenario = new ProductTotals(referenceData.portfolioTerms, ALL_CLOSES + 1);
         closingSides = new int[referenceData.getProductCount()];
         outcomes = new int[referenceData.getProductCount()];
     }
@@ -72,10 +72,10 @@ public final class CloseCalculator {
         if (!group.selectGroup(contract)) {
             return 0;
         }
-        closing.addLots(account, contract, isLong, lots);
-        long increase = searchIncrease();
-        closing.addLots(account, contract, isLong, -lots);
-        return increase == 0 ? 0 : Math.max(0, increase - searchIncrease());
+        loadScenario();
+        long liveIncrease = searchLoadedIncrease();
+        loadProduct(0, contract, isLong, /* addedClosingLots= */ lots, /* removedLots= */ 0);
+        return Math.max(0, searchLoadedIncrease() - liveIncrease);
     }
 
     /**
@@ -98,16 +98,19 @@ public final class CloseCalculator {
         }
         startAccount(held, closing, account);
         group.selectGroup(contract);
-        loadScenario(0, group.getProductCount());
+        loadScenario();
         long release = Long.MAX_VALUE;
         for (int outcome = NO_CLOSES; outcome <= ALL_CLOSES; outcome++) {
-            applyOutcomeToAll(outcome);
-            long requirement = computeScenarioRequirement();
-            scenario.addLots(SCENARIO_ACCOUNT, contract, isLong, -lots);
-            release = Math.min(release, requirement - computeScenarioRequirement());
-            scenario.addLots(SCENARIO_ACCOUNT, contract, isLong, lots);
+            long before = computeRequirementWithout(contract, isLong, 0, outcome);
+            release = Math.min(release, before - computeRequirementWithout(contract, isLong, lots, outcome));
         }
         return Math.max(0, Math.min(excess, loss - Math.max(0, release) / lots));
+    }
+
+    private long computeRequirementWithout(int contract, boolean isLong, long lots, int outcome) {
+        loadProduct(0, contract, isLong, /* addedClosingLots= */ 0, /* removedLots= */ lots);
+        applyOutcomeToAll(outcome);
+        return scenario.computeRequirement();
     }
 
     private void startAccount(PositionStore held, PositionStore closing, int account) {
@@ -117,17 +120,26 @@ public final class CloseCalculator {
         group.indexPositions(held, account);
     }
 
+    private long searchIncrease() {
+        loadScenario();
+        return searchLoadedIncrease();
+    }
+
     /**
      * Starts from the worse of all sells and all buys filling, which is where offsets across products add up, and then changes
      * the outcome of one product at a time for as long as that raises the requirement.
      */
-    private long searchIncrease() {
+    private long searchLoadedIncrease() {
         int productCount = group.getProductCount();
-        int closingProductCount = loadScenario(0, productCount);
+        int closingProductCount = 0;
+        for (int index = 0; index < productCount; index++) {
+            closingProductCount += closingSides[index] == NO_CLOSES ? 0 : 1;
+        }
         if (closingProductCount == 0) {
             return 0;
         }
-        long current = computeScenarioRequirement();
+        applyOutcomeToAll(NO_CLOSES);
+        long current = scenario.computeRequirement();
         if (closingProductCount > MAX_SEARCHED_PRODUCT_COUNT) {
             return Math.max(0, computeWorstWithoutCredits() - current);
         }
@@ -145,8 +157,12 @@ public final class CloseCalculator {
     private long computeWorstWithoutCredits() {
         long total = 0;
         for (int index = 0; index < group.getProductCount(); index++) {
-            loadScenario(index, index + 1);
-            total += Math.min(selectWorstOutcome(index, computeScenarioRequirement()), Long.MAX_VALUE - total);
+            long worst = 0;
+            for (int outcome = NO_CLOSES; outcome <= ALL_CLOSES; outcome++) {
+                applyOutcome(index, outcome & closingSides[index]);
+                worst = Math.max(worst, scenario.computeProductRequirement(index));
+            }
+            total += Math.min(worst, Long.MAX_VALUE - total);
         }
         return total;
     }
@@ -156,7 +172,7 @@ public final class CloseCalculator {
         int worstOutcome = NO_CLOSES;
         for (int outcome = LONG_CLOSES; outcome <= SHORT_CLOSES; outcome++) {
             applyOutcomeToAll(outcome);
-            long requirement = computeScenarioRequirement();
+            long requirement = scenario.computeRequirement();
             if (requirement > worst) {
                 worst = requirement;
                 worstOutcome = outcome;
@@ -174,7 +190,7 @@ public final class CloseCalculator {
         for (int outcome = NO_CLOSES; outcome <= closingSides[index]; outcome++) {
             if (outcome != initialOutcome && (outcome & ~closingSides[index]) == 0) {
                 applyOutcome(index, outcome);
-                long requirement = computeScenarioRequirement();
+                long requirement = scenario.computeRequirement();
                 if (requirement > worst) {
                     worst = requirement;
                     worstOutcome = outcome;
@@ -185,30 +201,51 @@ public final class CloseCalculator {
         return worst;
     }
 
-    /** Copies a range of the group's products, and returns how many of them have closes. */
-    private int loadScenario(int startIndex, int endIndex) {
-        scenario.clearLots(SCENARIO_ACCOUNT);
-        int closingProductCount = 0;
-        for (int index = startIndex; index < endIndex; index++) {
-            int sides = NO_CLOSES;
-            for (int entry = group.getFirstEntry(index); entry != NO_ENTRY; entry = group.getNextEntry(entry)) {
-                int contract = held.getEntryContract(account, entry);
-                sides |= loadSide(contract, /* isLong= */ true, held.getEntryLongLots(account, entry))
-                        | loadSide(contract, /* isLong= */ false, held.getEntryShortLots(account, entry));
-            }
-            closingSides[index] = sides;
-            outcomes[index] = NO_CLOSES;
-            closingProductCount += sides == NO_CLOSES ? 0 : 1;
+    private void loadScenario() {
+        scenario.clearProducts();
+        for (int index = 0; index < group.getProductCount(); index++) {
+            scenario.getOrAddProduct(group.getProduct(index));
+            loadProduct(index, NO_CONTRACT, /* isLong= */ false, /* addedClosingLots= */ 0, /* removedLots= */ 0);
         }
-        return closingProductCount;
+        scenario.findSpreads();
     }
 
-    private int loadSide(int contract, boolean isLong, long lots) {
-        scenario.addLots(SCENARIO_ACCOUNT, contract, isLong, lots);
-        if (lots == 0 || closing.getLots(account, contract, isLong) == 0) {
-            return NO_CLOSES;
+    /**
+     * Computes the outcomes of one product. One side of {@code changedContract} counts as if {@code addedClosingLots} more were
+     * closing, and {@code removedLots} fewer were held.
+     */
+    private void loadProduct(int index, int changedContract, boolean isLong, long addedClosingLots, long removedLots) {
+        scenario.clearLots(index);
+        int sides = NO_CLOSES;
+        for (int entry = group.getFirstEntry(index); entry != NO_ENTRY; entry = group.getNextEntry(entry)) {
+            int contract = held.getEntryContract(account, entry);
+            int closingEntry = closing.findEntry(account, contract);
+            long longLots = held.getEntryLongLots(account, entry);
+            long shortLots = held.getEntryShortLots(account, entry);
+            long closingLongLots = closingEntry < 0 ? 0 : closing.getEntryLongLots(account, closingEntry);
+            long closingShortLots = closingEntry < 0 ? 0 : closing.getEntryShortLots(account, closingEntry);
+            if (contract == changedContract && isLong) {
+                longLots -= removedLots;
+                closingLongLots += addedClosingLots;
+            } else if (contract == changedContract) {
+                shortLots -= removedLots;
+                closingShortLots += addedClosingLots;
+            }
+            sides |= (closingLongLots > 0 ? LONG_CLOSES : 0) | (closingShortLots > 0 ? SHORT_CLOSES : 0);
+            long lotMargin = portfolio.getLotMargin(contract);
+            int weight = referenceData.portfolioTerms.weights[contract];
+            for (int outcome = NO_CLOSES; outcome <= ALL_CLOSES; outcome++) {
+                scenario.addPosition(
+                        index,
+                        outcome,
+                        (outcome & LONG_CLOSES) == 0 ? longLots : longLots - closingLongLots,
+                        (outcome & SHORT_CLOSES) == 0 ? shortLots : shortLots - closingShortLots,
+                        lotMargin,
+                        weight);
+            }
         }
-        return isLong ? LONG_CLOSES : SHORT_CLOSES;
+        closingSides[index] = sides;
+        outcomes[index] = NO_CLOSES;
     }
 
     private void applyOutcomeToAll(int outcome) {
@@ -218,20 +255,7 @@ public final class CloseCalculator {
     }
 
     private void applyOutcome(int index, int outcome) {
-        for (int side = LONG_CLOSES; side <= SHORT_CLOSES; side++) {
-            if (((outcomes[index] ^ outcome) & side) != 0) {
-                for (int entry = group.getFirstEntry(index); entry != NO_ENTRY; entry = group.getNextEntry(entry)) {
-                    int contract = held.getEntryContract(account, entry);
-                    long lots = closing.getLots(account, contract, side == LONG_CLOSES);
-                    scenario.addLots(
-                            SCENARIO_ACCOUNT, contract, side == LONG_CLOSES, (outcome & side) == 0 ? lots : -lots);
-                }
-            }
-        }
+        scenario.selectVariant(index, outcome);
         outcomes[index] = outcome;
-    }
-
-    private long computeScenarioRequirement() {
-        return portfolio.computeRequirement(scenario, SCENARIO_ACCOUNT);
     }
 }

@@ -1,10 +1,5 @@
 package io.tidemark.margin;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
-
 /**
  * Selects products of one account whose positions can offset each other: one product, and those that spreads link to it
  * through positions of opposite sides. The margin of a group does not depend on any other group. Not thread-safe.
@@ -33,22 +28,10 @@ final class HedgeGroup {
     private final int[] sides;
     private int productCount;
 
-    HedgeGroup(ReferenceData referenceData) {
-        productsByContract = referenceData.getContracts().stream()
-                .mapToInt(Contract::product)
-                .toArray();
-        int count = referenceData.getProductCount();
-        List<List<Integer>> links =
-                Stream.<List<Integer>>generate(ArrayList::new).limit(count).toList();
-        for (Spread spread : referenceData.getSpreads()) {
-            links.get(spread.productA()).add(spread.productB());
-            links.get(spread.productB()).add(spread.productA());
-        }
-        linkedProducts = new int[count][];
-        Arrays.setAll(
-                linkedProducts,
-                product ->
-                        links.get(product).stream().mapToInt(Integer::intValue).toArray());
+    HedgeGroup(PortfolioTerms terms) {
+        productsByContract = terms.products;
+        linkedProducts = terms.linkedProducts;
+        int count = linkedProducts.length;
         unselectedSides = new int[count];
         firstEntries = new int[count];
         nextEntries = new int[productsByContract.length];
@@ -93,6 +76,10 @@ final class HedgeGroup {
 
     int getProductCount() {
         return productCount;
+    }
+
+    int getProduct(int index) {
+        return products[index];
     }
 
     /** Returns a position entry of the group's product number {@code index}. */

@@ -88,6 +88,11 @@ public final class PositionStore {
         return (int) getRow(account)[ENTRY_COUNT];
     }
 
+    /** Returns the entry of {@code contract}, or a negative value. */
+    int findEntry(int account, int contract) {
+        return findEntry(getRow(account), contract);
+    }
+
     public int getEntryContract(int account, int entry) {
         return (int) rows[account][toOffset(entry)];
     }
@@ -98,13 +103,6 @@ public final class PositionStore {
 
     public long getEntryShortLots(int account, int entry) {
         return rows[account][toOffset(entry) + SHORT_LOTS];
-    }
-
-    /** Removes all lots of the account, and keeps its cost and its capacity. */
-    void clearLots(int account) {
-        if (getEntryCount(account) > 0) {
-            rows[account][ENTRY_COUNT] = 0;
-        }
     }
 
     /** Makes room for {@code entryCount} contracts, so that the account allocates nothing until it has more. */
@@ -129,10 +127,11 @@ public final class PositionStore {
     /** Writes the versioned binary form. Equal contents give equal bytes, whatever their history. */
     public void writeTo(DataOutput output) throws IOException {
         output.writeByte(VERSION);
+        var codec = new VarLongCodec();
         for (int account = 0; account < rows.length; account++) {
             if (getEntryCount(account) > 0 || getCost(account) != 0) {
                 output.writeInt(account);
-                ArrayCodec.writeLongs(output, rows[account], toOffset(getEntryCount(account)));
+                codec.writeLongs(output, rows[account], toOffset(getEntryCount(account)));
             }
         }
         output.writeInt(END_OF_ACCOUNTS);
@@ -141,8 +140,14 @@ public final class PositionStore {
     public static PositionStore readFrom(DataInput input) throws IOException {
         Snapshots.checkVersion(input, "position store", VERSION);
         PositionStore store = new PositionStore();
+        var codec = new VarLongCodec();
+        int maxLength = toOffset(Bounds.MAX_CONTRACT_COUNT);
         for (int account = input.readInt(); account != END_OF_ACCOUNTS; account = input.readInt()) {
-            store.setRow(account, ArrayCodec.readLongs(input, toOffset(Bounds.MAX_CONTRACT_COUNT)));
+            store.setRow(
+                    account,
+                    Snapshots.getVersion(input) >= 2
+                            ? codec.readLongs(input, maxLength)
+                            : ArrayCodec.readLongs(input, maxLength));
         }
         return store;
     }

@@ -25,6 +25,7 @@ public final class ReferenceData {
     final NameTable contractNames;
     final NameTable memberNames;
     final AccountTable accounts;
+    final PortfolioTerms portfolioTerms;
     private final List<Product> products;
     private final List<Contract> contracts;
     private final List<Member> members;
@@ -47,6 +48,7 @@ public final class ReferenceData {
         limitOverrides = List.copyOf(builder.limitOverrides.values());
         builder.limitOverrides.forEach((key, override) -> limitsByKey.put((long) key, override.limit()));
         marginTerms = contracts.stream().map(this::createMarginTerms).toArray(MarginTerms[]::new);
+        portfolioTerms = new PortfolioTerms(products, contracts, spreads);
         gatewayCount = builder.gatewayCount;
         engineCount = builder.engineCount;
     }

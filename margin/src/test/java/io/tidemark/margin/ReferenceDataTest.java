@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReferenceDataTest {
@@ -121,6 +123,20 @@ class ReferenceDataTest {
 
         assertThat(restored.getCost(3)).isEqualTo(200);
         assertThat(encode(restored::writeTo)).isEqualTo(encode(store::writeTo));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 127, 128, 1L << 35, Long.MAX_VALUE})
+    void positionStoreRestoresValuesOfEveryLength(long value) throws IOException {
+        PositionStore store = new PositionStore();
+        store.addLots(0, 200, true, value);
+        store.setCost(0, -value);
+
+        PositionStore restored = PositionStore.readFrom(toInput(encode(store::writeTo)));
+
+        assertThat(restored.getLots(0, 200, true)).isEqualTo(value);
+        assertThat(restored.getLots(0, 200, false)).isZero();
+        assertThat(restored.getCost(0)).isEqualTo(-value);
     }
 
     @Test

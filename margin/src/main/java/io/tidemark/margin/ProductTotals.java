@@ -1,0 +1,182 @@
+package io.tidemark.margin;
+
+import java.util.Arrays;
+
+/**
+ * The totals of one portfolio in each of its products, and the requirement that follows from them (docs/formats.md).
+ *
+ * <p>Products are numbered in the order of their addition, so a small portfolio touches few cache lines. A product can have
+ * several <em>variants</em> of its totals, of which one is selected. Selecting another takes constant time. Not thread-safe.
+ */
+final class ProductTotals {
+    // The fields of a variant.
+    private static final int GROSS_CENTS = 0;
+    private static final int SIGNED_SCAN_CENTS = 1;
+    private static final int LONG_DELTA = 2;
+    private static final int SHORT_DELTA = 3;
+    private static final int VARIANT_LENGTH = 4;
+
+    private static final int ABSENT = -1;
+
+    private final PortfolioTerms terms;
+    private final int productLength;
+    private final int[] indexesByProduct;
+    private final long[] variants;
+
+    // By index.
+    private final int[] products;
+    private final int[] selectedOffsets;
+    private final long[] remainingDeltas;
+    private int productCount;
+
+    /** The spreads between the products, in priority order. */
+    private final int[] spreads;
+
+    private int spreadCount;
+
+    ProductTotals(PortfolioTerms terms, int variantCount) {
+        int capacity = terms.calendarCharges.length;
+        this.terms = terms;
+        productLength = variantCount * VARIANT_LENGTH;
+        indexesByProduct = new int[capacity];
+        Arrays.fill(indexesByProduct, ABSENT);
+        variants = new long[capacity * productLength];
+        products = new int[capacity];
+        selectedOffsets = new int[capacity];
+        remainingDeltas = new long[capacity];
+        spreads = new int[terms.spreads.length];
+    }
+
+    void clearProducts() {
+        while (productCount > 0) {
+            indexesByProduct[products[--productCount]] = ABSENT;
+        }
+        spreadCount = 0;
+    }
+
+    /** Returns the index of {@code product}. A new product has no lots, and variant 0 selected. */
+    int getOrAddProduct(int product) {
+        int index = indexesByProduct[product];
+        if (index == ABSENT) {
+            index = productCount++;
+            indexesByProduct[product] = index;
+            products[index] = product;
+            clearLots(index);
+        }
+        return index;
+    }
+
+    /** Empties all variants of a product, and selects variant 0. */
+    void clearLots(int index) {
+        for (int offset = index * productLength; offset < (index + 1) * productLength; offset += VARIANT_LENGTH) {
+            variants[offset + GROSS_CENTS] = 0;
+            variants[offset + SIGNED_SCAN_CENTS] = 0;
+            variants[offset + LONG_DELTA] = 0;
+            variants[offset + SHORT_DELTA] = 0;
+        }
+        selectVariant(index, 0);
+    }
+
+    /** Adds all lots of one contract. The gross margin bounds every sum of scans, so those need no overflow checks. */
+    void addPosition(int index, int variant, long longLots, long shortLots, long lotMargin, int weight) {
+        int offset = index * productLength + variant * VARIANT_LENGTH;
+        long grossCents = MarginMath.multiplySaturated(longLots + shortLots, lotMargin);
+        // Position limits keep a product's weighted lots within Bounds.MAX_POSITION_LIMIT.
+        long delta = (longLots - shortLots) * weight;
+        long negativeMask = delta >> 63;
+        variants[offset + GROSS_CENTS] = addSaturated(variants[offset + GROSS_CENTS], grossCents);
+        variants[offset + SIGNED_SCAN_CENTS] += (longLots - shortLots) * lotMargin;
+        variants[offset + LONG_DELTA] += delta & ~negativeMask;
+        variants[offset + SHORT_DELTA] -= delta & negativeMask;
+    }
+
+    void selectVariant(int index, int variant) {
+        selectedOffsets[index] = index * productLength + variant * VARIANT_LENGTH;
+    }
+
+    /** Must be called once after the last product is added. Until then, the requirement includes no credits. */
+    void findSpreads() {
+        if (productCount < 2) {
+            return;
+        }
+        for (int index = 0; index < productCount; index++) {
+            for (int spread : terms.firstLegSpreads[products[index]]) {
+                if (indexesByProduct[terms.secondLegs[spread]] != ABSENT) {
+                    spreads[spreadCount++] = spread;
+                }
+            }
+        }
+        if (spreadCount > 1) {
+            Arrays.sort(spreads, 0, spreadCount);
+        }
+    }
+
+    /** Returns the requirement of the selected variants in cents, or {@code Long.MAX_VALUE} if a term reaches that. */
+    long computeRequirement() {
+        return computeRequirement(0, productCount, spreadCount);
+    }
+
+    /** Returns the requirement that the selected variant of one product would have without the others. */
+    long computeProductRequirement(int index) {
+        return computeRequirement(index, index + 1, /* usedSpreadCount= */ 0);
+    }
+
+    private long computeRequirement(int startIndex, int endIndex, int usedSpreadCount) {
+        long grossCents = 0;
+        long scanCents = 0;
+        long calendarCents = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            int offset = selectedOffsets[index];
+            long longDelta = variants[offset + LONG_DELTA];
+            long shortDelta = variants[offset + SHORT_DELTA];
+            grossCents = addSaturated(grossCents, variants[offset + GROSS_CENTS]);
+            scanCents += Math.abs(variants[offset + SIGNED_SCAN_CENTS]);
+            calendarCents = addSaturated(
+                    calendarCents,
+                    MarginMath.multiplySaturated(
+                            terms.calendarCharges[products[index]], Math.min(longDelta, shortDelta)));
+            remainingDeltas[index] = longDelta - shortDelta;
+        }
+        if (grossCents == Long.MAX_VALUE) {
+            // Lots opened near price 0 can need any margin later. The member is in a margin call either way.
+            return Long.MAX_VALUE;
+        }
+        // Credits never exceed the scan, so charges beyond the gross margin cannot change the result.
+        long totalCents = scanCents - consumeSpreads(usedSpreadCount) + Math.min(calendarCents, grossCents);
+        return totalCents < 0 ? Long.MAX_VALUE : Math.min(totalCents, grossCents);
+    }
+
+    /** Forms spreads in priority order and returns their total credit in cents. */
+    private long consumeSpreads(int usedSpreadCount) {
+        long creditCents = 0;
+        for (int position = 0; position < usedSpreadCount; position++) {
+            Spread spread = terms.spreads[spreads[position]];
+            int indexA = indexesByProduct[spread.productA()];
+            int indexB = indexesByProduct[spread.productB()];
+            long deltaA = remainingDeltas[indexA];
+            long deltaB = remainingDeltas[indexB];
+            if (Long.signum(deltaA) * Long.signum(deltaB) < 0) {
+                long count = Math.min(Math.abs(deltaA) / spread.ratioA(), Math.abs(deltaB) / spread.ratioB());
+                creditCents += consumeDelta(indexA, count * spread.ratioA(), spread.creditRate());
+                creditCents += consumeDelta(indexB, count * spread.ratioB(), spread.creditRate());
+            }
+        }
+        return creditCents;
+    }
+
+    /** Takes {@code usedDelta} out of a product's remaining delta and returns the credit that it earns. */
+    private long consumeDelta(int index, long usedDelta, long creditRate) {
+        int offset = selectedOffsets[index];
+        remainingDeltas[index] -= Long.signum(remainingDeltas[index]) * usedDelta;
+        return MarginMath.computeSpreadCredit(
+                creditRate,
+                usedDelta,
+                Math.abs(variants[offset + SIGNED_SCAN_CENTS]),
+                Math.abs(variants[offset + LONG_DELTA] - variants[offset + SHORT_DELTA]));
+    }
+
+    private static long addSaturated(long first, long second) {
+        long sum = first + second;
+        return sum < 0 ? Long.MAX_VALUE : sum;
+    }
+}
