@@ -16,22 +16,36 @@ public final class ChannelState implements Outbox {
     /** Also part of the log's meaning. It holds the reports of a million fills. */
     static final int FULL_BACKLOG_BYTES = 64 << 20;
 
-    private static final int PREFETCH_LENGTH = 256;
+    /** With less input for each used channel, an entry sends on so few of them that loading all costs more than it saves. */
+    private static final int MIN_PREFETCH_LENGTH = 16;
+
+    private static final int MAX_PREFETCH_LENGTH = 256;
 
     private final Backlog[] backlogs;
     private final boolean[] stalled;
     private final long[] receivedPositions;
+
+    // The backlogs that this instance has appended to. They only select what is prefetched, and are not replicated.
+    private final boolean[] isUsedByGroup;
+    private final Backlog[] usedBacklogs;
+    private int usedBacklogCount;
 
     public ChannelState(int groupCount) {
         backlogs = new Backlog[groupCount];
         Arrays.setAll(backlogs, group -> new Backlog());
         stalled = new boolean[groupCount];
         receivedPositions = new long[groupCount];
+        isUsedByGroup = new boolean[groupCount];
+        usedBacklogs = new Backlog[groupCount];
     }
 
     @Override
     public void send(int group, DirectBuffer buffer, int offset, int length) {
         Invariant.check(length <= MAX_MESSAGE_LENGTH, "message length is within its limit", length);
+        if (!isUsedByGroup[group]) {
+            isUsedByGroup[group] = true;
+            usedBacklogs[usedBacklogCount++] = backlogs[group];
+        }
         backlogs[group].appendFrame(buffer, offset, length);
     }
 
@@ -45,14 +59,18 @@ public final class ChannelState implements Outbox {
         return backlogs[group].getLength() >= FULL_BACKLOG_BYTES;
     }
 
-    /** Loads where the next few messages to each group will be stored into the processor's cache. */
-    public void prefetchBacklogs() {
-        // The first loop loads the queues themselves, so that no branch of the second waits for a cache miss.
-        for (Backlog backlog : backlogs) {
-            backlog.prefetchTail(0);
+    /** Loads where the messages of an entry with {@code inputLength} bytes will be stored into the processor's cache. */
+    public void prefetchBacklogs(int inputLength) {
+        int length = Math.min(inputLength / Math.max(1, usedBacklogCount), MAX_PREFETCH_LENGTH);
+        if (length < MIN_PREFETCH_LENGTH) {
+            return;
         }
-        for (Backlog backlog : backlogs) {
-            backlog.prefetchTail(PREFETCH_LENGTH);
+        // The first loop loads the queues themselves, so that no branch of the second waits for a cache miss.
+        for (int index = 0; index < usedBacklogCount; index++) {
+            usedBacklogs[index].prefetchTail(0);
+        }
+        for (int index = 0; index < usedBacklogCount; index++) {
+            usedBacklogs[index].prefetchTail(length);
         }
     }
 

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicatedState<S extends StateMachine> {
 
-    /** A shorter entry sends to few groups, so loading all backlogs would cost more than it saves. */
-    private static final int MIN_PREFETCHED_ENTRY_LENGTH = 1 << 10;
-
     private static final int INITIAL_RECORDS_CAPACITY = 16 << 10;
 
     private final HeapBuffer unpackedRecords = new HeapBuffer(new byte[INITIAL_RECORDS_CAPACITY]);
@@ -43,6 +40,7 @@ public final class ReplicatedState<S extends StateMachine> {
     private final Function<Outbox, S> stateMachineFactory;
     private final PredecessorFactory predecessorFactory;
     private final S stateMachine;
+    private final ComponentPrefetcher components;
     private @Nullable StateMachine predecessor;
     private boolean hasCurrentVersion;
     private long logTimeNs;
@@ -58,6 +56,7 @@ public final class ReplicatedState<S extends StateMachine> {
         this.predecessorFactory = predecessorFactory;
         channels = new ChannelState(groupCount);
         stateMachine = stateMachineFactory.apply(channels);
+        components = new ComponentPrefetcher(stateMachine);
     }
 
     /** Returns the state machine, which stays in its opening state while {@link #isAwaitingUpgrade}. */
@@ -100,6 +99,7 @@ public final class ReplicatedState<S extends StateMachine> {
 
     /** Applies the next committed entry. */
     public void applyEntry(DirectBuffer buffer, int offset, int length) {
+        components.loadComponents();
         StateMachine target = selectStateMachine(buffer.getByte(offset));
         boolean isFirst = buffer.getByte(offset + EntryFormat.IS_FIRST_OFFSET) != 0;
         long previousLeaderTimeNs = logTimeNs - leaderStartTimeNs;
@@ -190,9 +190,7 @@ public final class ReplicatedState<S extends StateMachine> {
     }
 
     private void applyRecords(StateMachine target, DirectBuffer buffer, int startOffset, int endOffset) {
-        if (endOffset - startOffset >= MIN_PREFETCHED_ENTRY_LENGTH) {
-            channels.prefetchBacklogs();
-        }
+        channels.prefetchBacklogs(endOffset - startOffset);
         target.previewInput(preview.wrapRecords(buffer, startOffset, endOffset));
         for (int recordOffset = startOffset; recordOffset < endOffset; ) {
             int recordLength = EntryFormat.getRecordLength(buffer, recordOffset);
