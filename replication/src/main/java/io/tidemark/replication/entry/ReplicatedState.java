@@ -40,7 +40,6 @@ public final class ReplicatedState<S extends StateMachine> {
     private final Function<Outbox, S> stateMachineFactory;
     private final PredecessorFactory predecessorFactory;
     private final S stateMachine;
-    private final ComponentPrefetcher components;
     private @Nullable StateMachine predecessor;
     private boolean hasCurrentVersion;
     private long logTimeNs;
@@ -56,7 +55,6 @@ public final class ReplicatedState<S extends StateMachine> {
         this.predecessorFactory = predecessorFactory;
         channels = new ChannelState(groupCount);
         stateMachine = stateMachineFactory.apply(channels);
-        components = new ComponentPrefetcher(stateMachine);
     }
 
     /** Returns the state machine, which stays in its opening state while {@link #isAwaitingUpgrade}. */
@@ -99,7 +97,6 @@ public final class ReplicatedState<S extends StateMachine> {
 
     /** Applies the next committed entry. */
     public void applyEntry(DirectBuffer buffer, int offset, int length) {
-        components.loadComponents();
         StateMachine target = selectStateMachine(buffer.getByte(offset));
         boolean isFirst = buffer.getByte(offset + EntryFormat.IS_FIRST_OFFSET) != 0;
         long previousLeaderTimeNs = logTimeNs - leaderStartTimeNs;
