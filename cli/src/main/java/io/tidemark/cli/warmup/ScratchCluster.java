@@ -30,9 +30,15 @@ import java.util.concurrent.FutureTask;
 final class ScratchCluster implements AutoCloseable {
     private static final GroupLayout LAYOUT = new GroupLayout(1, 1, 1);
 
-    /** Small enough that the event ring wraps, snapshots are saved and segments are recycled. */
-    private static final Map<Setting, Long> SETTINGS =
-            Map.of(Setting.EVENT_RING_CAPACITY, 4_096L, Setting.LOG_RETENTION_KIB, 8_192L);
+    /** Small enough that the event ring wraps, snapshots are saved and segments are recycled. A cold process
+     * would often miss the default election timeout, and a new leader closes the FIX connections. */
+    private static final Map<Setting, Long> SETTINGS = Map.of(
+            Setting.EVENT_RING_CAPACITY,
+            4_096L,
+            Setting.LOG_RETENTION_KIB,
+            8_192L,
+            Setting.ELECTION_TIMEOUT_MS,
+            2_000L);
 
     private final PortReservations ports = new PortReservations();
     private final List<Node> nodes = new ArrayList<>();

@@ -22,6 +22,7 @@ import io.tidemark.workload.tape.Tape;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -103,7 +104,11 @@ public final class WarmUp {
             Duration fixBudget = Duration.ZERO;
             if (node.fixAddress() != null && cpuBudget.compareTo(MIN_BUDGET_WITH_FIX) >= 0) {
                 fixBudget = cpuBudget.dividedBy(FIX_BUDGET_DIVISOR);
-                tradeOverFix(directory, fixBudget, process.isShared());
+                try {
+                    tradeOverFix(directory, fixBudget, process.isShared());
+                } catch (IOException | UncheckedIOException e) {
+                    LOG.warn("the warm-up of FIX is incomplete: {}", e.toString());
+                }
             }
             tradeOverBinaryProtocol(
                     directory, cpuBudget.minus(fixBudget), topology.tlsDirectory() != null, process.isShared());
@@ -213,8 +218,9 @@ public final class WarmUp {
         long previousTimeMs = compilationTimeMs;
         compilationTimeMs = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
         nextCheckNs = nowNs + COMPILER_CHECK_INTERVAL.toNanos();
-        return nowNs - startNs >= cpuBudget.toNanos()
-                || compilationTimeMs - previousTimeMs < COMPILER_CHECK_INTERVAL.toMillis() / 2;
+        boolean isIdle = compilationTimeMs - previousTimeMs < COMPILER_CHECK_INTERVAL.toMillis() / 2;
+        // The compilers are also idle during the scratch cluster's elections.
+        return nowNs - startNs >= (isIdle ? cpuBudget.toNanos() / 3 : cpuBudget.toNanos());
     }
 
     /** Suspends the trading while the compiler is busy, which would otherwise share its core with a dozen threads. */
