@@ -27,6 +27,21 @@
     <field name="orderKey" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- Gateway to engine. Cancels the sender's earlier orders that match. Each is answered by an OrderRemoved. -->
+  <sbe:message name="RemoveOrders" id="225" sinceVersion="2">
+    <field name="party" id="1" type="int32" description="The index of the member, group or account"/>
+    <field name="contract" id="2" type="int32" description="-1 for all"/>
+    <field name="partyType" id="3" type="PartyType"/>
+    <field name="side" id="4" type="Side" presence="optional" description="Null for both"/>
+    <field name="reason" id="5" type="Reason"/>
+  </sbe:message>
+
+  <!-- Follows the messages of one step of a large operation. -->
+  <sbe:message name="StepProbe" id="223" sinceVersion="2"/>
+
+  <!-- The response to a StepProbe. -->
+  <sbe:message name="StepAck" id="224" sinceVersion="2"/>
+
   <!-- Gateway to engine. Answered by one OrderAmended, in order, or ignored if the order has ended. -->
   <sbe:message name="AmendOrder" id="102">
     <field name="orderKey" id="1" type="int64"/>

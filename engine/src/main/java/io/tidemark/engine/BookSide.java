@@ -2,12 +2,18 @@ package io.tidemark.engine;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The bids or the offers of one contract, in price-time priority. Levels sit in a sorted array with the best price last,
- * where most changes happen, so an insertion moves few elements.
+ * where most changes happen, so an insertion moves few elements. The array has a maximum length, beyond which the worst levels
+ * move to a tree.
  */
 final class BookSide {
+    static final int MAX_ARRAY_LENGTH = 1 << 10;
     private static final int INITIAL_CAPACITY = 16;
 
     private final int sideIndex;
@@ -22,6 +28,9 @@ final class BookSide {
 
     /** A copy of the last rank, so that an order that does not cross the book reads no array. */
     private long bestRank = Long.MIN_VALUE;
+
+    /** By rank, all below those in the array. It is empty if the array is. */
+    private final NavigableMap<Long, PriceLevel> deepLevels = new TreeMap<>();
 
     BookSide(int sideIndex) {
         this.sideIndex = sideIndex;
@@ -42,6 +51,14 @@ final class BookSide {
 
     /** Returns the level at the price of {@code order}. If it is new, the caller must append the order. */
     PriceLevel getOrAddLevel(Order order) {
+        if (levelCount == MAX_ARRAY_LENGTH) {
+            moveLevelsToTree();
+        }
+        if (isDeep(order)) {
+            PriceLevel level = deepLevels.computeIfAbsent(toRank(order), rank -> new PriceLevel(sideIndex));
+            level.price = order.getPrice();
+            return level;
+        }
         int index = searchLevel(order);
         if (index < 0) {
             index = -index - 1;
@@ -52,17 +69,52 @@ final class BookSide {
 
     /** Removes the level at the price of {@code order}, which has left it empty. */
     void removeLevel(Order order) {
+        if (isDeep(order)) {
+            deepLevels.remove(toRank(order));
+            return;
+        }
         int index = searchLevel(order);
         PriceLevel level = levels[index];
         levelCount--;
         System.arraycopy(ranks, index + 1, ranks, index, levelCount - index);
         System.arraycopy(levels, index + 1, levels, index, levelCount - index);
         levels[levelCount] = level;
+        if (levelCount == 0) {
+            moveLevelsToArray();
+        }
         bestRank = levelCount == 0 ? Long.MIN_VALUE : ranks[levelCount - 1];
     }
 
     List<PriceLevel> listLevels() {
-        return Arrays.asList(levels).subList(0, levelCount);
+        return Stream.concat(deepLevels.values().stream(), Arrays.stream(levels, 0, levelCount))
+                .toList();
+    }
+
+    private boolean isDeep(Order order) {
+        return !deepLevels.isEmpty() && toRank(order) < ranks[0];
+    }
+
+    private void moveLevelsToTree() {
+        levelCount = MAX_ARRAY_LENGTH / 2;
+        for (int index = 0; index < levelCount; index++) {
+            deepLevels.put(ranks[index], levels[index]);
+        }
+        System.arraycopy(ranks, levelCount, ranks, 0, levelCount);
+        System.arraycopy(levels, levelCount, levels, 0, levelCount);
+        Arrays.fill(levels, levelCount, MAX_ARRAY_LENGTH, null);
+    }
+
+    private void moveLevelsToArray() {
+        levelCount = Math.min(deepLevels.size(), MAX_ARRAY_LENGTH / 2);
+        for (int index = levelCount - 1; index >= 0; index--) {
+            Map.Entry<Long, PriceLevel> best = deepLevels.pollLastEntry();
+            ranks[index] = best.getKey();
+            levels[index] = best.getValue();
+        }
+    }
+
+    private static long toRank(Order order) {
+        return toRank(order.isBuy(), order.getPrice());
     }
 
     private void insertLevel(int index, Order order) {
@@ -74,13 +126,13 @@ final class BookSide {
         level.price = order.getPrice();
         System.arraycopy(ranks, index, ranks, index + 1, levelCount - index);
         System.arraycopy(levels, index, levels, index + 1, levelCount - index);
-        ranks[index] = toRank(order.isBuy(), order.getPrice());
+        ranks[index] = toRank(order);
         levels[index] = level;
         levelCount++;
         bestRank = ranks[levelCount - 1];
     }
 
     private int searchLevel(Order order) {
-        return Arrays.binarySearch(ranks, 0, levelCount, toRank(order.isBuy(), order.getPrice()));
+        return Arrays.binarySearch(ranks, 0, levelCount, toRank(order));
     }
 }

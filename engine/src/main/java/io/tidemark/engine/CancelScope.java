@@ -1,8 +1,6 @@
 package io.tidemark.engine;
 
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.CancelNoticeEncoder;
-import io.tidemark.protocol.wire.Reason;
 
 /** The orders of a member, of one of its accounts, or those with cancel on disconnect. */
 record CancelScope(int member, int account) {
@@ -10,17 +8,4 @@ record CancelScope(int member, int account) {
     static final int ANY = CancelNoticeEncoder.accountNullValue();
 
     static final CancelScope ON_DISCONNECT = new CancelScope(ANY, ANY);
-
-    boolean includesOrder(Order order, ReferenceData referenceData) {
-        if (member == ANY) {
-            return order.cancelsOnDisconnect();
-        }
-        return account == ANY
-                ? referenceData.getAccountMember(order.getAccount()) == member
-                : order.getAccount() == account;
-    }
-
-    Reason getReason() {
-        return member == ANY ? Reason.DISCONNECTED : Reason.CANCEL_REQUESTED;
-    }
 }

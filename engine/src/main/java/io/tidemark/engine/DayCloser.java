@@ -1,7 +1,7 @@
 package io.tidemark.engine;
 
 import io.tidemark.margin.Contract;
-import io.tidemark.protocol.wire.Reason;
+import io.tidemark.margin.ExchangeSettings;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -13,29 +13,38 @@ import java.util.List;
  */
 final class DayCloser {
     private final int engine;
-    private final OrderTable orders;
-    private final Matcher matcher;
+    private final ExchangeSettings settings;
+    private final BulkCancels cancels;
     private final MarkPublisher marks;
     private final Reporter reporter;
     private final int[] closedDaysByGateway;
     private int closedDay;
 
     DayCloser(
-            int engine, int gatewayCount, OrderTable orders, Matcher matcher, MarkPublisher marks, Reporter reporter) {
+            int engine,
+            int gatewayCount,
+            ExchangeSettings settings,
+            BulkCancels cancels,
+            MarkPublisher marks,
+            Reporter reporter) {
         this.engine = engine;
-        this.orders = orders;
-        this.matcher = matcher;
+        this.settings = settings;
+        this.cancels = cancels;
         this.marks = marks;
         this.reporter = reporter;
         closedDaysByGateway = new int[gatewayCount];
     }
 
-    /** Expires all orders and marks the contracts at their settlement prices, which are already in the reference data. */
+    /** Expires all orders. {@link #completeClose} follows the last cancel. */
     void closeDay(int tradingDay) {
         closedDay = tradingDay;
         marks.setClosedDay(closedDay);
-        matcher.cancelOrders(orders.selectOrders(order -> true), Reason.EXPIRED);
-        List<Contract> contracts = matcher.getReferenceData().getContracts();
+        cancels.expireOrders(tradingDay);
+    }
+
+    /** Marks the contracts at their settlement prices, which are already in the reference data. */
+    void completeClose(int tradingDay) {
+        List<Contract> contracts = settings.getReferenceData().getContracts();
         for (int contract = 0; contract < contracts.size(); contract++) {
             if (contracts.get(contract).engine() == engine) {
                 marks.recordOperatorMark(contract, contracts.get(contract).settlementPrice());

@@ -1,5 +1,7 @@
 package io.tidemark.engine;
 
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.OrderSelection;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.MessageWriter;
@@ -10,6 +12,7 @@ import io.tidemark.protocol.wire.CancelAllEncoder;
 import io.tidemark.protocol.wire.CancelNoticeAckDecoder;
 import io.tidemark.protocol.wire.GatewayLostDecoder;
 import io.tidemark.protocol.wire.GatewayLostEncoder;
+import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -21,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The cancels that need no gateway: a member's cancel-all, and cancel on disconnect when a whole gateway is lost. */
 final class DirectCancels {
-    private final OrderTable orders;
-    private final Matcher matcher;
+    private final ExchangeSettings settings;
+    private final BulkCancels cancels;
 
     // By gateway.
     private final CancelBarriers[] barriers;
@@ -31,9 +34,9 @@ final class DirectCancels {
     /** Whether an order with cancel on disconnect has been placed since the last loss. */
     private final boolean[] watched;
 
-    DirectCancels(int gatewayCount, OrderTable orders, Matcher matcher, MessageWriter writer) {
-        this.orders = orders;
-        this.matcher = matcher;
+    DirectCancels(int gatewayCount, ExchangeSettings settings, BulkCancels cancels, MessageWriter writer) {
+        this.settings = settings;
+        this.cancels = cancels;
         barriers = new CancelBarriers[gatewayCount];
         Arrays.setAll(barriers, gateway -> new CancelBarriers(gateway, writer));
         lossCounts = new long[gatewayCount];
@@ -44,7 +47,7 @@ final class DirectCancels {
     Reason checkOrder(Order order) {
         CancelBarriers gatewayBarriers = barriers[order.getGateway()];
         if (!gatewayBarriers.isEmpty()) {
-            int member = matcher.getReferenceData().getAccountMember(order.getAccount());
+            int member = settings.getReferenceData().getAccountMember(order.getAccount());
             if (gatewayBarriers.containsScope(new CancelScope(member, CancelScope.ANY))
                     || gatewayBarriers.containsScope(new CancelScope(member, order.getAccount()))) {
                 return Reason.CANCEL_REQUESTED;
@@ -59,23 +62,20 @@ final class DirectCancels {
 
     void onCancelAll(CancelAllDecoder command) {
         var scope = new CancelScope(command.member(), command.account());
-        ReferenceData referenceData = matcher.getReferenceData();
         listGateways(scope).forEach(gateway -> barriers[gateway].addScope(scope));
-        matcher.cancelOrders(
-                orders.selectOrders(order -> scope.includesOrder(order, referenceData)), scope.getReason());
+        cancels.cancelSelection(
+                scope.account() == CancelScope.ANY
+                        ? new OrderSelection(PartyType.MEMBER, scope.member())
+                        : new OrderSelection(PartyType.ACCOUNT, scope.account()),
+                Reason.CANCEL_REQUESTED);
     }
 
     void onGatewayLost(GatewayLostDecoder command) {
         int gateway = command.gateway();
-        CancelScope scope = CancelScope.ON_DISCONNECT;
-        ReferenceData referenceData = matcher.getReferenceData();
         watched[gateway] = false;
         lossCounts[gateway]++;
-        barriers[gateway].addScope(scope);
-        matcher.cancelOrders(
-                orders.selectOrders(
-                        order -> order.getGateway() == gateway && scope.includesOrder(order, referenceData)),
-                scope.getReason());
+        barriers[gateway].addScope(CancelScope.ON_DISCONNECT);
+        cancels.cancelDisconnectedOrders(gateway);
     }
 
     void onNoticeAcknowledged(int gateway, CancelNoticeAckDecoder message) {
@@ -130,12 +130,12 @@ final class DirectCancels {
     private IntStream listGateways(CancelScope scope) {
         return scope.account() == CancelScope.ANY
                 ? IntStream.range(0, barriers.length)
-                : IntStream.of(matcher.getReferenceData().getAccountGateway(scope.account()));
+                : IntStream.of(settings.getReferenceData().getAccountGateway(scope.account()));
     }
 
     /** An account of another member gives the same error as an unknown one. */
     private CancelScope resolveScope(String memberName, @Nullable String accountName) {
-        ReferenceData referenceData = matcher.getReferenceData();
+        ReferenceData referenceData = settings.getReferenceData();
         int member = referenceData.requireMember(memberName);
         if (accountName == null) {
             return new CancelScope(member, CancelScope.ANY);

@@ -6,15 +6,18 @@ import io.tidemark.escrow.DemandReporter;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.StepPacer;
 import io.tidemark.escrow.Uptime;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.OrderSelection;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.OrderLots;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GroupView;
@@ -44,8 +47,11 @@ import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
+import io.tidemark.protocol.wire.RemoveOrdersDecoder;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.StepAckDecoder;
+import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PeerWatcher;
@@ -77,6 +83,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final EngineLots lots;
     private final Matcher matcher;
     private final LimitCheck limitCheck;
+    private final StepPacer pacer;
+    private final SelectedOrders selected;
+    private final BulkCancels cancels;
     private final DayCloser dayCloser;
     private final DirectCancels directCancels;
     private final MarkRequests requests;
@@ -114,12 +123,26 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         marks = new MarkPublisher(index, layout, settings::getReferenceData, outbox, writer);
         this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
         lots = new EngineLots(settings, pool, holder, new DemandReporter(layout, opening, holder, outbox));
-        matcher = new Matcher(
-                index, exchange.referenceData(), orders, books, new WaitingOrders(pool), holder, lots, reporter, marks);
-        limitCheck = new LimitCheck(lots, holder, matcher, reporter);
-        dayCloser = new DayCloser(index, layout.gatewayCount(), orders, matcher, marks, reporter);
-        directCancels = new DirectCancels(layout.gatewayCount(), orders, matcher, writer);
         firstUnfencedEpoch = new int[layout.gatewayCount()];
+        pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
+        selected = new SelectedOrders(settings, firstUnfencedEpoch);
+        matcher = new Matcher(
+                index,
+                exchange.referenceData(),
+                orders,
+                books,
+                new WaitingOrders(pool),
+                new HeldOrders(pool),
+                selected,
+                pacer,
+                holder,
+                lots,
+                reporter,
+                marks);
+        limitCheck = new LimitCheck(lots, holder, matcher, reporter);
+        cancels = new BulkCancels(selected, pool, orders, matcher, pacer, this::sendCompletion);
+        dayCloser = new DayCloser(index, layout.gatewayCount(), settings, cancels, marks, reporter);
+        directCancels = new DirectCancels(layout.gatewayCount(), settings, cancels, writer);
     }
 
     /** Returns the engine's slices, for reads only. */
@@ -173,6 +196,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         nowNs = logTimeNs;
         uptime.beginEntry(logTimeNs, wallTimeUs);
         holder.beginEntry(logTimeNs);
+        pacer.beginEntry(logTimeNs);
         lots.beginEntry(logTimeNs);
         reporter.beginEntry(wallTimeUs);
         marks.beginEntry(wallTimeUs);
@@ -224,6 +248,10 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                         Messages.wrapDecoder(removeDecoder, buffer, offset).orderKey());
             case AmendOrderDecoder.TEMPLATE_ID ->
                 onAmend(sourceGroup, Messages.wrapDecoder(amendDecoder, buffer, offset));
+            case RemoveOrdersDecoder.TEMPLATE_ID ->
+                onRemoveOrders(sourceGroup, Messages.wrapDecoder(new RemoveOrdersDecoder(), buffer, offset));
+            case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, writer);
+            case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);
             case FenceDecoder.TEMPLATE_ID -> onFence(Messages.wrapDecoder(fenceDecoder, buffer, offset));
             case CancelNoticeAckDecoder.TEMPLATE_ID ->
                 directCancels.onNoticeAcknowledged(
@@ -244,13 +272,17 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
 
     @Override
     public void endEntry() {
+        if (hasStepWork() && pacer.tryBeginStep()) {
+            runStep();
+        }
         holder.endEntry();
         marks.endEntry(nowNs);
     }
 
     @Override
     public long getNextDeadlineNs() {
-        return Math.min(holder.getNextDeadlineNs(), marks.getNextDeadlineNs());
+        long stepNs = hasStepWork() ? pacer.getNextStepNs() : NO_DEADLINE;
+        return Math.min(stepNs, Math.min(holder.getNextDeadlineNs(), marks.getNextDeadlineNs()));
     }
 
     @Override
@@ -266,6 +298,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         holder.writeSnapshot(output);
         marks.writeSnapshot(output);
         reporter.writeSnapshot(output);
+        pacer.writeSnapshot(output);
+        selected.scan.writeSnapshot(output);
+        orders.writeSnapshot(output);
         matcher.writeSnapshot(output);
         lots.writeSnapshot(output);
         directCancels.writeSnapshot(output);
@@ -285,6 +320,11 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         holder.readSnapshot(input);
         marks.readSnapshot(input);
         reporter.readSnapshot(input);
+        if (Snapshots.getVersion(input) >= 2) {
+            pacer.readSnapshot(input);
+            selected.scan.readSnapshot(input);
+            orders.readSnapshot(input);
+        }
         matcher.readSnapshot(input);
         if (Snapshots.getVersion(input) >= 2) {
             lots.readSnapshot(input, orders);
@@ -337,13 +377,14 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 List<ReferenceUpdate> updates = settings.applyReferenceChange(buffer, offset);
                 matcher.setReferenceData(settings.getReferenceData());
                 if (updates.stream().anyMatch(ReferenceUpdate.SetMarginRate.class::isInstance)) {
-                    matcher.anticipateTopUps();
+                    cancels.anticipateTopUps();
                 }
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {
-                settings.applyKillSwitch(buffer, offset);
-                matcher.cancelOrders(
-                        orders.selectOrders(order -> settings.isBlocked(order.getAccount())), Reason.KILL_SWITCH);
+                OrderSelection selection = settings.applyKillSwitch(buffer, offset);
+                if (selection != null) {
+                    cancels.cancelBlockedOrders(selection);
+                }
             }
             case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
             case SetMarkDecoder.TEMPLATE_ID -> {
@@ -359,7 +400,10 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                         Messages.wrapDecoder(new DayClosedDecoder(), buffer, offset)
                                 .tradingDay());
             case ChangeEndDecoder.TEMPLATE_ID ->
-                ExchangeSettings.acknowledgeChange(sourceGroup, buffer, offset, writer);
+                cancels.acknowledgeChange(
+                        sourceGroup,
+                        Messages.wrapDecoder(new ChangeEndDecoder(), buffer, offset)
+                                .changeNumber());
             default -> throw Invariant.createViolation("an engine cannot handle template " + templateId);
         }
     }
@@ -398,14 +442,20 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
 
     private void onRemove(int gateway, long orderKey) {
         Order order = orders.findOrder(gateway, orderKey);
-        if (order != null) {
+        if (order != null && !matcher.cancelIfSelected(order)) {
             matcher.cancelOrder(order, Reason.NONE);
         }
     }
 
+    private void onRemoveOrders(int gateway, RemoveOrdersDecoder message) {
+        cancels.cancelSelection(
+                new OrderSelection(message.partyType(), message.party(), gateway, message.contract(), message.side()),
+                message.reason());
+    }
+
     private void onAmend(int gateway, AmendOrderDecoder message) {
         Order order = orders.findOrder(gateway, message.orderKey());
-        if (order != null) {
+        if (order != null && !matcher.cancelIfSelected(order)) {
             boolean isFromFirstRelease = message.gatewayQuantity() == AmendOrderDecoder.gatewayQuantityNullValue();
             limitCheck.submitVersion(
                     order,
@@ -417,7 +467,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         }
     }
 
-    /** A repeated fence needs no answer, because the first one sent a barrier to every shard. */
+    /** A repeated fence needs no answer, because the first one sends a barrier to every shard. */
     private void onFence(FenceDecoder fence) {
         int gateway = fence.gateway();
         int epoch = fence.epoch();
@@ -426,10 +476,32 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         }
         firstUnfencedEpoch[gateway] = epoch + 1;
         reporter.reportFence(gateway, epoch);
-        List<Order> fencedOrders =
-                orders.selectOrders(order -> order.getGateway() == gateway && order.getEpoch() <= epoch);
-        matcher.cancelOrders(fencedOrders, Reason.GATEWAY_FENCED);
-        reporter.sendBarriers(gateway, epoch);
+        cancels.cancelFencedOrders(gateway, epoch);
+    }
+
+    private boolean hasStepWork() {
+        return cancels.hasWork() || matcher.hasHeldOrders();
+    }
+
+    /** Cancels and sweeps have a budget each, so that neither starves the other. */
+    private void runStep() {
+        cancels.runStep();
+        if (matcher.hasHeldOrders()) {
+            pacer.refillBudget();
+            matcher.resumeHeldOrders();
+            layout.listGroups(Role.LEDGER).forEach(pacer::addReceiver);
+        }
+        if (hasStepWork()) {
+            pacer.endPartialStep();
+        }
+    }
+
+    private void sendCompletion(SelectedOrders.Completion completion) {
+        switch (completion.kind()) {
+            case BARRIER -> reporter.sendBarriers(completion.group(), (int) completion.number());
+            case DAY_CLOSED -> dayCloser.completeClose((int) completion.number());
+            case CHANGE_ACK -> ExchangeSettings.acknowledgeChange(completion.group(), completion.number(), writer);
+        }
     }
 
     private void onClaimResolved(long claimId, ClaimResult result) {

@@ -4,13 +4,14 @@ import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.Slice;
+import io.tidemark.escrow.StepPacer;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * Matches orders in price-time priority. An opening order trades only once its freeze, plus a top-up from the engine's
@@ -19,10 +20,18 @@ import java.util.List;
  *
  * <p>A resting order trades at its own price, so it is short only after a rise of the margin rate. It then stays on the book,
  * and the incoming order waits for that top-up as it would for its own.
+ *
+ * <p>An order that has more makers than the budget allows becomes one of the {@link HeldOrders}, and continues in steps.
  */
 final class Matcher {
     /** The outcome of an order that waits for a top-up. */
     private static final Reason WAITING = Reason.NULL_VAL;
+
+    /** The outcome of an order that waits for a step. It is never reported. */
+    private static final Reason HELD = Reason.ENGINE_UNAVAILABLE;
+
+    /** An order may visit this many makers without a budget, so that an ordinary one never waits for a sweep of another contract. */
+    private static final int MAX_GUARANTEED_MAKER_COUNT = 8;
 
     private final int engine;
     private final int engineCount;
@@ -33,6 +42,10 @@ final class Matcher {
     private final MarkPublisher marks;
     private final Books books;
     private final WaitingOrders waitingOrders;
+    private final HeldOrders heldOrders;
+    private final SelectedOrders selected;
+    private final StepPacer pacer;
+    private final int guaranteedMakerCount;
     private ReferenceData referenceData;
     private long tradeCount;
 
@@ -49,6 +62,9 @@ final class Matcher {
             OrderTable orders,
             Books books,
             WaitingOrders waitingOrders,
+            HeldOrders heldOrders,
+            SelectedOrders selected,
+            StepPacer pacer,
             Holder holder,
             EngineLots lots,
             Reporter reporter,
@@ -63,6 +79,10 @@ final class Matcher {
         this.marks = marks;
         this.books = books;
         this.waitingOrders = waitingOrders;
+        this.heldOrders = heldOrders;
+        this.selected = selected;
+        this.pacer = pacer;
+        guaranteedMakerCount = Math.min(MAX_GUARANTEED_MAKER_COUNT, pacer.getStepSize());
     }
 
     ReferenceData getReferenceData() {
@@ -87,9 +107,13 @@ final class Matcher {
     void amendOrder(Order order, int quantity, long price, long lotMargin, long deadlineNs) {
 
         reporter.reportAmendment(order, Reason.NONE);
-        boolean losesPriority = order.isResting() && (price != order.getPrice() || quantity > order.getQuantity());
+        boolean losesPriority = (order.isResting() || heldOrders.containsOrder(order))
+                && (price != order.getPrice() || quantity > order.getQuantity());
         if (losesPriority) {
-            books.removeOrder(order);
+            dequeueOrder(order);
+            if (selected.findReason(order) == Reason.NONE) {
+                orders.renewSequence(order);
+            }
         }
         order.setQuantity(quantity);
         order.setPrice(price);
@@ -105,28 +129,39 @@ final class Matcher {
     void cancelOrder(Order order, Reason reason) {
         int account = order.getAccount();
         boolean heldClaim = holdsClaim(order);
-        removeOrder(order, reason);
+        dequeueOrder(order);
+        endOrder(order, reason);
         if (heldClaim) {
             restartQueue(account);
         }
     }
 
-    /** Cancels all of {@code cancelledOrders} before any order that waited behind one of them may trade. */
-    void cancelOrders(List<Order> cancelledOrders, Reason reason) {
-        int[] unblockedAccounts = cancelledOrders.stream()
-                .filter(this::holdsClaim)
-                .mapToInt(order -> order.getAccount())
-                .toArray();
-        cancelledOrders.forEach(order -> removeOrder(order, reason));
-        for (int account : unblockedAccounts) {
-            restartQueue(account);
+    /** Ends the order if it is one of the {@link SelectedOrders}, and returns whether it did. */
+    boolean cancelIfSelected(Order order) {
+        Reason reason = selected.findReason(order);
+        if (reason != Reason.NONE) {
+            cancelOrder(order, reason);
+        }
+        return reason != Reason.NONE;
+    }
+
+    void anticipateTopUp(Order order) {
+        long amount = computeRestingTopUp(order);
+        if (amount > 0) {
+            holder.addExpectedDemand(getFundsSlice(order), amount);
         }
     }
 
-    /** Asks the ledger for what the live orders lack at the current margin rates, so that few fills wait for it. */
-    void anticipateTopUps() {
-        for (Order order : orders.selectOrders(candidate -> computeRestingTopUp(candidate) > 0)) {
-            holder.addExpectedDemand(getFundsSlice(order), computeRestingTopUp(order));
+    boolean hasHeldOrders() {
+        return !heldOrders.isEmpty();
+    }
+
+    void resumeHeldOrders() {
+        while (hasHeldOrders() && pacer.hasBudget()) {
+            Order order = heldOrders.removeNextOrder();
+            pacer.spendOrder(order.getGateway());
+            order.setDeadlineNs(holder.getParkDeadlineNs());
+            placeOrder(order);
         }
     }
 
@@ -148,12 +183,16 @@ final class Matcher {
         output.writeLong(tradeCount);
         books.writeSnapshot(output);
         waitingOrders.writeSnapshot(output);
+        heldOrders.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         tradeCount = input.readLong();
         books.readSnapshot(input, orders);
         waitingOrders.readSnapshot(input, orders);
+        if (Snapshots.getVersion(input) >= 2) {
+            heldOrders.readSnapshot(input, orders);
+        }
     }
 
     /** The book may have changed during the wait, so a failure counts only against a maker that needs as much. */
@@ -176,7 +215,7 @@ final class Matcher {
         }
     }
 
-    /** Trades, then rests or ends the order. Returns false if it must wait for a top-up instead. */
+    /** Trades, then rests, holds or ends the order. Returns false if it must wait for a top-up instead. */
     private boolean tryCompleteOrder(Order taker) {
         Reason outcome = matchOrder(taker);
         releasePinnedMakerCredit();
@@ -186,6 +225,8 @@ final class Matcher {
         releasePinnedCredit(taker);
         if (taker.getOpenQuantity() == 0) {
             retireOrder(taker);
+        } else if (outcome == HELD) {
+            heldOrders.addOrder(taker);
         } else if (outcome != Reason.NONE) {
             endOrder(taker, outcome);
         } else if (taker.isImmediateOrCancel()) {
@@ -200,9 +241,23 @@ final class Matcher {
 
     /** Trades while {@code taker} crosses the book, and returns what stopped it, or {@code NONE}. */
     private Reason matchOrder(Order taker) {
+        Reason endReason = selected.findReason(taker);
+        if (endReason != Reason.NONE) {
+            return endReason;
+        } else if (heldOrders.hasEarlierOrder(taker)) {
+            return HELD;
+        }
+        int makerCount = 0;
         for (Order maker = books.findMaker(taker);
                 maker != null && taker.getOpenQuantity() > 0;
                 maker = books.findMaker(taker)) {
+            if (++makerCount > guaranteedMakerCount && !pacer.hasBudget()) {
+                return HELD;
+            }
+            pacer.spendOrder(maker.getGateway());
+            if (cancelIfSelected(maker)) {
+                continue;
+            }
             if (!reporter.canReportFill(referenceData, taker)) {
                 return Reason.OVERLOADED;
             }
@@ -285,6 +340,7 @@ final class Matcher {
         long tradeId = tradeCount++ * engineCount + engine + 1;
         maker.setFilledQuantity(maker.getFilledQuantity() + quantity);
         taker.setFilledQuantity(taker.getFilledQuantity() + quantity);
+        pacer.spendOrder(taker.getGateway());
         lots.spendLots(maker, quantity);
         lots.spendLots(taker, quantity);
         reporter.reportFill(referenceData, maker, tradeId, maker.getPrice(), quantity, lotMargin);
@@ -315,17 +371,18 @@ final class Matcher {
 
     private boolean holdsClaim(Order order) {
         return !order.isResting()
-                && !order.isUndecided()
+                && waitingOrders.hasQueue(order.getAccount())
                 && waitingOrders.getFirstOrder(order.getAccount()).getSlot() == order.getSlot();
     }
 
-    private void removeOrder(Order order, Reason reason) {
+    private void dequeueOrder(Order order) {
         if (order.isResting()) {
             books.removeOrder(order);
+        } else if (heldOrders.containsOrder(order)) {
+            heldOrders.removeOrder(order);
         } else {
             waitingOrders.removeOrder(order);
         }
-        endOrder(order, reason);
     }
 
     /** Ends an order that neither rests nor waits. */

@@ -12,7 +12,7 @@ import org.agrona.UnsafeApi;
  * stays at an order. {@link #moveTo} checks the bounds for all fields.
  */
 final class Order {
-    static final int RECORD_LENGTH = 88;
+    static final int RECORD_LENGTH = 96;
 
     // The offsets of the fields.
     private static final int KEY = 0;
@@ -36,6 +36,7 @@ final class Order {
     private static final int GATEWAY_QUANTITY = 80;
     private static final int IS_UNDECIDED = 84;
     private static final int CANCELS_ON_DISCONNECT = 87;
+    private static final int SEQUENCE = 88;
 
     private final OrderPool pool;
     private long[] chunk;
@@ -65,7 +66,7 @@ final class Order {
         long offset = OrderPool.toOffset(slot);
         return UnsafeApi.getInt(chunk, offset)
                 + UnsafeApi.getInt(chunk, offset + DEADLINE_NS)
-                + UnsafeApi.getInt(chunk, offset + GATEWAY_QUANTITY);
+                + UnsafeApi.getInt(chunk, offset + SEQUENCE);
     }
 
     /** For prefetching: reads the links within the price level, and returns a meaningless sum. */
@@ -265,9 +266,24 @@ final class Order {
         UnsafeApi.putBoolean(getChunk(), offset + CANCELS_ON_DISCONNECT, cancelsOnDisconnect);
     }
 
+    /** Returns a number that is higher for an order that arrived or lost its priority later. Owned by {@link OrderTable}. */
+    long getSequence() {
+        return UnsafeApi.getLong(getChunk(), offset + SEQUENCE);
+    }
+
+    void setSequence(long sequence) {
+        UnsafeApi.putLong(getChunk(), offset + SEQUENCE, sequence);
+    }
+
+    boolean isLive() {
+        return getSequence() != 0;
+    }
+
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(getGateway());
         output.writeLong(getKey());
+        output.writeInt(slot);
+        output.writeLong(getSequence());
         output.writeLong(getPrice());
         output.writeLong(getLotMargin());
         output.writeLong(getDeadlineNs());
@@ -285,7 +301,9 @@ final class Order {
     }
 
     static Order readSnapshot(DataInput input, OrderTable orders) throws IOException {
-        Order order = orders.addOrder(input.readInt(), input.readLong());
+        Order order = Snapshots.getVersion(input) >= 2
+                ? orders.insertOrder(input.readInt(), input.readLong(), input.readInt(), input.readLong())
+                : orders.addOrder(input.readInt(), input.readLong());
         order.setPrice(input.readLong());
         order.setLotMargin(input.readLong());
         order.setDeadlineNs(input.readLong());

@@ -1,5 +1,9 @@
 package io.tidemark.engine;
 
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
@@ -39,6 +43,10 @@ final class OrderPool {
         return Objects.requireNonNull(chunks[slot >>> CHUNK_BITS]);
     }
 
+    int getHighestUsedSlot() {
+        return highestUsedSlot;
+    }
+
     int takeSlot() {
         return freeSlotCount > 0 ? freeSlots[--freeSlotCount] : addSlot();
     }
@@ -57,6 +65,22 @@ final class OrderPool {
             sum += Order.loadFields(this, freeSlots[index]);
         }
         return sum;
+    }
+
+    /** The slots decide the order of a scan. */
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(highestUsedSlot);
+        output.writeInt(freeSlotCount);
+        for (int index = 0; index < freeSlotCount; index++) {
+            output.writeInt(freeSlots[index]);
+        }
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        for (int slotCount = input.readInt(); highestUsedSlot < slotCount; ) {
+            addSlot();
+        }
+        Snapshots.readEach(input, () -> releaseSlot(input.readInt()));
     }
 
     private int addSlot() {

@@ -3,6 +3,9 @@ package io.tidemark.engine;
 import static io.tidemark.engine.OrderPool.NO_SLOT;
 
 import io.tidemark.protocol.base.Invariant;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,6 +36,7 @@ final class OrderTable {
 
     private final int[] orderCountsByGateway;
     private int orderCount;
+    private long lastSequence;
 
     OrderTable(OrderPool pool, int gatewayCount, int initialCapacity) {
         this.pool = pool;
@@ -45,12 +49,18 @@ final class OrderTable {
 
     /** Returns an order whose other fields the caller sets. */
     Order addOrder(int gateway, long key) {
+        return insertOrder(gateway, key, pool.takeSlot(), ++lastSequence);
+    }
+
+    /** Like {@link #addOrder}, with a slot that the pool has handed out. */
+    Order insertOrder(int gateway, long key, int slot, long sequence) {
         Invariant.check(findOrder(gateway, key) == null, "orderKey is not in use", gateway, key);
         if (++orderCountsByGateway[gateway] > bucketsByGateway[gateway].length / 2) {
             growBuckets(gateway);
         }
         orderCount++;
-        result.moveTo(pool.takeSlot());
+        result.moveTo(slot);
+        result.setSequence(sequence);
         result.setGateway(gateway);
         result.setKey(key);
         linkToBucket(result, bucketsByGateway[gateway]);
@@ -72,7 +82,7 @@ final class OrderTable {
         return buckets[toBucket(buckets, key)];
     }
 
-    /** The order stays readable until the next {@link #addOrder}. */
+    /** The order, except for its sequence number, stays readable until the next {@link #addOrder}. */
     void removeOrder(Order order) {
         int[] buckets = bucketsByGateway[order.getGateway()];
         int bucket = toBucket(buckets, order.getKey());
@@ -88,6 +98,7 @@ final class OrderTable {
         }
         orderCountsByGateway[order.getGateway()]--;
         orderCount--;
+        order.setSequence(0);
         pool.releaseSlot(order.getSlot());
     }
 
@@ -110,6 +121,31 @@ final class OrderTable {
 
     int getOrderCount(int gateway) {
         return orderCountsByGateway[gateway];
+    }
+
+    void renewSequence(Order order) {
+        order.setSequence(++lastSequence);
+    }
+
+    /** Returns a value above the sequence numbers of all orders so far, and no higher than that of any later one. */
+    long getSequenceBound() {
+        return lastSequence + 1;
+    }
+
+    /** Returns a slot beyond which no order is live. */
+    int getLastSlot() {
+        return orderCount == 0 ? NO_SLOT : pool.getHighestUsedSlot();
+    }
+
+    /** Precedes the orders, which those that queue them write. */
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(lastSequence);
+        pool.writeSnapshot(output);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        lastSequence = input.readLong();
+        pool.readSnapshot(input);
     }
 
     int getOrderCount() {

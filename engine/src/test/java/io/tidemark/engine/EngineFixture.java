@@ -9,6 +9,8 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
+import io.tidemark.protocol.wire.ChangeAckDecoder;
+import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
@@ -20,6 +22,8 @@ import io.tidemark.protocol.wire.PlaceOrderEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.StepAckEncoder;
+import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
 import java.io.ByteArrayInputStream;
@@ -35,7 +39,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
- * One engine with one contract whose lot margin is 10 cents per price unit. Account 0 belongs to a funded member on shard
+ * One engine with a contract whose lot margin is 10 cents per price unit. Account 0 belongs to a funded member on shard
  * 0. Account 1 belongs to a member without funds on shard 1, and to a group on shard 0. Output is recorded as text.
  */
 final class EngineFixture implements Outbox {
@@ -44,25 +48,55 @@ final class EngineFixture implements Outbox {
     static final int FUNDED_ACCOUNT = 0;
     static final int UNFUNDED_ACCOUNT = 1;
 
-    private static final Exchange EXCHANGE = new Exchange(ReferenceData.builder()
-            .addProduct("P", "0.1", "0", 1_000_000, 1_000_000)
-            .addContract("C", "P", 0, "1", "1", "100", "-150", "150", "0", 1)
-            .addMember("FUNDED", "100000000")
-            .addMember("UNFUNDED", "0")
-            .addAccount("A", "FUNDED", 0, "")
-            .addAccount("B", "UNFUNDED", 0, "G")
-            .build());
-
     final List<String> gatewayOutput = new ArrayList<>();
     final List<String> shardOutput = new ArrayList<>();
     final List<Long> gatewayMarks = new ArrayList<>();
     final BitSet fullChannels = new BitSet();
-    Engine engine = createEngine();
+    Engine engine;
     boolean isGatewayResponsive = true;
     int epoch;
+    int contract;
+
+    /** The groups that have received a probe and not acknowledged it. */
+    final List<Integer> probedGroups = new ArrayList<>();
+
+    private final int stepSize;
+    private final Exchange exchange;
 
     private final UnsafeBuffer input = new UnsafeBuffer(new byte[256]);
-    private long nowNs;
+    long nowNs;
+
+    EngineFixture() {
+        this(AllocationPolicy.DEFAULT_STEP_SIZE, /* hasSecondContract= */ false);
+    }
+
+    EngineFixture(int stepSize, boolean hasSecondContract) {
+        var builder = ReferenceData.builder()
+                .addProduct("P", "0.1", "0", 1_000_000, 1_000_000)
+                .addContract("C", "P", 0, "1", "1", "100", "-150", "150", "0", 1)
+                .addMember("FUNDED", "100000000")
+                .addMember("UNFUNDED", "0")
+                .addAccount("A", "FUNDED", 0, "")
+                .addAccount("B", "UNFUNDED", 0, "G");
+        if (hasSecondContract) {
+            builder.addContract("D", "P", 0, "1", "1", "100", "-150", "150", "0", 1);
+        }
+        exchange = new Exchange(builder.build());
+        this.stepSize = stepSize;
+        engine = createEngine();
+    }
+
+    void acknowledgeProbes() {
+        List<Integer> groups = List.copyOf(probedGroups);
+        probedGroups.clear();
+        groups.forEach(group -> deliverMessage(group, beginMessage(new StepAckEncoder())));
+    }
+
+    void advanceTime(long durationNs) {
+        nowNs += durationNs;
+        engine.beginEntry(nowNs, 0);
+        engine.endEntry();
+    }
 
     void placeOrder(long key, int account, Side side, int quantity, long price, TimeInForce timeInForce) {
         deliverMessage(
@@ -72,7 +106,7 @@ final class EngineFixture implements Outbox {
                         .price(price * PRICE_UNIT)
                         .lotMargin(Math.abs(price) * 10)
                         .account(account)
-                        .contract(0)
+                        .contract(contract)
                         .quantity(quantity)
                         .gatewayQuantity(quantity)
                         .refusal(Reason.NONE)
@@ -152,6 +186,9 @@ final class EngineFixture implements Outbox {
                 gatewayOutput.add(
                         ("amended " + amendment.orderKey() + " " + Codes.getCode(amendment.reason())).strip());
             }
+            case StepProbeDecoder.TEMPLATE_ID -> probedGroups.add(group);
+            case ChangeAckDecoder.TEMPLATE_ID -> shardOutput.add("change acknowledged");
+            case DayClosedDecoder.TEMPLATE_ID -> shardOutput.add("day closed to " + LAYOUT.getGroupName(group));
             case EpochFencedDecoder.TEMPLATE_ID -> gatewayOutput.add("fenced");
             case FillReportDecoder.TEMPLATE_ID -> shardOutput.add("fill to " + LAYOUT.getGroupName(group));
             case BarrierDecoder.TEMPLATE_ID -> shardOutput.add("barrier to " + LAYOUT.getGroupName(group));
@@ -171,12 +208,12 @@ final class EngineFixture implements Outbox {
     }
 
     private Engine createEngine() {
-        AllocationPolicy policy = AllocationPolicy.createDefault();
+        AllocationPolicy policy = new AllocationPolicy(AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS, stepSize);
         return new Engine(
                 0,
                 LAYOUT,
-                EXCHANGE,
-                new OpeningAllocation(EXCHANGE, LAYOUT, policy),
+                exchange,
+                new OpeningAllocation(exchange, LAYOUT, policy),
                 policy,
                 this,
                 (clientId, requestId, reason) -> {});

@@ -10,12 +10,18 @@ import java.util.concurrent.TimeUnit;
  * demand. Safety never depends on these amounts; false rejects and ledger load do.
  *
  * @param parkTimeoutNs how long an order waits for credit before it is rejected with {@code credit_unavailable}
+ * @param stepSize the orders that one step of a {@link StepPacer} ends
  */
-public record AllocationPolicy(long parkTimeoutNs) {
+public record AllocationPolicy(long parkTimeoutNs, int stepSize) {
+    public static final int DEFAULT_STEP_SIZE = 1_024;
     public static final long DEFAULT_PARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Engines pay only the difference between a freeze and a fill, so a small part of the funds is enough. */
     private static final int ENGINE_FUNDS_DIVISOR = 32;
+
+    public AllocationPolicy(long parkTimeoutNs) {
+        this(parkTimeoutNs, DEFAULT_STEP_SIZE);
+    }
 
     public static AllocationPolicy createDefault() {
         return new AllocationPolicy(DEFAULT_PARK_TIMEOUT_NS);

@@ -24,6 +24,12 @@ final class AccountState {
     @Nullable
     Order lastUndecidedOrder;
 
+    // Owned by AccountOrders.
+    int orderCount;
+    int firstSlot;
+    int lastPositiveSlot;
+    int firstNegativeSlot;
+
     /** Owned by {@link PositionTable}. */
     int firstPositionRow = PositionTable.NO_ROW;
 

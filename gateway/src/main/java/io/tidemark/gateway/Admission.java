@@ -6,6 +6,7 @@ import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
+import java.util.Objects;
 
 /**
  * Decides new orders and replaces. The checks stand in the order in which their reasons take precedence.
@@ -106,6 +107,24 @@ final class Admission {
         } else {
             events.emitReplaceRejected(account, request, order, reason);
         }
+    }
+
+    /** Returns whether the request only lowers the quantity of a live order. */
+    boolean isReduction(Request request, AccountState account) {
+        Order order = request.isReplace ? orders.findOrder(account.index, request.orderId) : null;
+        return order != null
+                && request.quantity > order.filledQuantity
+                && exposure.computeFigures(order).isReduction(request.quantity, request.price);
+    }
+
+    /** Returns the reason for a request without capacity. A reduction must not leave the risk in place, so it cancels its order. */
+    Reason handleOverload(Request request, AccountState account) {
+        if (!isReduction(request, account)) {
+            return Reason.OVERLOADED;
+        }
+        lifecycle.requestRemoval(
+                Objects.requireNonNull(orders.findOrder(account.index, request.orderId)), Reason.CANCEL_REQUESTED);
+        return Reason.CANCEL_REQUESTED;
     }
 
     private boolean isClose(Request request, AccountState account) {
@@ -294,7 +313,12 @@ final class Admission {
         if (order.epoch != credit.getEpoch()) {
             return Reason.GATEWAY_FENCED;
         }
-        return pendingRequests.hasCapacity(order) ? Reason.NONE : Reason.OVERLOADED;
+        if (order.isBeingCancelled()) {
+            return pendingRequests.hasLateCapacity(order) ? Reason.NONE : Reason.CANCEL_REQUESTED;
+        }
+        boolean hasCapacity = pendingRequests.hasCapacity(order)
+                || (isReduction(request, account) && pendingRequests.hasCapacityForReduction(order));
+        return hasCapacity ? Reason.NONE : handleOverload(request, account);
     }
 
     private Reason evaluateClosingReplace(

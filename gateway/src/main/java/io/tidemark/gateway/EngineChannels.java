@@ -1,16 +1,20 @@
 package io.tidemark.gateway;
 
+import io.tidemark.margin.OrderSelection;
 import io.tidemark.protocol.FixedMessage;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.PlaceOrderEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
+import io.tidemark.protocol.wire.RemoveOrdersEncoder;
 import io.tidemark.replication.Outbox;
 import java.util.function.LongPredicate;
 
 /** Sends orders to the engines that own their contracts. */
 final class EngineChannels {
+    private final GroupLayout layout;
     private final Outbox outbox;
     private final Contracts contracts;
 
@@ -20,14 +24,17 @@ final class EngineChannels {
     private final FixedMessage<PlaceOrderEncoder> place;
     private final FixedMessage<AmendOrderEncoder> amend;
     private final FixedMessage<RemoveOrderEncoder> remove;
+    private final FixedMessage<RemoveOrdersEncoder> removeSelection;
 
-    EngineChannels(Contracts contracts, Outbox outbox, LongPredicate cancelsOnDisconnect) {
+    EngineChannels(GroupLayout layout, Contracts contracts, Outbox outbox, LongPredicate cancelsOnDisconnect) {
+        this.layout = layout;
         this.cancelsOnDisconnect = cancelsOnDisconnect;
         this.contracts = contracts;
         this.outbox = outbox;
         place = new FixedMessage<>(new PlaceOrderEncoder(), outbox);
         amend = new FixedMessage<>(new AmendOrderEncoder(), outbox);
         remove = new FixedMessage<>(new RemoveOrderEncoder(), outbox);
+        removeSelection = new FixedMessage<>(new RemoveOrdersEncoder(), outbox);
     }
 
     boolean isResponsive(int contract) {
@@ -66,5 +73,29 @@ final class EngineChannels {
     void sendRemove(Order order) {
         remove.getEncoder().orderKey(order.key);
         remove.sendTo(contracts.getEngineGroup(order.contract));
+    }
+
+    /** Returns false if an engine was left out because it is unresponsive. */
+    boolean sendSelection(OrderSelection selection, Reason reason) {
+        removeSelection
+                .getEncoder()
+                .party(selection.party())
+                .contract(selection.contract())
+                .partyType(selection.partyType())
+                .side(selection.side())
+                .reason(reason);
+        boolean isComplete = true;
+        for (int engine = 0; engine < layout.engineCount(); engine++) {
+            int group = layout.getEngineGroup(engine);
+            if (selection.contract() != OrderSelection.ALL && contracts.getEngineGroup(selection.contract()) != group) {
+                continue;
+            }
+            if (outbox.isResponsive(group)) {
+                removeSelection.sendTo(group);
+            } else {
+                isComplete = false;
+            }
+        }
+        return isComplete;
     }
 }

@@ -19,6 +19,7 @@ final class Exposure {
     private long latestLotMargin;
     private long latestFreezePrice;
     private long latestPrice;
+    private int latestQuantity;
     private long cents;
     private int lots;
     private int gatewayQuantity;
@@ -82,8 +83,14 @@ final class Exposure {
         return isBuy ? price > latestPrice : price < latestPrice;
     }
 
+    /** Returns whether one more version would only lower the quantity. */
+    boolean isReduction(long quantity, long price) {
+        return quantity < latestQuantity && price == latestPrice;
+    }
+
     private void addVersion(int quantity, long price, long lotMargin, long freezePrice) {
         latestPrice = price;
+        latestQuantity = quantity;
         cents = computeCentsWith(quantity, lotMargin);
         lots = computeLotsWith(quantity);
         maxLotMargin = Math.max(maxLotMargin, lotMargin);

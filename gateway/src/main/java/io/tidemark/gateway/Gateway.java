@@ -6,10 +6,12 @@ import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.StepPacer;
 import io.tidemark.gateway.fix.FixAcceptor;
 import io.tidemark.gateway.fix.OrderEntry;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.OrderSelection;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
@@ -48,6 +50,8 @@ import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.StepAckDecoder;
+import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
@@ -86,6 +90,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
     private final MassCancels massCancels;
+    private final StepPacer pacer;
+    private final Shortfalls shortfalls;
+    private final CancelScan cancelScan;
     private final CancelOnDisconnect cancelOnDisconnect;
     private final CancelForwarder cancelForwarder;
     private final EarlyRemovals earlyRemovals;
@@ -128,7 +135,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         orders = new OrderTable(accounts);
         credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, counters);
         reserves = new CloseReserves(accounts, contracts, positions, holder);
-        var engines = new EngineChannels(contracts, outbox, this::cancelsOnDisconnect);
+        var engines = new EngineChannels(layout, contracts, outbox, this::cancelsOnDisconnect);
         fixAcceptor = new FixAcceptor(index, new FixOrderEntry(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
         lifecycle = new OrderLifecycle(
@@ -136,8 +143,12 @@ public final class Gateway implements StateMachine, CommandForwarder {
         var admission = new Admission(
                 contracts, positions, orders, pendingRequests, credit, reserves, engines, lifecycle, events);
         parkedRequests = new ParkedRequests(admission, credit);
-        cancellations = new Cancellations(accounts, orders, pendingRequests, parkedRequests, lifecycle, events);
-        massCancels = new MassCancels(accounts, contracts, orders, cancellations);
+        pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
+        shortfalls = new Shortfalls(accounts, orders, lifecycle, pacer);
+        cancelScan = new CancelScan(settings, contracts, orders, lifecycle, shortfalls, pacer);
+        cancellations = new Cancellations(cancelScan, orders, pendingRequests, parkedRequests, lifecycle, events);
+        massCancels = new MassCancels(
+                settings, accounts, contracts, orders, lifecycle, parkedRequests, engines, cancelScan, pacer);
         cancelOnDisconnect = new CancelOnDisconnect(orders, cancellations);
         cancelForwarder = new CancelForwarder(index, deduplicator, contracts, orders);
         earlyRemovals = new EarlyRemovals(orders, lifecycle);
@@ -214,6 +225,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         parkedRequests.beginEntry(logTimeNs);
         massCancels.beginEntry(logTimeNs);
         cancelForwarder.beginEntry();
+        pacer.beginEntry(logTimeNs);
         fixAcceptor.beginEntry(logTimeNs, wallTimeUs);
     }
 
@@ -273,6 +285,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         earlyRemovals.endEntry(nowNs);
         fixAcceptor.endEntry();
         cancelOnDisconnect.endEntry(nowNs);
+        cancelScan.endEntry();
         parkedRequests.endEntry();
         holder.endEntry();
     }
@@ -282,7 +295,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         long creditDeadlineNs = Math.min(holder.getNextDeadlineNs(), parkedRequests.getNextDeadlineNs());
         long sessionDeadlineNs = Math.min(cancelOnDisconnect.getNextDeadlineNs(), fixAcceptor.getNextDeadlineNs());
         long controlDeadlineNs = Math.min(leases.getNextDeadlineNs(), earlyRemovals.getNextDeadlineNs());
-        return Math.min(controlDeadlineNs, Math.min(creditDeadlineNs, sessionDeadlineNs));
+        return Math.min(
+                Math.min(controlDeadlineNs, cancelScan.getNextDeadlineNs()),
+                Math.min(creditDeadlineNs, sessionDeadlineNs));
     }
 
     @Override
@@ -303,6 +318,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         reserves.writeSnapshot(output);
         cancelOnDisconnect.writeSnapshot(output);
         fixAcceptor.writeSnapshot(output);
+        cancelScan.writeSnapshot(output);
         earlyRemovals.writeSnapshot(output);
     }
 
@@ -324,6 +340,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         reserves.readSnapshot(input);
         cancelOnDisconnect.readSnapshot(input);
         fixAcceptor.readSnapshot(input);
+        cancelScan.readSnapshot(input);
         earlyRemovals.readSnapshot(input);
     }
 
@@ -377,6 +394,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
             }
             case CancelNoticeDecoder.TEMPLATE_ID ->
                 onCancelNotice(sourceGroup, wrapDecoder(new CancelNoticeDecoder(), buffer, offset));
+            case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, writer);
+            case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case EpochFencedDecoder.TEMPLATE_ID -> onEpochFenced(wrapDecoder(new EpochFencedDecoder(), buffer, offset));
             case MarginCallStatusDecoder.TEMPLATE_ID -> {
@@ -385,7 +404,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
             }
             case ReduceFrozenDecoder.TEMPLATE_ID -> {
                 ReduceFrozenDecoder target = wrapDecoder(new ReduceFrozenDecoder(), buffer, offset);
-                cancellations.reduceFrozen(target.member(), target.maxFrozen(), holder.getEpoch());
+                shortfalls.reduceFrozen(target.member(), target.maxFrozen(), holder.getEpoch());
             }
             case CorrectionNoticeDecoder.TEMPLATE_ID -> {
                 CorrectionNoticeDecoder notice = wrapDecoder(new CorrectionNoticeDecoder(), buffer, offset);
@@ -412,9 +431,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 accounts.applySettings();
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {
-                settings.applyKillSwitch(buffer, offset);
+                OrderSelection selection = settings.applyKillSwitch(buffer, offset);
                 accounts.applySettings();
-                cancellations.cancelBlockedAccounts();
+                if (selection != null) {
+                    massCancels.cancelBlockedOrders(selection);
+                }
             }
             case MemberTokenDecoder.TEMPLATE_ID -> onTokenReplaced(settings.applyMemberToken(buffer, offset));
             case CloseExemptionDecoder.TEMPLATE_ID -> {

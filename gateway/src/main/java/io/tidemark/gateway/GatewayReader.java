@@ -17,21 +17,15 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.WorkingLots;
 import io.tidemark.protocol.base.InvalidInputException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a gateway's state between entries, without changing it. */
 public final class GatewayReader implements GroupView.GatewayView {
-    /** Ids compare as unsigned, so the negative ones of FIX orders come after {@link Page.Cursor#START}. */
-    private static final Comparator<Order> BY_ACCOUNT_AND_ID = Comparator.<Order>comparingInt(order -> order.account)
-            .thenComparing(order -> order.orderId, Long::compareUnsigned);
-
     private final ExchangeSettings settings;
     private final AccountTable accounts;
     private final Contracts contracts;
@@ -119,7 +113,9 @@ public final class GatewayReader implements GroupView.GatewayView {
 
     /** Returns the member's orders by account and order id. */
     public List<LiveOrder> listLiveOrders(int member) {
-        return selectOrders(member, order -> true, Integer.MAX_VALUE).stream()
+        return streamAccounts(member)
+                .flatMap(orders::streamOrders)
+                .filter(order -> !order.isUndecided)
                 .map(LiveOrder::copyOf)
                 .toList();
     }
@@ -219,10 +215,16 @@ public final class GatewayReader implements GroupView.GatewayView {
     public Page<GatewayQuery.OpenOrder> listOrders(GatewayQuery.ListOrders query) {
         int member = settings.getReferenceData().requireMember(query.member());
         IntPredicate isSelected = createAccountFilter(member, query.account());
-        List<Order> selection = selectOrders(
-                member,
-                order -> isSelected.test(order.account) && isAtOrAfter(query.start(), order.account, order.orderId),
-                Page.MAX_ROW_COUNT + 1);
+        Page.Cursor start = query.start();
+        // Ids compare as unsigned, so the negative ones of FIX orders come after Cursor.START.
+        List<Order> selection = streamAccounts(member)
+                .filter(account -> account.index >= start.index() && isSelected.test(account.index))
+                .flatMap(account -> account.index == start.index()
+                        ? orders.streamOrders(account, start.key())
+                        : orders.streamOrders(account))
+                .filter(order -> !order.isUndecided)
+                .limit(Page.MAX_ROW_COUNT + 1)
+                .toList();
         Order next = selection.size() > Page.MAX_ROW_COUNT ? selection.get(Page.MAX_ROW_COUNT) : null;
         return new Page<>(
                 selection.stream()
@@ -260,18 +262,9 @@ public final class GatewayReader implements GroupView.GatewayView {
         return new Page<>(rows, null);
     }
 
-    /** Returns the first {@code maxCount} matching orders by account and order id, without sorting the others. */
-    private List<Order> selectOrders(int member, Predicate<Order> filter, int maxCount) {
-        TreeSet<Order> selection = new TreeSet<>(BY_ACCOUNT_AND_ID);
+    private Stream<AccountState> streamAccounts(int member) {
         MemberState state = accounts.findMember(member);
-        if (state != null) {
-            for (Order order : orders.listOrders(state)) {
-                if (!order.isUndecided && filter.test(order) && selection.add(order) && selection.size() > maxCount) {
-                    selection.pollLast();
-                }
-            }
-        }
-        return List.copyOf(selection);
+        return state == null ? Stream.empty() : state.accounts.stream();
     }
 
     /** An account of another member gets the same error as an unknown one, so a query does not reveal its name. */

@@ -1,32 +1,56 @@
 package io.tidemark.gateway;
 
+import io.tidemark.escrow.StepPacer;
 import io.tidemark.gateway.fix.OrderEntry;
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.OrderSelection;
+import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Validates and limits the mass cancels of clients. */
+/**
+ * Cancels the orders that a mass cancel or a kill switch selects. Few orders are cancelled one by one. For many, the engines
+ * receive the selection itself, which also ends their trading before any later request arrives there.
+ */
 final class MassCancels {
-    // A mass cancel scans the pool and visits all of its member's orders, however few it selects. It is charged several
-    // times the log time that this takes, so that no member can occupy the gateway with them.
-    static final long CHARGE_PER_REQUEST_NS = TimeUnit.MICROSECONDS.toNanos(100);
-    private static final long CHARGE_PER_SLOT_NS = 5;
-    private static final long CHARGE_PER_ORDER_NS = 200;
+    /** Limits the selections that a member sends to the engines, so that it cannot fill their channels. */
+    static final long CHARGE_PER_SELECTION_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
-    /** A mass cancel is refused while the member's charges reach further than this into the future. */
+    /** While a member's charges reach further than this into the future, the {@link CancelScan} takes its selections. */
     static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final ExchangeSettings settings;
     private final AccountTable accounts;
     private final Contracts contracts;
     private final OrderTable orders;
-    private final Cancellations cancellations;
+    private final OrderLifecycle lifecycle;
+    private final ParkedRequests parkedRequests;
+    private final EngineChannels engines;
+    private final CancelScan scan;
+    private final StepPacer pacer;
     private long nowNs;
 
-    MassCancels(AccountTable accounts, Contracts contracts, OrderTable orders, Cancellations cancellations) {
+    MassCancels(
+            ExchangeSettings settings,
+            AccountTable accounts,
+            Contracts contracts,
+            OrderTable orders,
+            OrderLifecycle lifecycle,
+            ParkedRequests parkedRequests,
+            EngineChannels engines,
+            CancelScan scan,
+            StepPacer pacer) {
+        this.settings = settings;
         this.accounts = accounts;
         this.contracts = contracts;
         this.orders = orders;
-        this.cancellations = cancellations;
+        this.lifecycle = lifecycle;
+        this.parkedRequests = parkedRequests;
+        this.engines = engines;
+        this.scan = scan;
+        this.pacer = pacer;
     }
 
     void beginEntry(long nowNs) {
@@ -36,8 +60,8 @@ final class MassCancels {
     /** The contract is that of {@link OrderEntry#cancelOrders}. */
     Reason cancelOrders(int memberIndex, int selectedAccount, int selectedContract, Side selectedSide) {
         MemberState member = accounts.findMember(memberIndex);
-        AccountState accountState = accounts.findAccount(selectedAccount);
-        if (selectedAccount != OrderEntry.ALL && (accountState == null || accountState.member != member)) {
+        AccountState account = accounts.findAccount(selectedAccount);
+        if (selectedAccount != OrderEntry.ALL && (account == null || account.member != member)) {
             return Reason.UNKNOWN_ACCOUNT;
         }
         if (selectedContract != OrderEntry.ALL && !contracts.isKnown(selectedContract)) {
@@ -46,18 +70,75 @@ final class MassCancels {
         if (member == null) {
             return Reason.NONE;
         }
-        if (member.massCancelChargeEndNs > nowNs + BURST_NS) {
-            return Reason.OVERLOADED;
+        var selection = new OrderSelection(
+                account == null ? PartyType.MEMBER : PartyType.ACCOUNT,
+                account == null ? memberIndex : selectedAccount,
+                OrderSelection.ALL,
+                selectedContract == OrderEntry.ALL ? OrderSelection.ALL : selectedContract,
+                selectedSide);
+        List<AccountState> candidates = account == null ? member.accounts : List.of(account);
+        int orderCount = account == null ? member.orderCount : account.orderCount;
+        if (!tryCancelAtOnce(selection, candidates, orderCount, Reason.CANCEL_REQUESTED)) {
+            cancelInSteps(selection, Reason.CANCEL_REQUESTED, /* canSend= */ tryCharge(member));
         }
-        long chargeNs = CHARGE_PER_REQUEST_NS
-                + orders.getUsedSlotCount() * CHARGE_PER_SLOT_NS
-                + member.orderCount * CHARGE_PER_ORDER_NS;
-        member.massCancelChargeEndNs = Math.max(member.massCancelChargeEndNs, nowNs) + chargeNs;
-        Cancellations.OrderFilter filter = (account, contract, isBuy) -> account.member == member
-                && (selectedAccount == OrderEntry.ALL || account.index == selectedAccount)
-                && (selectedContract == OrderEntry.ALL || contract == selectedContract)
-                && selectedSide != (isBuy ? Side.SELL : Side.BUY);
-        cancellations.cancelSelection(member, filter);
+        rejectParkedRequests(selection, Reason.CANCEL_REQUESTED);
         return Reason.NONE;
+    }
+
+    void cancelBlockedOrders(OrderSelection selection) {
+        List<AccountState> candidates = accounts.getAccounts().stream()
+                .filter(account -> selection.includesAccount(settings.getReferenceData(), account.index))
+                .toList();
+        int orderCount =
+                candidates.stream().mapToInt(account -> account.orderCount).sum();
+        if (!tryCancelAtOnce(selection, candidates, orderCount, Reason.KILL_SWITCH)) {
+            cancelInSteps(selection, Reason.KILL_SWITCH, /* canSend= */ true);
+        }
+        rejectParkedRequests(selection, Reason.KILL_SWITCH);
+    }
+
+    private boolean tryCancelAtOnce(
+            OrderSelection selection, List<AccountState> candidates, int orderCount, Reason reason) {
+        if (orderCount == 0) {
+            return true;
+        } else if (!pacer.trySpend(orderCount, candidates.size())) {
+            return false;
+        }
+        for (Order order : orders.listOrders(candidates)) {
+            if (selection.includesTerms(order.contract, order.isBuy)) {
+                lifecycle.requestRemoval(order, reason);
+            }
+        }
+        return true;
+    }
+
+    private void cancelInSteps(OrderSelection selection, Reason reason, boolean canSend) {
+        if (!canSend || !engines.sendSelection(selection, reason)) {
+            scan.addSelection(selection, reason);
+        }
+    }
+
+    private boolean tryCharge(MemberState member) {
+        if (member.massCancelChargeEndNs > nowNs + BURST_NS) {
+            return false;
+        }
+        member.massCancelChargeEndNs = Math.max(member.massCancelChargeEndNs, nowNs) + CHARGE_PER_SELECTION_NS;
+        return true;
+    }
+
+    /** Follows the cancels, so that a parked replace that resumes meanwhile takes no credit for a cancelled order. */
+    private void rejectParkedRequests(OrderSelection selection, Reason reason) {
+        parkedRequests.rejectMatchingRequests(
+                account -> selection.includesAccount(settings.getReferenceData(), account.index),
+                (account, request) -> includesRequest(selection, account, request),
+                reason);
+    }
+
+    private boolean includesRequest(OrderSelection selection, AccountState account, Request request) {
+        if (!request.isReplace) {
+            return selection.includesTerms(request.contract, request.isBuy);
+        }
+        Order order = orders.findOrder(account.index, request.orderId);
+        return order != null && selection.includesTerms(order.contract, order.isBuy);
     }
 }

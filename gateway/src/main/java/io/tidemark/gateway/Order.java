@@ -90,6 +90,11 @@ final class Order implements OrderEntry.OrderState {
         return key + cancelRequestId + cancelReason;
     }
 
+    /** Returns a number that is higher for a later order. */
+    long getNumber() {
+        return key >>> OrderTable.SLOT_BITS;
+    }
+
     void clearFills() {
         filledQuantity = 0;
         averagePriceFloor = 0;

@@ -11,7 +11,6 @@ import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.Reason;
 import java.util.Comparator;
-import java.util.List;
 
 /** Every change to a live order, from its departure for the engine to its end, with the credit and the lots that move with it. */
 final class OrderLifecycle {
@@ -131,12 +130,12 @@ final class OrderLifecycle {
         }
     }
 
-    /** Cancels those of {@code candidates} that are closes of {@code account} in a hedge whose requirement can rise. */
-    void cancelHedgeCloses(AccountState account, List<Order> candidates, Reason reason) {
+    /** Cancels the closes of {@code account} in each hedge whose requirement can rise. */
+    void cancelHedgeCloses(AccountState account, Reason reason) {
         int reviewedContract = -1;
         boolean canRaiseRequirement = false;
-        for (Order order : candidates.stream()
-                .filter(order -> order.account == account.index && !order.isOpening && order.epoch == holder.getEpoch())
+        for (Order order : orders.streamOrders(account)
+                .filter(order -> !order.isOpening && order.epoch == holder.getEpoch())
                 .sorted(Comparator.comparingInt(order -> order.contract))
                 .toList()) {
             if (order.contract != reviewedContract) {
@@ -248,7 +247,7 @@ final class OrderLifecycle {
 
     private void cancelUnfundedCloses(AccountState account, Reason reason) {
         if (reason != Reason.NONE) {
-            cancelHedgeCloses(account, orders.listOrders(account.member), reason);
+            cancelHedgeCloses(account, reason);
         }
     }
 
@@ -278,7 +277,7 @@ final class OrderLifecycle {
         while (order.firstPending != null) {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
-        orders.removeOrder(order, account.member);
+        orders.removeOrder(order, account);
     }
 
     private void holdExposure(Order order, AccountState account, int lots, long cents) {

@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.KeyedHash;
 import java.io.DataInput;
@@ -10,6 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.BitUtil;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +20,12 @@ import org.jspecify.annotations.Nullable;
  * The pool of live orders, indexed by key and by account and order id.
  *
  * <p>No order is ever copied: the pool grows by one small chunk at a time, and a key holds the order's slot in its low
- * bits. The buckets of the hash table chain through the orders. The rare operations on all orders of a member scan two
- * bytes a slot, because a linked list would cost every order several cache misses.
+ * bits. The buckets of the hash table chain through the orders. {@link AccountOrders} lists those of each account.
  */
 final class OrderTable {
-    private static final int SLOT_BITS = 20;
+    static final int SLOT_BITS = 20;
     static final int NO_SLOT = 0;
-    private static final short NO_MEMBER = -1;
+    private static final int SAMPLED_SLOT_COUNT = 1 << 10;
     static final int MAX_ORDER_COUNT = (1 << SLOT_BITS) - 1;
     private static final int MAX_ORDERS_PER_FREE_SLOT = 7;
 
@@ -44,9 +45,10 @@ final class OrderTable {
     private static final int MAX_INITIAL_ORDER_COUNT = (1 << 17) - 1;
 
     private final AccountTable accounts;
-    // By slot.
+    /** By slot. */
     private Order[] orders = {};
-    private short[] members = {};
+
+    private final AccountOrders accountOrders = new AccountOrders();
 
     private int[] buckets = new int[INITIAL_BUCKET_COUNT];
     /** A stack, because the slot that was freed last is the most likely to be in the cache. */
@@ -59,7 +61,7 @@ final class OrderTable {
     private long lastOrderNumber;
 
     OrderTable(AccountTable accounts) {
-        Invariant.check(Bounds.MAX_MEMBER_COUNT <= Short.MAX_VALUE, "a member index fits in a short");
+
         this.accounts = accounts;
         int accountCount = accounts.getAccounts().size();
         allocateChunks(Math.min(accountCount * INITIAL_ORDERS_PER_ACCOUNT, MAX_INITIAL_ORDER_COUNT));
@@ -70,14 +72,19 @@ final class OrderTable {
         return orderCount;
     }
 
-    /** Returns the number of slots that listing any orders has to scan. */
+    /** Returns the number of slots that a scan of all orders has to visit. */
     int getUsedSlotCount() {
         return highestUsedSlot;
     }
 
     /** Returns a value above the keys of all orders so far, and below those of all later ones. */
     long getKeyBound() {
-        return (lastOrderNumber + 1) << SLOT_BITS;
+        return getNumberBound() << SLOT_BITS;
+    }
+
+    /** Like {@link #getKeyBound}, for {@link Order#getNumber}. */
+    long getNumberBound() {
+        return lastOrderNumber + 1;
     }
 
     /** A member's limit shrinks with the free slots, so that no member can leave the others without any. */
@@ -93,7 +100,7 @@ final class OrderTable {
         order.key = ++lastOrderNumber << SLOT_BITS | slot;
         order.account = account.index;
         order.orderId = orderId;
-        linkOrder(order, account.member);
+        linkOrder(order, account);
         return order;
     }
 
@@ -117,24 +124,57 @@ final class OrderTable {
     }
 
     /** Returns the order to the pool. */
-    void removeOrder(Order order, MemberState member) {
+    void removeOrder(Order order, AccountState account) {
         int slot = toSlot(order.key);
         unlinkFromBucket(order, slot);
-        members[slot] = NO_MEMBER;
+        accountOrders.removeSlot(account, slot);
         order.key = 0;
         freeSlots.pushInt(slot);
-        member.orderCount--;
+        account.member.orderCount--;
         orderCount--;
     }
 
-    /** Returns the member's orders in slot order. */
-    List<Order> listOrders(MemberState member) {
-        return scanMembers(member.index, member.index);
+    /** Returns the orders of {@code selectedAccounts}, oldest first, in a new list. */
+    List<Order> listOrders(List<AccountState> selectedAccounts) {
+        return selectedAccounts.stream()
+                .filter(account -> account.orderCount > 0)
+                .flatMap(this::streamOrders)
+                .sorted(Comparator.comparingLong(order -> order.key))
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     /** Returns all orders in slot order. */
     List<Order> listOrders() {
-        return scanMembers(0, Short.MAX_VALUE);
+        return Arrays.stream(orders, 0, highestUsedSlot + 1)
+                .filter(order -> order.key != 0)
+                .toList();
+    }
+
+    /** Returns the account's orders by unsigned id. */
+    Stream<Order> streamOrders(AccountState account) {
+        return streamFromSlot(account.firstSlot);
+    }
+
+    /**
+     * Like {@link #streamOrders(AccountState)}, from {@code firstOrderId} on. If that order has ended, the search starts at the
+     * nearest earlier one in a sample of the slots.
+     */
+    Stream<Order> streamOrders(AccountState account, long firstOrderId) {
+        Order start = findOrder(account.index, firstOrderId);
+        if (start == null) {
+            start = IntStream.iterate(
+                            1,
+                            slot -> slot <= highestUsedSlot,
+                            slot -> slot + (highestUsedSlot / SAMPLED_SLOT_COUNT | 1))
+                    .mapToObj(this::getBySlot)
+                    .filter(order -> order.key != 0
+                            && order.account == account.index
+                            && Long.compareUnsigned(order.orderId, firstOrderId) < 0)
+                    .max(Comparator.comparing(order -> order.orderId, Long::compareUnsigned))
+                    .orElse(null);
+        }
+        return streamFromSlot(start == null ? account.firstSlot : toSlot(start.key))
+                .dropWhile(order -> Long.compareUnsigned(order.orderId, firstOrderId) < 0);
     }
 
     int toBucket(int account, long orderId) {
@@ -163,7 +203,7 @@ final class OrderTable {
     long loadOrders(int[] slots, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += members[slots[index]] + (orders[slots[index]] == null ? 1 : 0);
+            sum += accountOrders.getNextSlot(slots[index]) + (orders[slots[index]] == null ? 1 : 0);
         }
         for (int index = 0; index < count; index++) {
             sum += orders[slots[index]].loadFields();
@@ -200,27 +240,27 @@ final class OrderTable {
         }
         int restoredCount = input.readInt();
         reserveBuckets(restoredCount);
-        for (int remaining = restoredCount; remaining > 0; remaining--) {
-            long key = input.readLong();
-            Order order = getBySlot(toSlot(key));
-            order.key = key;
+        long[] keys = new long[restoredCount];
+        for (int index = 0; index < restoredCount; index++) {
+            keys[index] = input.readLong();
+            Order order = getBySlot(toSlot(keys[index]));
+            order.key = keys[index];
             order.readSnapshot(input);
-            linkOrder(order, accounts.getAccount(order.account).member);
         }
-        listOrders().stream()
-                .filter(order -> order.isUndecided)
-                .sorted(Comparator.comparingLong(order -> order.key))
-                .forEach(order -> accounts.getAccount(order.account).addUndecidedOrder(order));
-    }
-
-    private List<Order> scanMembers(int firstMember, int lastMember) {
-        List<Order> selection = new ArrayList<>();
-        for (int slot = 0; slot <= highestUsedSlot; slot++) {
-            if (members[slot] >= firstMember && members[slot] <= lastMember) {
-                selection.add(orders[slot]);
+        Arrays.sort(keys);
+        for (long key : keys) {
+            Order order = getByKey(key);
+            AccountState account = accounts.getAccount(order.account);
+            linkOrder(order, account);
+            if (order.isUndecided) {
+                account.addUndecidedOrder(order);
             }
         }
-        return selection;
+    }
+
+    private Stream<Order> streamFromSlot(int firstSlot) {
+        return IntStream.iterate(firstSlot, slot -> slot != NO_SLOT, accountOrders::getNextSlot)
+                .mapToObj(this::getBySlot);
     }
 
     private int takeSlot() {
@@ -235,12 +275,11 @@ final class OrderTable {
         if (lastSlot >= orders.length) {
             int capacity = Math.max(CHUNK_LENGTH, BitUtil.findNextPositivePowerOfTwo(lastSlot + 1));
             orders = Arrays.copyOf(orders, capacity);
-            members = Arrays.copyOf(members, capacity);
+            accountOrders.setCapacity(capacity);
             freeSlots.ensureCapacity(capacity);
         }
         for (; allocatedSlotCount < BitUtil.align(lastSlot + 1, CHUNK_LENGTH); allocatedSlotCount++) {
             orders[allocatedSlotCount] = new Order();
-            members[allocatedSlotCount] = NO_MEMBER;
         }
     }
 
@@ -251,10 +290,10 @@ final class OrderTable {
         }
     }
 
-    private void linkOrder(Order order, MemberState member) {
+    private void linkOrder(Order order, AccountState account) {
         linkToBucket(order);
-        members[toSlot(order.key)] = (short) member.index;
-        member.orderCount++;
+        accountOrders.addSlot(account, toSlot(order.key), order.orderId);
+        account.member.orderCount++;
         orderCount++;
     }
 

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * The slow path. An account whose request waits for credit or a lease has a queue, in which its later new orders wait
@@ -65,8 +66,9 @@ final class ParkedRequests {
         }
         // An account's first request may always wait, so that the queues of others cannot cause its rejection.
         if (account.queue != null
-                && (requestCount >= MAX_COUNT || account.queue.getLength() == MAX_COUNT_PER_ACCOUNT)) {
-            admission.rejectRequest(request, account, Reason.OVERLOADED);
+                && !hasCapacity(account, /* limitFactor= */ 1)
+                && !(admission.isReduction(request, account) && hasCapacity(account, /* limitFactor= */ 2))) {
+            admission.rejectRequest(request, account, admission.handleOverload(request, account));
             return true;
         }
         if (account.queue != null) {
@@ -114,7 +116,14 @@ final class ParkedRequests {
 
     /** Rejects the parked requests that {@code filter} selects. */
     void rejectMatchingRequests(BiPredicate<AccountState, Request> filter, Reason reason) {
-        for (AccountState account : List.copyOf(parkedAccounts)) {
+        rejectMatchingRequests(account -> true, filter, reason);
+    }
+
+    /** Visits only the requests of the accounts that {@code accountFilter} selects. */
+    void rejectMatchingRequests(
+            Predicate<AccountState> accountFilter, BiPredicate<AccountState, Request> filter, Reason reason) {
+        for (AccountState account :
+                parkedAccounts.stream().filter(accountFilter).toList()) {
             List<Request> requests = getQueue(account).listRequests().stream()
                     .filter(request -> filter.test(account, request))
                     .toList();
@@ -156,6 +165,11 @@ final class ParkedRequests {
                 leaseDeadlineNs = 0;
             }
         });
+    }
+
+    private boolean hasCapacity(AccountState account, int limitFactor) {
+        return requestCount < limitFactor * MAX_COUNT
+                && getQueue(account).getLength() < limitFactor * MAX_COUNT_PER_ACCOUNT;
     }
 
     private void enqueueRequest(Request request, AccountState account) {

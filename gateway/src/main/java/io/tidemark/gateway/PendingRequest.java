@@ -32,4 +32,8 @@ final class PendingRequest {
     boolean isAtEngine() {
         return kind == Kind.AMENDMENT || kind == Kind.REFUSED_REPLACE;
     }
+
+    // Valid only in an order's first request.
+    int listLength;
+    PendingRequest last = this;
 }

@@ -12,10 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class PendingRequests {
     static final int MAX_COUNT_PER_ORDER = 1 << 10;
     private static final int MAX_COUNT = 1 << 19;
+
+    // The end of an order responds to all of its late requests in one entry.
+    static final int MAX_LATE_COUNT_PER_ORDER = 16;
+    static final int MAX_LATE_COUNT = 1 << 11;
+
     private static final int INITIAL_FREE_COUNT = 1 << 9;
 
     private @Nullable PendingRequest firstFree;
     private int count;
+    private int lateCount;
 
     PendingRequests() {
         for (int index = 0; index < INITIAL_FREE_COUNT; index++) {
@@ -24,11 +30,17 @@ final class PendingRequests {
     }
 
     boolean hasCapacity(Order order) {
-        int orderCount = 0;
-        for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
-            orderCount++;
-        }
-        return orderCount < MAX_COUNT_PER_ORDER && count < MAX_COUNT;
+        return getListLength(order) < MAX_COUNT_PER_ORDER && count < MAX_COUNT;
+    }
+
+    /** A replace that only reduces its order may exceed the other limits. */
+    boolean hasCapacityForReduction(Order order) {
+        return order.firstPending == null || (getListLength(order) < 2 * MAX_COUNT_PER_ORDER && count < 2 * MAX_COUNT);
+    }
+
+    /** For a request that arrives while its order is being cancelled. */
+    boolean hasLateCapacity(Order order) {
+        return getListLength(order) < MAX_LATE_COUNT_PER_ORDER && lateCount < MAX_LATE_COUNT;
     }
 
     /** Appends a request that freezes nothing. */
@@ -36,6 +48,7 @@ final class PendingRequests {
         PendingRequest pending = firstFree != null ? firstFree : new PendingRequest();
         firstFree = pending.next;
         count++;
+        lateCount += isLate(kind) ? 1 : 0;
         pending.kind = kind;
         pending.requestId = requestId;
         pending.quantity = quantity;
@@ -46,15 +59,16 @@ final class PendingRequests {
         pending.provisionalCents = 0;
         pending.next = null;
 
-        PendingRequest last = order.firstPending;
-        if (last == null) {
-            order.firstPending = pending;
+        PendingRequest first = order.firstPending;
+        if (first == null) {
+            first = pending;
+            first.listLength = 0;
+            order.firstPending = first;
         } else {
-            while (last.next != null) {
-                last = last.next;
-            }
-            last.next = pending;
+            first.last.next = pending;
         }
+        first.last = pending;
+        first.listLength++;
         return pending;
     }
 
@@ -65,6 +79,11 @@ final class PendingRequests {
             throw Invariant.createViolation("order " + order.key + " has a pending request");
         }
         order.firstPending = pending.next;
+        if (pending.next != null) {
+            pending.next.last = pending.last;
+            pending.next.listLength = pending.listLength - 1;
+        }
+        lateCount -= isLate(pending.kind) ? 1 : 0;
         addToFreeList(pending);
         count--;
         return pending;
@@ -99,6 +118,14 @@ final class PendingRequests {
                 pending.provisionalCents = input.readLong();
             }
         });
+    }
+
+    private static boolean isLate(PendingRequest.Kind kind) {
+        return kind == PendingRequest.Kind.LATE_REPLACE || kind == PendingRequest.Kind.LATE_CANCEL;
+    }
+
+    private static int getListLength(Order order) {
+        return order.firstPending == null ? 0 : order.firstPending.listLength;
     }
 
     private void addToFreeList(PendingRequest pending) {

@@ -9,13 +9,11 @@ import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchEncoder;
-import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenEncoder;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -87,19 +85,6 @@ class CancellationsTest extends GatewayFixture {
                         Reason.UNKNOWN_ACCOUNT,
                         unknownContractRequestId,
                         Reason.UNKNOWN_CONTRACT));
-    }
-
-    @Test
-    void floodOfMassCancelsIsRefusedUntilItsChargeHasPassed() {
-        int burstCount = (int) (MassCancels.BURST_NS / MassCancels.CHARGE_PER_REQUEST_NS) + 1;
-        byte[] massCancel = Messages.encode(new MassCancelEncoder(), request -> request.member(MEMBER));
-        sendRequests(Collections.nCopies(burstCount, massCancel));
-        assertThat(results.values()).containsOnly(Reason.NONE);
-
-        assertThat(results.get(sendRequest(massCancel))).isEqualTo(Reason.OVERLOADED);
-        assertThat(results.get(sendMassCancel(OTHER_MEMBER, -1, -1, Side.BUY))).isEqualTo(Reason.NONE);
-        advanceTime(Duration.ofNanos(MassCancels.CHARGE_PER_REQUEST_NS));
-        assertThat(results.get(sendRequest(massCancel))).isEqualTo(Reason.NONE);
     }
 
     @Test

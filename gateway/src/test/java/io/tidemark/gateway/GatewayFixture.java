@@ -101,8 +101,12 @@ abstract class GatewayFixture {
     private int deliveredAdmissionCount;
 
     GatewayFixture() {
+        this(AllocationPolicy.createDefault());
+    }
+
+    GatewayFixture(AllocationPolicy policy) {
         Exchange exchange = createExchange();
-        AllocationPolicy policy = AllocationPolicy.createDefault();
+
         OpeningAllocation opening = new OpeningAllocation(exchange, LAYOUT, policy);
         replicas = new ReplicatedGateway(
                 (outbox, listener) -> new Gateway(0, LAYOUT, exchange, opening, policy, outbox, listener));

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.margin.ExchangeSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,7 +32,7 @@ class OrderTableTest {
                 expected.add(new Entry(account, orderId, orders.addOrder(accounts.getAccount(account), orderId).key));
             } else {
                 Entry entry = expected.remove(random.nextInt(expected.size()));
-                orders.removeOrder(orders.getByKey(entry.key()), accounts.getAccount(entry.account()).member);
+                orders.removeOrder(orders.getByKey(entry.key()), accounts.getAccount(entry.account()));
                 assertThat(orders.findOrder(entry.account(), entry.orderId())).isNull();
             }
         }
@@ -38,6 +40,33 @@ class OrderTableTest {
         assertThat(expected).allMatch(entry -> orders.findOrder(entry.account(), entry.orderId()).key == entry.key());
         assertThat(orders.listOrders().stream().map(order -> order.key).sorted().toList())
                 .isEqualTo(expected.stream().map(Entry::key).toList());
+    }
+
+    @Test
+    void streamsAnAccountsOrdersByUnsignedIdFromAnyIdOn() {
+        AccountTable accounts = createAccounts();
+        OrderTable orders = new OrderTable(accounts);
+        AccountState account = accounts.getAccount(GatewayFixture.ACCOUNT);
+        SplittableRandom random = new SplittableRandom(2);
+        NavigableSet<Long> expected = new TreeSet<>(Long::compareUnsigned);
+        for (long count = 1; count <= 9_000; count++) {
+            long orderId = random.nextBoolean() ? count : -count;
+            orders.addOrder(account, orderId);
+            orders.addOrder(accounts.getAccount(GatewayFixture.OTHER_ACCOUNT), orderId);
+            expected.add(orderId);
+            long otherId = random.nextLong(-count, count + 1);
+            if (expected.remove(otherId)) {
+                orders.removeOrder(orders.findOrder(account.index, otherId), account);
+            }
+            if (count % 50 == 0) {
+                assertThat(orders.streamOrders(account, otherId)
+                                .map(order -> order.orderId)
+                                .toList())
+                        .isEqualTo(List.copyOf(expected.tailSet(otherId)));
+            }
+        }
+        assertThat(orders.streamOrders(account).map(order -> order.orderId).toList())
+                .isEqualTo(List.copyOf(expected));
     }
 
     @Test

@@ -2,6 +2,8 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.OrderSelection;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
@@ -12,7 +14,10 @@ import io.tidemark.protocol.wire.OrderRemovedEncoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
+import io.tidemark.protocol.wire.RemoveOrdersDecoder;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.StepAckEncoder;
+import io.tidemark.protocol.wire.StepProbeDecoder;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +163,17 @@ final class ScriptedEngine {
             if (order != null) {
                 remove(order, Reason.NONE);
             }
+        } else if (Messages.getTemplateId(message, 0) == StepProbeDecoder.TEMPLATE_ID) {
+            gatewayChannel.accept(Messages.encode(new StepAckEncoder(), acknowledgement -> {}));
+        } else if (Messages.getTemplateId(message, 0) == RemoveOrdersDecoder.TEMPLATE_ID) {
+            RemoveOrdersDecoder request = Messages.wrapDecoder(new RemoveOrdersDecoder(), message, 0);
+            var selection =
+                    new OrderSelection(request.partyType(), request.party(), 0, request.contract(), request.side());
+            ReferenceData referenceData = GatewayFixture.createExchange().referenceData();
+            listOrders().stream()
+                    .filter(order -> selection.includesAccount(referenceData, order.account)
+                            && selection.includesTerms(order.contract, order.isBuy))
+                    .forEach(order -> remove(order, request.reason()));
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
+import io.tidemark.escrow.StepPacer;
 import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
@@ -45,6 +46,7 @@ import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.protocol.wire.SettlementProposalDecoder;
 import io.tidemark.protocol.wire.SettlementVerdictDecoder;
+import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
@@ -184,6 +186,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 leases.onBarrier(
                         shard.layout.getIndexInRole(sourceGroup),
                         Messages.wrapDecoder(new BarrierDecoder(), buffer, offset));
+            case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, shard.writer);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case PeerReportDecoder.TEMPLATE_ID ->
                 leases.onPeerReport(Messages.wrapDecoder(new PeerReportDecoder(), buffer, offset));

@@ -115,9 +115,12 @@ public final class ExchangeSettings {
         }
     }
 
-    public void applyKillSwitch(DirectBuffer buffer, int offset) {
+    /** Returns the orders that the {@code KillSwitch} cancels, or null if it is released. */
+    public @Nullable OrderSelection applyKillSwitch(DirectBuffer buffer, int offset) {
         KillSwitchDecoder message = Messages.wrapDecoder(new KillSwitchDecoder(), buffer, offset);
-        getBlocked(message.partyType()).set(message.party(), message.engaged() == Flag.TRUE);
+        boolean isEngaged = message.engaged() == Flag.TRUE;
+        getBlocked(message.partyType()).set(message.party(), isEngaged);
+        return isEngaged ? new OrderSelection(message.partyType(), message.party()) : null;
     }
 
     /** Applies a {@code MemberToken} and returns its member. */
@@ -131,6 +134,10 @@ public final class ExchangeSettings {
     public static void acknowledgeChange(int sourceGroup, DirectBuffer buffer, int offset, MessageWriter writer) {
         long changeNumber =
                 Messages.wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber();
+        acknowledgeChange(sourceGroup, changeNumber, writer);
+    }
+
+    public static void acknowledgeChange(int sourceGroup, long changeNumber, MessageWriter writer) {
         writer.send(
                 sourceGroup,
                 writer.begin(new ChangeAckEncoder())

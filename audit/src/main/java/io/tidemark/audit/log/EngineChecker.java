@@ -28,6 +28,7 @@ final class EngineChecker extends GroupChecker {
     private final Engine engine;
     private final FillSequence fills;
     private final LotCoverage lots;
+    private final TradingHalts halts;
     private final int[] firstUnfencedEpochs;
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
     private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
@@ -53,6 +54,7 @@ final class EngineChecker extends GroupChecker {
                 observeOutbox(outbox),
                 listener);
         balances = new HolderBalances(group, cluster.opening(), engine::getReferenceData);
+        halts = new TradingHalts(engine, cluster.layout().gatewayCount());
         lots = new LotCoverage(/* isEngine= */ true, balances, engine::getReferenceData);
     }
 
@@ -68,11 +70,13 @@ final class EngineChecker extends GroupChecker {
     @Override
     void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
         balances.observeReceived(buffer, offset);
+        halts.observeReceived(buffer, offset);
         lots.observeMessage(sourceGroup, buffer, offset);
     }
 
     @Override
     void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
+        halts.observeSent(buffer, offset);
         switch (Messages.getTemplateId(buffer, offset)) {
             case FillReportDecoder.TEMPLATE_ID ->
                 observeFill(destinationGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));

@@ -3,6 +3,7 @@ package io.tidemark.simulation.fault;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.LogFactory;
@@ -26,6 +27,8 @@ import java.util.function.Consumer;
 
 /** A random exchange with random settings, its workload, and the checks that hold under any fault. */
 final class RandomCluster {
+
+    private static final List<Integer> STEP_SIZES = List.of(1, 1, 4, AllocationPolicy.DEFAULT_STEP_SIZE);
 
     final SimulatedExchange exchange;
     final RandomWorkload workload;
@@ -118,7 +121,11 @@ final class RandomCluster {
                 .withWindowBytes(1 << random.nextInt(10, 21))
                 .withMinFlushIntervalNs(MILLISECONDS.toNanos(random.nextInt(2)));
         long entryIntervalNs = MILLISECONDS.toNanos(random.nextInt(2));
-        return SimulationConfig.withSeed(random.nextLong())
+        long seed = random.nextLong();
+        // Small steps let the faults hit operations that are half done.
+        int stepSize = STEP_SIZES.get(Math.floorMod(seed, STEP_SIZES.size()));
+        return SimulationConfig.withSeed(seed)
+                .withPolicy(new AllocationPolicy(AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS, stepSize))
                 .withShardCount(random.nextInt(1, 3))
                 .withRoundTripTime(Duration.ofNanos(drawDurationNs(Duration.ofNanos(50_000), Duration.ofMillis(3))))
                 .withLogFactory(LogFactory.fromConfig(logConfig))

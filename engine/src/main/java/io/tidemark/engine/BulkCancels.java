@@ -1,0 +1,126 @@
+package io.tidemark.engine;
+
+import io.tidemark.engine.SelectedOrders.Completion;
+import io.tidemark.engine.SelectedOrders.Pass;
+import io.tidemark.escrow.StepPacer;
+import io.tidemark.margin.OrderSelection;
+import io.tidemark.protocol.wire.Reason;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Ends the {@link SelectedOrders} in steps, and then releases the messages that have to follow the last cancel. */
+final class BulkCancels {
+    private final SelectedOrders selected;
+    private final OrderTable orders;
+    private final Matcher matcher;
+    private final StepPacer pacer;
+    private final Consumer<Completion> completionHandler;
+    private final OrderPool pool;
+    private final Order candidate;
+
+    /** The selected orders that the current step has found. */
+    private final List<Order> batch = new ArrayList<>();
+
+    BulkCancels(
+            SelectedOrders selected,
+            OrderPool pool,
+            OrderTable orders,
+            Matcher matcher,
+            StepPacer pacer,
+            Consumer<Completion> completionHandler) {
+        this.selected = selected;
+        this.orders = orders;
+        this.matcher = matcher;
+        this.pacer = pacer;
+        this.completionHandler = completionHandler;
+        this.pool = pool;
+        candidate = new Order(pool);
+    }
+
+    /** Cancels the orders of {@code selection} that have arrived so far. */
+    void cancelSelection(OrderSelection selection, Reason reason) {
+        selected.scan.getOrAddPass().selections.addSelection(selection, orders.getSequenceBound(), reason);
+    }
+
+    void cancelBlockedOrders(OrderSelection selection) {
+        cancelSelection(selection, Reason.KILL_SWITCH);
+        selected.scan.getOrAddPass().isPartOfChange = true;
+    }
+
+    /** Cancels the orders of {@code gateway} with cancel on disconnect that have arrived so far. */
+    void cancelDisconnectedOrders(int gateway) {
+        selected.scan.getOrAddPass().disconnectBounds.put(gateway, orders.getSequenceBound());
+    }
+
+    /** The caller has fenced {@code epoch}. */
+    void cancelFencedOrders(int gateway, int epoch) {
+        selected.scan.getOrAddPass().completions.add(new Completion(Completion.Kind.BARRIER, gateway, epoch));
+    }
+
+    void expireOrders(int tradingDay) {
+        Pass pass = selected.scan.getOrAddPass();
+        pass.expiryBound = orders.getSequenceBound();
+        pass.isPartOfChange = true;
+        pass.completions.add(new Completion(Completion.Kind.DAY_CLOSED, /* group= */ 0, tradingDay));
+    }
+
+    /** Asks the ledger for what the live orders lack at the current margin rates, so that few fills wait for it. */
+    void anticipateTopUps() {
+        selected.scan.getOrAddPass().anticipatesTopUps = true;
+    }
+
+    /** Acknowledges an operator's change behind the cancels of that change and of all earlier ones. */
+    void acknowledgeChange(int sourceGroup, long changeNumber) {
+        var completion = new Completion(Completion.Kind.CHANGE_ACK, sourceGroup, changeNumber);
+        selected.scan.getPasses().stream()
+                .filter(pass -> pass.isPartOfChange)
+                .reduce((earlier, later) -> later)
+                .ifPresentOrElse(pass -> pass.completions.add(completion), () -> completionHandler.accept(completion));
+    }
+
+    boolean hasWork() {
+        return selected.scan.isActive();
+    }
+
+    void runStep() {
+        int lastSlot = orders.getLastSlot();
+        selected.scan.runStep(
+                pacer,
+                lastSlot,
+                (pass, slot) -> {
+                    visitSlot(pass, slot);
+                    // The pass must still select its orders while they are cancelled, or one that waited behind another
+                    // could trade.
+                    if (slot == lastSlot) {
+                        cancelBatch();
+                    }
+                },
+                pass -> pass.completions.forEach(completionHandler));
+        cancelBatch();
+    }
+
+    private void visitSlot(Pass pass, int slot) {
+        if (!candidate.moveTo(slot).isLive()) {
+            return;
+        }
+        if (selected.findReason(candidate) != Reason.NONE) {
+            pacer.spendOrder(candidate.getGateway());
+            batch.add(new Order(pool).moveTo(slot));
+        } else if (pass.anticipatesTopUps) {
+            matcher.anticipateTopUp(candidate);
+        }
+    }
+
+    /** Cancels the oldest first. One cancel may end later orders of the batch. */
+    private void cancelBatch() {
+        batch.sort(Comparator.comparingInt(Order::getGateway).thenComparingLong(Order::getKey));
+        for (Order order : batch) {
+            if (order.isLive()) {
+                matcher.cancelIfSelected(order);
+            }
+        }
+        batch.clear();
+    }
+}

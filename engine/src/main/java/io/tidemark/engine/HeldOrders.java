@@ -1,0 +1,89 @@
+package io.tidemark.engine;
+
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Orders that are off the book, by contract and in order of priority: the first has more makers than one step allows, and
+ * the others wait behind it. The contracts take turns.
+ */
+final class HeldOrders {
+    private final OrderPool pool;
+
+    /** Each queue holds slots by sequence number. */
+    private final Map<Integer, NavigableMap<Long, Integer>> queuesByContract = new TreeMap<>();
+
+    /** The keys of the map, because the orders of other contracts must not allocate. */
+    private final BitSet contracts = new BitSet();
+
+    private int nextContract;
+
+    HeldOrders(OrderPool pool) {
+        this.pool = pool;
+    }
+
+    boolean isEmpty() {
+        return contracts.isEmpty();
+    }
+
+    boolean hasEarlierOrder(Order order) {
+        return contracts.get(order.getContract())
+                && getQueue(order.getContract()).firstKey() < order.getSequence();
+    }
+
+    boolean containsOrder(Order order) {
+        return contracts.get(order.getContract())
+                && getQueue(order.getContract()).containsKey(order.getSequence());
+    }
+
+    void addOrder(Order order) {
+        contracts.set(order.getContract());
+        queuesByContract
+                .computeIfAbsent(order.getContract(), contract -> new TreeMap<>())
+                .put(order.getSequence(), order.getSlot());
+    }
+
+    void removeOrder(Order order) {
+        NavigableMap<Long, Integer> queue = getQueue(order.getContract());
+        queue.remove(order.getSequence());
+        if (queue.isEmpty()) {
+            queuesByContract.remove(order.getContract());
+            contracts.clear(order.getContract());
+        }
+    }
+
+    /** Removes the first order of the contract whose turn it is, and returns a new view of it. */
+    Order removeNextOrder() {
+        int contract = contracts.nextSetBit(contracts.length() > nextContract ? nextContract : 0);
+        nextContract = contract + 1;
+        Order order = new Order(pool).moveTo(getQueue(contract).firstEntry().getValue());
+        removeOrder(order);
+        return order;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(nextContract);
+        List<Integer> slots = queuesByContract.values().stream()
+                .flatMap(queue -> queue.values().stream())
+                .toList();
+        Order order = new Order(pool);
+        Snapshots.writeEach(output, slots, slot -> order.moveTo(slot).writeSnapshot(output));
+    }
+
+    void readSnapshot(DataInput input, OrderTable orders) throws IOException {
+        nextContract = input.readInt();
+        Snapshots.readEach(input, () -> addOrder(Order.readSnapshot(input, orders)));
+    }
+
+    private NavigableMap<Long, Integer> getQueue(int contract) {
+        return Objects.requireNonNull(queuesByContract.get(contract));
+    }
+}
