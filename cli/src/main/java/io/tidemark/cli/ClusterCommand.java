@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
             ClusterStartCommand.class,
             ClusterStatusCommand.class,
             ClusterStopCommand.class,
+            ClusterPlaceCommand.class,
             ClusterInitCommand.class
         })
 final class ClusterCommand {}

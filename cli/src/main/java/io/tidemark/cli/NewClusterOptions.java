@@ -74,17 +74,10 @@ public final class NewClusterOptions {
         int replicaCount = layout.getGroupCount() * NodeIds.REPLICA_COUNT;
         int processCount = Objects.requireNonNullElse(
                 nodeCount, hostCount == 1 ? replicaCount : Math.min(hostCount, replicaCount));
-        if (processCount == replicaCount) {
-            return null;
-        }
-        if (hostCount > 1 && processCount != hostCount) {
-            throw new InvalidInputException("--nodes is " + processCount + "; expected " + hostCount
-                    + " for one a host, or " + replicaCount + " for one a replica");
-        }
         int hostCoreCount =
                 Objects.requireNonNullElse(coreCount, Runtime.getRuntime().availableProcessors());
-        Bounds.checkRange("--cores", hostCoreCount, 1, 4_096);
-        return new ReplicaPlacement(layout, processCount, hostCoreCount * hostCount / Math.max(1, processCount));
+        Bounds.checkRange("--cores", hostCoreCount, 1, ReplicaPlacement.MAX_CORE_COUNT);
+        return ReplicaPlacement.plan(layout, hostCount, processCount, hostCoreCount);
     }
 
     /** Refuses an option that contradicts an existing cluster, instead of ignoring it. */
@@ -96,7 +89,10 @@ public final class NewClusterOptions {
                 basePort,
                 topology.nodes().get(0).address().port());
         checkEqual(cluster, "--shards", shardCount, topology.layout().shardCount());
-        checkEqual(cluster, "--nodes", nodeCount, topology.processes().size());
+        if (nodeCount != null && nodeCount != topology.processes().size()) {
+            throw new InvalidInputException("--nodes is " + nodeCount + ", but " + cluster.getTopologyFile() + " has "
+                    + topology.processes().size() + "; 'tidemark cluster place' changes that");
+        }
         Tuning tuning = Tuning.parse(settings);
         for (Setting setting : tuning.overrides().keySet()) {
             checkEqual(

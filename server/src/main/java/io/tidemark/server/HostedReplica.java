@@ -6,7 +6,6 @@ import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.io.Network;
-import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.server.api.ApiRouter;
@@ -32,32 +31,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import org.agrona.LangUtil;
 import org.agrona.concurrent.SystemEpochMicroClock;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One replica of one group with its listeners, wired to the event loop and the log that its process provides. */
 final class HostedReplica {
-    private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
 
     private final NodeSettings settings;
     private final NodeConfig config;
     private final ProcessContext process;
     private final ReplicaLoop loop;
+    private final Resources resources;
     private final Agent agent;
     private final @Nullable WalWriter walWriter;
     private final RoleService service;
     private final Authenticator authenticator;
 
-    /** Opens the data directory, which the caller has locked, and binds the listeners. */
-    HostedReplica(NodeSettings settings, ProcessContext process, ReplicaLoop loop) throws IOException {
+    /** Opens the data directory, which the caller has locked, and binds the listeners. Adds what it opens to {@code resources}. */
+    HostedReplica(NodeSettings settings, ProcessContext process, ReplicaLoop loop, Resources resources)
+            throws IOException {
+        this.resources = resources;
         this.settings = settings;
         this.process = process;
         this.loop = loop;
         config = settings.node();
-        agent = new Agent(loop.getEventLoop(), this::onFailure);
+        agent = new Agent(loop.getEventLoop(), cause -> loop.stopReplica(settings.node(), resources, cause));
         walWriter = process.sharedLog() == null ? null : process.sharedLog().createWriter(config.id(), agent::wakeUp);
         service = openService(loop.getRouter().createNetwork(config.id()));
         authenticator = new Authenticator(process.credentials(), service);
@@ -101,8 +99,8 @@ final class HostedReplica {
     }
 
     private FileDisk openDisk(Path directory) {
-        return process.resources()
-                .add(new FileDisk(directory, agent::wakeUp, settings.usesBusyWait(), process.backgroundSyncLock()));
+        return resources.add(
+                new FileDisk(directory, agent::wakeUp, settings.usesBusyWait(), process.backgroundSyncLock()));
     }
 
     /** The pollers run in this order so that a commit reaches its clients in the same iteration. */
@@ -126,9 +124,8 @@ final class HostedReplica {
         }
         agent.addPoller(new CredentialsReloader(settings.topology().nodeCredentialsFile(), authenticator, worker));
         TcpListener.listen(agent, config.getBindAddress(config.address()), nodeListener);
-        process.resources()
-                .add(new HttpListener(
-                        config.getBindAddress(config.httpAddress()), process.tlsContext(), createRouter(clients)));
+        resources.add(new HttpListener(
+                config.getBindAddress(config.httpAddress()), process.tlsContext(), createRouter(clients)));
     }
 
     private Router createRouter(ClientRegistry clients) {
@@ -137,26 +134,8 @@ final class HostedReplica {
                 token -> caller.readOnLoop(() -> Optional.ofNullable(authenticator.authenticateToken(token))));
         new MonitoringRoutes(agent, service, loop.getConnections(), clients, config.getArchiveDirectory())
                 .addRoutes(router, settings.getMetricsAccess());
-        ApiRouter.addRoutes(
-                router, process.resources().add(new UserSessions(settings.topology(), config, process.tlsContext())));
+        ApiRouter.addRoutes(router, resources.add(new UserSessions(settings.topology(), config, process.tlsContext())));
         StaticFiles.addRoutes(router);
         return router;
-    }
-
-    /** The failure of one entry or one directory must not stop the other groups of a shared process. */
-    private void onFailure(Throwable cause) {
-        if (process.sharedLog() == null || walWriter == null) {
-            LangUtil.rethrowUnchecked(cause);
-            return;
-        }
-        if (cause instanceof StorageException) {
-            LOG.error("{} stops until its process is restarted: {}", config.name(), cause.getMessage());
-        } else {
-            LOG.error("{} stops until its process is restarted, after a fatal error", config.name(), cause);
-        }
-        process.sharedLog().retireReplica(config.id(), walWriter);
-        if (config.id() == loop.getAddress()) {
-            loop.listenForPeers(config.getBindAddress(config.address()));
-        }
     }
 }

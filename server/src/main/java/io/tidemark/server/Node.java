@@ -13,6 +13,7 @@ import io.tidemark.server.peer.MessageRouter;
 import io.tidemark.server.peer.PeerIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,23 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    /**
+     * Copies the entries that a shared process has left in its write-ahead log to its replicas' directories, which are then
+     * complete by themselves. Blocks, and fails if the process is running.
+     */
+    public static void releaseReplicas(Topology topology, ProcessConfig process) throws IOException {
+        if (process.isShared() && Files.isDirectory(process.dataDirectory())) {
+            try (var locks = new Resources()) {
+                locks.add(lockProcessDirectory(topology, process));
+                for (NodeConfig replica : topology.listReplicas(process)) {
+                    locks.add(lockDataDirectory(topology, replica));
+                    SharedLog.checkOwner(process, replica);
+                }
+                SharedLog.releaseReplicas(process, topology.listReplicas(process));
+            }
+        }
+    }
+
     /** Runs the event loops until a requested stop is complete. After any exception the process must end. */
     public void run() throws IOException {
         for (NodeConfig replica : topology.listReplicas(config)) {
@@ -111,11 +129,15 @@ public final class Node implements AutoCloseable {
                 settings.describeOwner(NodeSettings.PREVIOUS_STATE_MACHINE_VERSION));
     }
 
+    private static DataDirectoryLock lockProcessDirectory(Topology topology, ProcessConfig process) throws IOException {
+        String owner = "process %s of cluster %016x".formatted(process.name(), topology.clusterId());
+        return new DataDirectoryLock(process.dataDirectory(), owner, owner);
+    }
+
     private ProcessContext createContext(List<NodeConfig> replicas) throws IOException {
         SharedLog sharedLog = null;
         if (config.isShared()) {
-            String owner = "process %s of cluster %016x".formatted(config.name(), topology.clusterId());
-            resources.add(new DataDirectoryLock(config.dataDirectory(), owner, owner));
+            resources.add(lockProcessDirectory(topology, config));
             sharedLog = resources.add(new SharedLog(config, replicas, termination::completeExceptionally));
         }
         Exchange exchange = Exchange.readBinaryFile(topology.exchangeFile());

@@ -2,6 +2,7 @@ package io.tidemark.server;
 
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.FramedConnection;
+import io.tidemark.replication.io.StorageException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.loop.EventLoop;
@@ -17,10 +18,14 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.LangUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One event loop of a process, with its replicas and its connections to other processes. */
 final class ReplicaLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaLoop.class);
     private static final long HANDOVER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final ProcessContext process;
@@ -60,7 +65,7 @@ final class ReplicaLoop {
             return Poller.NO_DEADLINE;
         });
         for (NodeSettings settings : replicaSettings) {
-            replicas.add(new HostedReplica(settings, process, this));
+            openReplica(settings);
         }
         // What a commit waits for leaves first: the local sync, then the packets to the followers.
         loop.addPoller(nowNs -> {
@@ -99,16 +104,51 @@ final class ReplicaLoop {
         });
     }
 
+    /**
+     * Ends one replica of a shared process, and closes its {@code resources}. Without a shared process, it throws {@code
+     * cause}. The failure of one entry or one directory must not stop the other groups.
+     */
+    void stopReplica(NodeConfig replica, Resources resources, Throwable cause) {
+        SharedLog sharedLog = process.sharedLog();
+        if (sharedLog == null) {
+            LangUtil.rethrowUnchecked(cause);
+            return;
+        }
+        if (cause instanceof StorageException) {
+            LOG.error("{} stops until its process is restarted: {}", replica.name(), cause.getMessage());
+        } else {
+            LOG.error("{} stops until its process is restarted, after a fatal error", replica.name(), cause);
+        }
+        // Not at once, since the other loops may still be opening.
+        loop.execute(() -> router.stopReplica(replica.id()));
+        sharedLog.retireReplica(replica, resources);
+        if (replica.id() == address) {
+            listenForPeers(replica.getBindAddress(replica.address()));
+        }
+    }
+
+    private void openReplica(NodeSettings settings) throws IOException {
+        Resources resources = process.resources().add(new Resources());
+        try {
+            replicas.add(new HostedReplica(settings, process, this, resources));
+        } catch (StorageException | AssertionError failure) {
+            stopReplica(settings.node(), resources, failure);
+        }
+    }
+
     /** Takes over the port of a failed replica, because the peers of the other replicas connect to it. */
-    void listenForPeers(Endpoint bindAddress) {
+    private void listenForPeers(Endpoint bindAddress) {
         var unauthenticated = new UnauthenticatedConnections();
         loop.addPoller(unauthenticated);
         long failureIteration = loop.getIterationCount();
         boolean[] isListening = {false};
         loop.addPoller(nowNs -> {
             // The selector releases the closed port in the next iteration.
-            if (isListening[0] || loop.getIterationCount() == failureIteration) {
+            if (isListening[0]) {
                 return Poller.NO_DEADLINE;
+            }
+            if (loop.getIterationCount() == failureIteration) {
+                return nowNs;
             }
             isListening[0] = true;
             try {

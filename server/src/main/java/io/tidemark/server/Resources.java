@@ -15,11 +15,10 @@ final class Resources implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        while (!resources.isEmpty()) {
+    public synchronized void close() {
+        for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
             CloseHelper.close(
-                    error -> LoggerFactory.getLogger(Node.class).warn("cannot release a resource", error),
-                    resources.pop());
+                    error -> LoggerFactory.getLogger(Node.class).warn("cannot release a resource", error), resource);
         }
     }
 }

@@ -19,12 +19,15 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
 /** The {@link WriteAheadLog} of a process with several replicas: its directory, its thread, its recovery and its end. */
@@ -34,8 +37,13 @@ final class SharedLog implements AutoCloseable {
 
     private static final long BYTES_PER_REPLICA = 4 << 20;
     private static final long MAX_CAPACITY = 256 << 20;
+    private static final long RETRY_DELAY_SECONDS = 10;
 
-    private final Map<Integer, Disk> replicaDisks = new HashMap<>();
+    private final Map<Integer, Disk> replicaDisks;
+    private final Map<Integer, WalWriter> writers = new ConcurrentHashMap<>();
+    private final AtomicInteger retiredCount = new AtomicInteger();
+    private final ScheduledThreadPoolExecutor retirements =
+            new ScheduledThreadPoolExecutor(1, Worker.createThreadFactory("retire-replica"));
     private final FileDisk disk;
     private final WriteAheadLog log;
     private final Thread thread = Worker.createThreadFactory("write-ahead-log").newThread(this::writeBatches);
@@ -47,7 +55,8 @@ final class SharedLog implements AutoCloseable {
     SharedLog(ProcessConfig process, List<NodeConfig> replicas, Consumer<Throwable> failureHandler) throws IOException {
         this.failureHandler = failureHandler;
         disk = new FileDisk(process.dataDirectory(), () -> {});
-        replicas.forEach(replica -> replicaDisks.put(replica.id(), new FileDisk(replica.dataDirectory(), () -> {})));
+        replicaDisks = openDisks(replicas);
+        retirements.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         WalRecovery.emptyLog(disk, replicaDisks);
         for (NodeConfig replica : replicas) {
             writeOwner(new FileDisk(replica.dataDirectory(), () -> {}), process.name());
@@ -68,7 +77,7 @@ final class SharedLog implements AutoCloseable {
     }
 
     WalWriter createWriter(int replicaId, Runnable onSynced) {
-        return log.createWriter(replicaId, onSynced);
+        return writers.computeIfAbsent(replicaId, id -> log.createWriter(id, onSynced));
     }
 
     /** Starts a sync unless one is running. A loop calls it after all its replicas have appended. */
@@ -78,34 +87,73 @@ final class SharedLog implements AutoCloseable {
         }
     }
 
-    /** Saves the last entries of a replica that has failed, in the background, so that it does not hold the log's space. */
-    void retireReplica(int replicaId, WalWriter writer) {
-        ForkJoinPool.commonPool().execute(() -> {
-            try {
-                WalRecovery.copyFramesOf(disk, replicaId, requireNonNull(replicaDisks.get(replicaId)));
-            } catch (IOException error) {
-                LoggerFactory.getLogger(SharedLog.class)
-                        .error("cannot save the last entries of a failed replica", error);
-            }
-            writer.releaseFrames();
+    /**
+     * Saves the last entries of a replica that has failed, in the background, so that it does not hold the log's space. Until
+     * that succeeds, as on a full disk, the log may fill up, and the other replicas then sync their own segments.
+     *
+     * @param replicaResources is closed first, because a running task could rename the file that receives the entries
+     */
+    void retireReplica(NodeConfig replica, Resources replicaResources) {
+        if (retiredCount.incrementAndGet() == replicaDisks.size()) {
+            failureHandler.accept(
+                    new StorageException(disk, new IOException("all replicas of the process have stopped")));
+        }
+        retirements.execute(() -> {
+            replicaResources.close();
+            saveFrames(replica);
         });
+    }
+
+    /** Completes the directories of a process that is not running, so that other processes may use them. Blocks. */
+    static void releaseReplicas(ProcessConfig process, List<NodeConfig> replicas) throws IOException {
+        try (var disk = new FileDisk(process.dataDirectory(), () -> {})) {
+            releaseReplicas(disk, openDisks(replicas));
+        }
     }
 
     /** Leaves every replica's directory complete by itself. The loops must have stopped. */
     @Override
     public void close() throws IOException {
         isStopped = true;
+        retirements.shutdown();
         LockSupport.unpark(thread);
         try (disk) {
             thread.join();
             if (!hasFailed) {
-                WalRecovery.emptyLog(disk, replicaDisks);
-                for (Disk replicaDisk : replicaDisks.values()) {
-                    replicaDisk.deleteFile(OWNER_FILE);
-                }
+                releaseReplicas(disk, replicaDisks);
             }
         } catch (InterruptedException interrupt) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private static Map<Integer, Disk> openDisks(List<NodeConfig> replicas) {
+        return replicas.stream()
+                .collect(Collectors.toMap(NodeConfig::id, replica -> new FileDisk(replica.dataDirectory(), () -> {})));
+    }
+
+    private static void releaseReplicas(Disk disk, Map<Integer, Disk> replicaDisks) throws IOException {
+        WalRecovery.emptyLog(disk, replicaDisks);
+        for (Disk replicaDisk : replicaDisks.values()) {
+            replicaDisk.deleteFile(OWNER_FILE);
+            replicaDisk.syncDirectory();
+        }
+    }
+
+    private void saveFrames(NodeConfig replica) {
+        WalWriter writer = writers.get(replica.id());
+        try {
+            if (writer != null) {
+                WalRecovery.retireWriter(disk, writer, requireNonNull(replicaDisks.get(replica.id())));
+            }
+        } catch (IOException error) {
+            LoggerFactory.getLogger(SharedLog.class)
+                    .error(
+                            "cannot save the last entries of {}, retrying in {} s: {}",
+                            replica.name(),
+                            RETRY_DELAY_SECONDS,
+                            error.toString());
+            var unused = retirements.schedule(() -> saveFrames(replica), RETRY_DELAY_SECONDS, TimeUnit.SECONDS);
         }
     }
 

@@ -12,7 +12,11 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Writes a directory for each host of a cluster, to be copied to that host: the topology, the opening data, the node
@@ -25,6 +29,9 @@ import java.util.stream.Collectors;
  */
 public record HostBundles(Path installDirectory, Path stateDirectory, String user) {
     public static final String HOSTS_DIRECTORY = "hosts";
+
+    private static final Pattern UNIT_SETTINGS =
+            Pattern.compile("(?ms)^User=(\\S+)$.*^ExecStart=(\\S+)/tidemark node --config (\\S+)/");
 
     private static final String SERVICE_UNIT = """
             [Unit]
@@ -76,6 +83,23 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
         }
     }
 
+    /** Returns the settings with which the bundles of {@code cluster} were written, unless it has none. */
+    public static Optional<HostBundles> findSettings(ClusterDirectory cluster) throws IOException {
+        Path directory = cluster.path().resolve(HOSTS_DIRECTORY);
+        if (!Files.isDirectory(directory)) {
+            return Optional.empty();
+        }
+        for (Path unit : listServiceUnits(directory)) {
+            Matcher settings = UNIT_SETTINGS.matcher(Files.readString(unit));
+            if (settings.find()) {
+                return Optional.of(
+                        new HostBundles(Path.of(settings.group(2)), Path.of(settings.group(3)), settings.group(1)));
+            }
+        }
+        throw new InvalidInputException(directory + " has no systemd unit as 'cluster init' writes them");
+    }
+
+    /** Replaces the bundles that exist. */
     public void writeBundles(ClusterDirectory cluster) throws IOException {
         Topology topology = cluster.topology();
         Map<String, List<ProcessConfig>> nodesByHost = topology.processes().stream()
@@ -86,9 +110,17 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
             for (Path file : listHostFiles(cluster, host.getKey())) {
                 Path copy = bundle.resolve(cluster.path().relativize(file));
                 Files.createDirectories(copy.getParent());
-                Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
+                Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
             }
             writeUnits(Files.createDirectories(bundle.resolve("systemd")), topology, host.getValue());
+        }
+    }
+
+    private static List<Path> listServiceUnits(Path directory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.filter(file -> file.getFileName().toString().matches("tidemark-.*[.]service"))
+                    .sorted()
+                    .toList();
         }
     }
 
@@ -105,6 +137,9 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
     }
 
     private void writeUnits(Path directory, Topology topology, List<ProcessConfig> nodes) throws IOException {
+        for (Path unit : listServiceUnits(directory)) {
+            Files.delete(unit);
+        }
         List<String> unitNames = new ArrayList<>();
         for (ProcessConfig node : nodes) {
             String unitName = "tidemark-" + node.name() + ".service";

@@ -7,9 +7,15 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaPlacement;
+import io.tidemark.server.config.TopologyEditor;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.ConnectException;
+import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -23,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, lists and stops the processes of a cluster. Only listing and waiting work for nodes on other hosts. */
 public final class LocalCluster {
@@ -55,7 +62,7 @@ public final class LocalCluster {
         for (NodeConfig node : cluster.topology().nodes()) {
             Optional<NodeStatus> status = statuses.get(node.id());
             boolean isLeader = status.isPresent() && status.get().equals(leaders.get(node.getGroup()));
-            reports.add(createReport(node, status, isLeader));
+            reports.add(createReport(node, statuses, isLeader));
         }
         return reports;
     }
@@ -108,6 +115,28 @@ public final class LocalCluster {
         }
     }
 
+    /**
+     * Writes {@code placement} to the topology file. The write-ahead logs on this machine are emptied first. On another host, a
+     * node refuses to start while a log holds entries that the new placement would not recover.
+     */
+    public void placeReplicas(@Nullable ReplicaPlacement placement) throws IOException {
+        try (FileChannel lockFile = lockDirectory()) {
+            List<String> runningNames = listNodes().stream()
+                    .filter(node -> node.pid() != null)
+                    .map(NodeReport::process)
+                    .distinct()
+                    .toList();
+            if (!runningNames.isEmpty()) {
+                throw new CommandFailedException(
+                        "stop the cluster first; still running: " + String.join(", ", runningNames));
+            }
+            for (ProcessConfig process : cluster.topology().processes()) {
+                Node.releaseReplicas(cluster.topology(), process);
+            }
+            TopologyEditor.writePlacement(cluster.getTopologyFile(), placement);
+        }
+    }
+
     /** Sends SIGKILL to the nodes that this process has started, and waits for them. Works while interrupted. */
     public void killNodes() throws IOException {
         List<ProcessHandle> processes = new ArrayList<>();
@@ -124,6 +153,10 @@ public final class LocalCluster {
             throw new InvalidInputException(
                     cluster.getTopologyFile() + " names other hosts; start and stop each node on its host");
         }
+        return lockDirectory();
+    }
+
+    private FileChannel lockDirectory() throws IOException {
         FileChannel channel = FileChannel.open(
                 cluster.path().resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         channel.lock();
@@ -136,15 +169,19 @@ public final class LocalCluster {
         for (NodeProcess node : nodes) {
             node.findProcess().ifPresent(process -> processes.put(node, process));
         }
-        List<NodeProcess> otherNodes =
-                nodes.stream().filter(node -> !processes.containsKey(node)).toList();
-        List<Endpoint> addresses = otherNodes.stream()
-                .map(node -> node.listReplicas().get(0).address())
+        List<NodeConfig> otherReplicas = nodes.stream()
+                .filter(node -> !processes.containsKey(node))
+                .flatMap(node -> node.listReplicas().stream())
                 .toList();
+        List<Endpoint> addresses =
+                otherReplicas.stream().map(NodeConfig::address).toList();
         try (var probe = new NodeProbe(cluster.createClientConfig(UserRole.OPERATOR), addresses)) {
             Iterator<Optional<NodeStatus>> statuses =
                     probe.queryStatuses(STATUS_TIMEOUT).iterator();
-            for (NodeProcess node : otherNodes) {
+            for (NodeConfig replica : otherReplicas) {
+                NodeProcess node = nodes.get(cluster.topology()
+                        .processes()
+                        .indexOf(cluster.topology().getProcessOf(replica.id())));
                 statuses.next()
                         .flatMap(status -> ProcessHandle.of(status.pid()))
                         .ifPresent(process -> processes.put(node, process));
@@ -171,11 +208,11 @@ public final class LocalCluster {
         try (NodeProbe probe = cluster.openProbe()) {
             while (true) {
                 liveness.checkProcesses();
-                List<String> unreadyNames = listUnready(
-                        awaitedNodes,
-                        probe.queryStatusesUntil(
-                                STATUS_TIMEOUT,
-                                statuses -> listUnready(awaitedNodes, statuses).isEmpty()));
+                List<Optional<NodeStatus>> statuses = probe.queryStatusesUntil(
+                        STATUS_TIMEOUT,
+                        partial -> listUnready(awaitedNodes, partial).isEmpty());
+                checkNoReplicaHasFailed(statuses);
+                List<String> unreadyNames = listUnready(awaitedNodes, statuses);
                 if (unreadyNames.isEmpty()) {
                     return;
                 }
@@ -241,7 +278,46 @@ public final class LocalCluster {
         return processes.stream().filter(NodeProcess::isRunning).toList();
     }
 
-    private NodeReport createReport(NodeConfig node, Optional<NodeStatus> status, boolean isLeader) throws IOException {
+    /** Returns the status of any replica in the process of {@code node}. */
+    private Optional<NodeStatus> findProcessStatus(NodeConfig node, List<Optional<NodeStatus>> statuses) {
+        return cluster.topology().getProcessOf(node.id()).listReplicaIds().stream()
+                .flatMap(id -> statuses.get(id).stream())
+                .findFirst();
+    }
+
+    /** A replica's HTTP port is open from the start of its process until the replica stops. */
+    private boolean hasFailed(NodeConfig node, List<Optional<NodeStatus>> statuses) {
+        return statuses.get(node.id()).isEmpty()
+                && findProcessStatus(node, statuses).isPresent()
+                && refusesConnections(isLocal(node) ? node.getBindAddress(node.httpAddress()) : node.httpAddress());
+    }
+
+    private static boolean refusesConnections(Endpoint address) {
+        try (var socket = new Socket()) {
+            socket.connect(address.resolveAddress(), (int) STATUS_TIMEOUT.toMillis());
+            return false;
+        } catch (IOException error) {
+            return error instanceof ConnectException;
+        }
+    }
+
+    /** Only a restart of its process starts such a replica again, which is the operator's decision. */
+    private void checkNoReplicaHasFailed(List<Optional<NodeStatus>> statuses) {
+        for (NodeConfig node : cluster.topology().nodes()) {
+            if (hasFailed(node, statuses)) {
+                var process = new NodeProcess(cluster, node);
+                throw new CommandFailedException(node.name() + " has failed in the running process " + process.getName()
+                        + " (pid "
+                        + findProcessStatus(node, statuses).orElseThrow().pid() + "); see "
+                        + (isLocal(node) ? process.getLogFile() : "its log")
+                        + ", remove the cause, then stop that process and start it again");
+            }
+        }
+    }
+
+    private NodeReport createReport(NodeConfig node, List<Optional<NodeStatus>> statuses, boolean isLeader)
+            throws IOException {
+        Optional<NodeStatus> status = statuses.get(node.id());
         var process = new NodeProcess(cluster, node);
         GroupLayout layout = cluster.topology().layout();
         Long pid;
@@ -249,6 +325,9 @@ public final class LocalCluster {
         if (status.isPresent()) {
             pid = status.get().pid();
             state = status.get().isReady() ? NodeReport.State.READY : NodeReport.State.NOT_READY;
+        } else if (hasFailed(node, statuses)) {
+            pid = findProcessStatus(node, statuses).orElseThrow().pid();
+            state = NodeReport.State.FAILED;
         } else {
             pid = process.findProcess().map(ProcessHandle::pid).orElse(null);
             state = pid == null && isLocal(node) ? NodeReport.State.STOPPED : NodeReport.State.UNREACHABLE;

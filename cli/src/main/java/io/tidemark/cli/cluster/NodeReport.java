@@ -30,6 +30,8 @@ public record NodeReport(
         NOT_READY,
         /** Does not answer, although its process exists or is on another host. */
         UNREACHABLE,
+        /** Has stopped after an error, in a shared process that still runs. */
+        FAILED,
         STOPPED
     }
 }

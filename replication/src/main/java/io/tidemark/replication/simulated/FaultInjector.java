@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.replication.NodeIds;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,40 +62,71 @@ public final class FaultInjector {
         return leader.isPresent() && random.nextBoolean() ? leader.get() : anyNode;
     }
 
+    /** In a shared process, a fault hits the node's directory, the write-ahead log, or the whole host's disk. */
+    private List<SimulatedDisk> selectDisks(SimulatedNode<?> node) {
+        if (!(node.getProcess() instanceof SharedProcess process)) {
+            return List.of(node.getDisk());
+        }
+        return switch (random.nextInt(3)) {
+            case 0 -> List.of(node.getDisk());
+            case 1 -> List.of(process.getLogDisk());
+            default -> process.listDisks();
+        };
+    }
+
+    /** The segments of a shared process are sparse, whereas its write-ahead log needs no new space. */
+    private void fillDisks(SimulatedNode<?> node, List<SimulatedDisk> disks) {
+        disks.forEach(disk -> disk.setCapacity(disk.getUsedBytes()));
+        if (node.getProcess() instanceof SharedProcess) {
+            List<? extends SimulatedNode<?>> victims =
+                    random.nextBoolean() ? List.of(node) : cluster.getGroupNodes(NodeIds.getGroup(node.getId()));
+            victims.forEach(victim -> victim.getDisk().setWritesFailing(true));
+        }
+    }
+
     private Runnable startFault(Fault fault, SimulatedNode<?> node, long durationNs) {
         List<? extends SimulatedNode<?>> group = cluster.getGroupNodes(NodeIds.getGroup(node.getId()));
-        SimulatedDisk disk = node.getDisk();
+        List<SimulatedDisk> disks = selectDisks(node);
         switch (fault) {
             case CRASH -> node.crashProcess();
             case POWER_LOSS -> node.losePower();
             case PAUSE -> node.pauseProcess();
             case ISOLATION -> {
-                return startPartition(List.of(() -> cluster.getNetwork().isolateNode(node.getId())));
+                return startPartition(List.of(() -> cluster.getNetwork().isolateNode(node.getAddress())));
             }
             case ONE_WAY_PARTITION -> {
-                return startPartition(drawNodePartition(node.getId()));
+                return startPartition(drawNodePartition(node.getAddress()));
             }
-            case BROKEN_CONNECTIONS -> breakRandomConnections(node.getId());
+            case BROKEN_CONNECTIONS -> breakRandomConnections(node.getAddress());
             case CLOCK_JUMP -> node.shiftClocks(durationNs, random.nextLong(-HOURS.toMicros(1), HOURS.toMicros(1)));
             case HANDOVER -> startHandover(node);
-            case SLOW_DISK -> disk.setLatency(MILLISECONDS.toNanos(5), MILLISECONDS.toNanos(200));
-            case FAILED_SYNC -> disk.failNextSync();
-            case FULL_DISK -> disk.setCapacity(disk.getUsedBytes());
+            case SLOW_DISK ->
+                disks.forEach(disk -> disk.setLatency(MILLISECONDS.toNanos(5), MILLISECONDS.toNanos(200)));
+            case FAILED_SYNC -> disks.forEach(SimulatedDisk::failNextSync);
+            case FULL_DISK -> fillDisks(node, disks);
             case GROUP_POWER_LOSS -> group.forEach(SimulatedNode::losePower);
             case GROUP_PAUSE -> group.forEach(SimulatedNode::pauseProcess);
             case GROUP_PARTITION -> {
                 return startPartition(drawGroupPartition(NodeIds.getGroup(node.getId())));
             }
-            case WIPED_DISK -> damageDisk(node, disk::wipe);
-            case FLIPPED_BIT -> damageDisk(node, disk::flipRandomBit);
-            case TRUNCATED_FILE -> damageDisk(node, disk::truncateRandomFile);
+            case WIPED_DISK -> damageDisks(node, disks, () -> disks.forEach(SimulatedDisk::wipe));
+            case FLIPPED_BIT -> damageDisks(node, disks, () -> disks.forEach(SimulatedDisk::flipRandomBit));
+            case TRUNCATED_FILE -> damageDisks(node, disks, () -> disks.forEach(SimulatedDisk::truncateRandomFile));
             case ROLLED_BACK_DISK -> {
-                SimulatedDisk.Backup backup = disk.createBackup();
+                List<Runnable> restorations = disks.stream()
+                        .<Runnable>map(disk -> {
+                            SimulatedDisk.Backup backup = disk.createBackup();
+                            return () -> disk.restoreBackup(backup);
+                        })
+                        .toList();
                 return () -> {
-                    damageDisk(node, () -> disk.restoreBackup(backup));
+                    damageDisks(node, disks, () -> restorations.forEach(Runnable::run));
                     repairNode(node);
                 };
             }
+        }
+        if (fault == Fault.FULL_DISK && node.getProcess() instanceof SharedProcess) {
+            return () -> group.forEach(FaultInjector::repairNode);
         }
         boolean affectsGroup = fault == Fault.GROUP_POWER_LOSS || fault == Fault.GROUP_PAUSE;
         return affectsGroup ? () -> group.forEach(FaultInjector::repairNode) : () -> repairNode(node);
@@ -114,7 +146,8 @@ public final class FaultInjector {
     private List<Runnable> drawNodePartition(int node) {
         SimulatedNetwork network = cluster.getNetwork();
         return cluster.getNodes().stream()
-                .map(SimulatedNode::getId)
+                .map(SimulatedNode::getAddress)
+                .distinct()
                 .flatMap(other ->
                         Stream.<Runnable>of(() -> network.blockLink(node, other), () -> network.blockLink(other, node)))
                 .filter(block -> random.nextInt(3) == 0)
@@ -140,16 +173,22 @@ public final class FaultInjector {
         }
     }
 
-    private void damageDisk(SimulatedNode<?> node, Runnable damage) {
-        int group = NodeIds.getGroup(node.getId());
-        SimulatedNode<?> damagedNode = damagedNodeByGroup.getOrDefault(group, node);
-        boolean isRecovered =
-                damagedNode.isRunning() && !damagedNode.getReplica().isRebuilding();
+    private void damageDisks(SimulatedNode<?> node, List<SimulatedDisk> disks, Runnable damage) {
+        List<SimulatedNode<?>> victims = node.getProcess().nodes.stream()
+                .filter(other -> !Collections.disjoint(other.listDisks(), disks))
+                .toList();
+        boolean isAllowed = victims.stream().allMatch(this::mayLoseData);
         node.crashProcess();
-        if (damagedNode.getId() == node.getId() || isRecovered) {
-            damagedNodeByGroup.put(group, node);
+        if (isAllowed) {
+            victims.forEach(victim -> damagedNodeByGroup.put(NodeIds.getGroup(victim.getId()), victim));
             damage.run();
         }
+    }
+
+    private boolean mayLoseData(SimulatedNode<?> node) {
+        SimulatedNode<?> damagedNode = damagedNodeByGroup.getOrDefault(NodeIds.getGroup(node.getId()), node);
+        return damagedNode.getId() == node.getId()
+                || (damagedNode.isRunning() && !damagedNode.getReplica().isRebuilding());
     }
 
     private static void startHandover(SimulatedNode<?> node) {
@@ -161,16 +200,22 @@ public final class FaultInjector {
 
     private static void repairNode(SimulatedNode<?> node) {
         repairDisk(node);
-        if (node.isRunning()) {
+        List<SimulatedNode<?>> stoppedNodes = node.getProcess().nodes.stream()
+                .filter(other -> !other.isRunning())
+                .toList();
+        if (stoppedNodes.isEmpty()) {
             node.resumeProcess();
         } else {
-            node.startProcess();
+            stoppedNodes.get(0).startProcess();
         }
     }
 
     private static void repairDisk(SimulatedNode<?> node) {
-        node.getDisk().setLatency(MICROSECONDS.toNanos(100), MICROSECONDS.toNanos(500));
-        node.getDisk().setCapacity(Long.MAX_VALUE);
-        node.getDisk().cancelSyncFailure();
+        for (SimulatedDisk disk : node.getProcess().listDisks()) {
+            disk.setLatency(MICROSECONDS.toNanos(100), MICROSECONDS.toNanos(500));
+            disk.setCapacity(Long.MAX_VALUE);
+            disk.setWritesFailing(false);
+            disk.cancelSyncFailure();
+        }
     }
 }

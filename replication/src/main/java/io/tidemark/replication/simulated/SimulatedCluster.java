@@ -4,6 +4,7 @@ import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.StateMachine;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -19,18 +20,36 @@ public final class SimulatedCluster<S extends StateMachine> {
     }
 
     private final Scheduler scheduler = new Scheduler();
+    private final SplittableRandom random;
     private final SimulatedNetwork network;
     private final List<SimulatedNode<S>> nodes;
 
     /** Creates stopped nodes with empty disks. */
     public SimulatedCluster(long seed, int groupCount, ReplicaFactory<S> factory) {
-        var random = new SplittableRandom(seed);
+        random = new SplittableRandom(seed);
         int nodeCount = groupCount * NodeIds.REPLICA_COUNT;
         network = new SimulatedNetwork(scheduler, random.split(), nodeCount);
         nodes = IntStream.range(0, nodeCount)
                 .mapToObj(node -> new SimulatedNode<S>(
                         node, network, random.split(), environment -> factory.createReplica(node, environment)))
                 .toList();
+    }
+
+    /**
+     * Divides the stopped nodes among {@code processCount} processes, from 3 to the number of groups plus 2. Each has one
+     * write-ahead log of {@code logCapacity} bytes, a multiple of 32 KiB, and one connection to each other process.
+     */
+    public void shareProcesses(int processCount, long logCapacity) {
+        for (int index = 0; index < processCount; index++) {
+            List<SimulatedNode<?>> members = new ArrayList<>();
+            for (SimulatedNode<S> node : nodes) {
+                if ((NodeIds.getGroup(node.getId()) + NodeIds.getReplica(node.getId())) % processCount == index) {
+                    members.add(node);
+                }
+            }
+            var process = new SharedProcess(members, nodes, network, random.split(), logCapacity);
+            members.forEach(node -> node.setProcess(process));
+        }
     }
 
     public Scheduler getScheduler() {
@@ -66,7 +85,7 @@ public final class SimulatedCluster<S extends StateMachine> {
     /** Stops the traffic from every node of {@code sourceGroup} to every node of {@code destinationGroup}. */
     public void blockGroupLink(int sourceGroup, int destinationGroup) {
         for (SimulatedNode<S> source : getGroupNodes(sourceGroup)) {
-            getGroupNodes(destinationGroup).forEach(node -> network.blockLink(source.getId(), node.getId()));
+            getGroupNodes(destinationGroup).forEach(node -> network.blockLink(source.getAddress(), node.getAddress()));
         }
     }
 

@@ -39,6 +39,7 @@ public final class SimulatedDisk implements Disk {
     private long minLatencyNs = 100_000;
     private long maxLatencyNs = 500_000;
     private long capacityBytes = Long.MAX_VALUE;
+    private boolean areWritesFailing;
     private boolean isNextSyncFailing;
     private long remainingOperationCount = Long.MAX_VALUE;
     private long crashCount;
@@ -65,6 +66,11 @@ public final class SimulatedDisk implements Disk {
     /** Makes every write fail that would grow the total size of the files beyond {@code capacityBytes}. */
     public void setCapacity(long capacityBytes) {
         this.capacityBytes = capacityBytes;
+    }
+
+    /** Makes every write fail, as one into a hole of a sparse file does on a full disk. */
+    public void setWritesFailing(boolean areWritesFailing) {
+        this.areWritesFailing = areWritesFailing;
     }
 
     /** Makes the next file sync fail. Part of that file's unsynced data is never written, but may stay readable. */
@@ -130,6 +136,15 @@ public final class SimulatedDisk implements Disk {
         wasDamaged = true;
         crashProcess();
         replaceFiles(Map.of());
+    }
+
+    /** Returns a new disk with what a power loss would leave at worst. */
+    SimulatedDisk copySyncedState() {
+        Map<String, SimulatedFile> copies = new TreeMap<>();
+        durableFiles.forEach((name, file) -> copies.put(name, file.copySyncedState()));
+        var copy = new SimulatedDisk(scheduler, random);
+        copy.replaceFiles(copies);
+        return copy;
     }
 
     public Backup createBackup() {
@@ -321,7 +336,7 @@ public final class SimulatedDisk implements Disk {
             checkOpen();
             countOperation();
             long growthBytes = position + source.remaining() - file.getSize();
-            if (growthBytes > 0 && getUsedBytes() + growthBytes > capacityBytes) {
+            if (areWritesFailing || (growthBytes > 0 && getUsedBytes() + growthBytes > capacityBytes)) {
                 throw new IOException("No space left on device");
             }
             file.write(position, source);

@@ -107,6 +107,14 @@ final class SimulatedFile {
         return copy;
     }
 
+    /** Returns a copy of what the medium holds. */
+    SimulatedFile copySyncedState() {
+        SimulatedFile copy = new SimulatedFile();
+        copy.write(0, ByteBuffer.wrap(durableBytes, 0, durableSize));
+        copy.sync();
+        return copy;
+    }
+
     private static void copySector(int sector, byte[] source, byte[] target) {
         System.arraycopy(source, sector * SECTOR_LENGTH, target, sector * SECTOR_LENGTH, SECTOR_LENGTH);
     }

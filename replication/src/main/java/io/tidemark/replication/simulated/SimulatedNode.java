@@ -5,32 +5,31 @@ import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.io.StorageException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A simulated host: a disk, two clocks, and an event loop that runs one {@link Replica} at a time. */
+/**
+ * A simulated replica: its disk, and the iterations of its event loop. A fault of its process also hits the replicas that
+ * share it; see {@link SimulatedCluster#shareProcesses}.
+ */
 public final class SimulatedNode<S extends StateMachine> {
     /** Positive, so that a replica that always has work cannot stop the simulated clock. */
     private static final long WAKE_UP_DELAY_NS = 2_000;
 
-    private record RunningProcess<S extends StateMachine>(Replica<S> replica, SimulatedEndpoint endpoint) {}
-
     private final int id;
-    private final SimulatedNetwork network;
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final SimulatedDisk disk;
     private final Function<NodeEnvironment, Replica<S>> replicaFactory;
-    private @Nullable RunningProcess<S> process;
+    private SimulatedProcess process;
+    private @Nullable Replica<S> replica;
     private @Nullable StorageException storageFailure;
-    private boolean isPaused;
     private boolean isIterationScheduled;
     private long maxCpuWaitNs;
     private long timerNs = Long.MAX_VALUE;
-    private long clockOffsetNs;
-    private long wallClockOffsetUs = 1_800_000_000_000_000L;
 
     SimulatedNode(
             int id,
@@ -38,88 +37,81 @@ public final class SimulatedNode<S extends StateMachine> {
             RandomGenerator random,
             Function<NodeEnvironment, Replica<S>> replicaFactory) {
         this.id = id;
-        this.network = network;
         this.random = random;
         this.replicaFactory = replicaFactory;
         scheduler = network.getScheduler();
         disk = new SimulatedDisk(scheduler, random);
         disk.setWakeUp(this::wakeUp);
+        process = new SimulatedProcess(List.of(this), network, random);
     }
 
     public int getId() {
         return id;
     }
 
+    /** Returns the id under which the {@link SimulatedNetwork} knows this node's process. */
+    public int getAddress() {
+        return process.getAddress();
+    }
+
     public SimulatedDisk getDisk() {
         return disk;
     }
 
-    /** Returns the running replica. Call {@link #wakeUp} after giving it work. */
-    public Replica<S> getReplica() {
-        return Objects.requireNonNull(process, "node is not running").replica();
+    /** Returns the disks that hold this node's data: its own, and then that of a shared log. */
+    public List<SimulatedDisk> listDisks() {
+        return process instanceof SharedProcess shared ? List.of(disk, shared.getLogDisk()) : List.of(disk);
     }
 
-    /** Returns whether a process exists, paused or not. */
+    /** Returns this node's directory as a restart would find it after a power loss now. */
+    public SimulatedDisk recoverSyncedState() {
+        return process instanceof SharedProcess shared ? shared.recoverSyncedState(this) : disk.copySyncedState();
+    }
+
+    /** Returns the running replica. Call {@link #wakeUp} after giving it work. */
+    public Replica<S> getReplica() {
+        return Objects.requireNonNull(replica, "node is not running");
+    }
+
+    /** Returns whether a replica exists, paused or not. */
     public boolean isRunning() {
-        return process != null;
+        return replica != null;
     }
 
     public boolean isPaused() {
-        return isPaused;
+        return isRunning() && process.isPaused();
     }
 
-    /** Returns the error with which the last process stopped itself, or null. */
+    /** Returns the error with which the last replica stopped itself, or null. */
     public @Nullable StorageException getStorageFailure() {
         return storageFailure;
     }
 
-    /** Starts a process on the disk as it is. Its monotonic clock has a new origin. */
+    /** Starts a process on the disks as they are. A shared process in which this replica has stopped is killed first. */
     public void startProcess() {
-        Invariant.check(process == null, "node is stopped", id);
-        storageFailure = null;
-        clockOffsetNs = random.nextLong(1L << 50);
-        SimulatedEndpoint endpoint = network.attachEndpoint(id, this::wakeUp);
-        var environment = new NodeEnvironment(
-                () -> scheduler.nanoTime() + clockOffsetNs,
-                () -> scheduler.nanoTime() / 1000 + wallClockOffsetUs,
-                endpoint,
-                disk,
-                random);
-        try {
-            process = new RunningProcess<>(replicaFactory.apply(environment), endpoint);
-            wakeUp();
-        } catch (StorageException e) {
-            storageFailure = e;
-            endpoint.crashProcess();
-            disk.crashProcess();
+        Invariant.check(replica == null, "node is stopped", id);
+        if (process.isRunning()) {
+            process.crash();
         }
+        process.start();
     }
 
     /** Ends the process, if any, as {@code kill -9} does. */
     public void crashProcess() {
-        if (process != null) {
-            process.endpoint().crashProcess();
-        }
-        disk.crashProcess();
-        removeProcess();
+        process.crash();
     }
 
     /** Ends the process, if any, without closing its connections, and loses unsynced writes. */
     public void losePower() {
-        if (process != null) {
-            process.endpoint().losePower();
-        }
-        disk.losePower();
-        removeProcess();
+        process.losePower();
     }
 
     public void pauseProcess() {
-        isPaused = isRunning();
+        process.setPaused(true);
     }
 
     public void resumeProcess() {
-        isPaused = false;
-        wakeUp();
+        process.setPaused(false);
     }
 
     /** Makes each iteration of the event loop wait for a CPU for a random time of up to {@code maxCpuWaitNs}. */
@@ -129,10 +121,7 @@ public final class SimulatedNode<S extends StateMachine> {
 
     /** Moves the monotonic clock forward, and the wall clock in either direction. */
     public void shiftClocks(long monotonicShiftNs, long wallShiftUs) {
-        Invariant.check(monotonicShiftNs >= 0, "monotonic clock moves forward", monotonicShiftNs);
-        clockOffsetNs += monotonicShiftNs;
-        wallClockOffsetUs += wallShiftUs;
-        wakeUp();
+        process.shiftClocks(monotonicShiftNs, wallShiftUs);
     }
 
     /** Schedules an iteration of the event loop. */
@@ -144,27 +133,47 @@ public final class SimulatedNode<S extends StateMachine> {
         }
     }
 
-    private void removeProcess() {
-        process = null;
-        isPaused = false;
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    void setProcess(SimulatedProcess process) {
+        Invariant.check(!this.process.isRunning(), "node is stopped", id);
+        this.process = process;
+    }
+
+    void setStorageFailure(StorageException storageFailure) {
+        this.storageFailure = storageFailure;
+    }
+
+    void startReplica(NodeEnvironment environment) {
+        storageFailure = null;
+        try {
+            replica = replicaFactory.apply(environment);
+            wakeUp();
+        } catch (StorageException e) {
+            storageFailure = e;
+            process.onReplicaFailure(this);
+        }
+    }
+
+    void removeReplica() {
+        replica = null;
     }
 
     private void runIteration() {
         isIterationScheduled = false;
-        if (process == null || isPaused) {
+        if (!process.isRunning() || process.isPaused()) {
             return;
         }
         try {
-            Replica<S> replica = process.replica();
-            process.endpoint().readEvents(replica);
-            long deadlineNs = replica.poll();
-            replica.applySpeculatively();
+            long deadlineNs = process.pollNode(this);
             if (deadlineNs != Long.MAX_VALUE) {
-                startTimer(Math.max(deadlineNs, clockOffsetNs) - clockOffsetNs);
+                startTimer(Math.max(deadlineNs, process.getClockOffsetNs()) - process.getClockOffsetNs());
             }
         } catch (StorageException e) {
             storageFailure = e;
-            crashProcess();
+            process.onReplicaFailure(this);
         }
     }
 

@@ -98,8 +98,7 @@ public record ClusterPlan(
             appendKey(text, "fix_port", address.port() + 2);
         }
         if (placement != null) {
-            appendString(text, "process", ProcessConfig.formatName(placement.getProcess(node)));
-            appendKey(text, "loop", placement.getLoop(node));
+            text.append(placement.formatKeys(node));
         }
     }
 

@@ -4,12 +4,12 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.NodeIds;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns replicas to shared processes and their event loops.
@@ -18,34 +18,80 @@ import java.util.stream.Stream;
  * role has its own loops, so that a correction or a sweep of a book never delays an accept.
  */
 public final class ReplicaPlacement {
+    public static final int MAX_CORE_COUNT = 4_096;
+
     private static final int SET_SIZE = NodeIds.REPLICA_COUNT;
 
+    /** Three to five processes, which take groups in turn. */
+    private static final class Ring {
+        final int firstProcess;
+        final int size;
+        int nextIndex;
+
+        Ring(int firstProcess, int size) {
+            this.firstProcess = firstProcess;
+            this.size = size;
+        }
+
+        IntStream listNextProcesses() {
+            return IntStream.range(nextIndex, nextIndex + SET_SIZE).map(index -> firstProcess + index % size);
+        }
+    }
+
     private final GroupLayout layout;
-    private final int processCount;
     private final int coresPerProcess;
     private final int[] processes;
 
     public ReplicaPlacement(GroupLayout layout, int processCount, int coresPerProcess) {
-        int replicaCount = layout.getGroupCount() * SET_SIZE;
-        if (processCount < SET_SIZE || processCount > replicaCount) {
-            throw new InvalidInputException("the number of nodes is " + processCount + ", but the " + replicaCount
-                    + " replicas need " + SET_SIZE + " to " + replicaCount);
-        }
+        this(layout, assignProcesses(layout, processCount), coresPerProcess);
+    }
+
+    private ReplicaPlacement(GroupLayout layout, int[] processes, int coresPerProcess) {
         this.layout = layout;
-        this.processCount = processCount;
+        this.processes = processes;
         this.coresPerProcess = coresPerProcess;
-        processes = new int[replicaCount];
-        double[] loads = new double[processCount];
-        for (Role role : List.of(Role.LEDGER, Role.ENGINE, Role.GATEWAY)) {
-            layout.listGroups(role).forEach(group -> placeGroup(group, loads));
+    }
+
+    /** Places the replicas of a new cluster. Returns null for one process a replica. */
+    public static @Nullable ReplicaPlacement plan(
+            GroupLayout layout, int hostCount, int processCount, int coresPerHost) {
+        int replicaCount = layout.getGroupCount() * SET_SIZE;
+        if (processCount == replicaCount) {
+            return null;
         }
+        if (hostCount > 1 && processCount != hostCount) {
+            throw new InvalidInputException("--nodes is " + processCount + "; expected " + hostCount
+                    + " for one a host, or " + replicaCount + " for one a replica");
+        }
+        return new ReplicaPlacement(layout, processCount, coresPerHost * hostCount / Math.max(1, processCount));
+    }
+
+    /** Like {@link #plan}, but each replica of {@code topology} stays on its host, where its data is. */
+    public static @Nullable ReplicaPlacement planMove(Topology topology, int processCount, int coresPerHost) {
+        List<String> replicaHosts =
+                topology.nodes().stream().map(node -> node.address().host()).toList();
+        List<String> hosts = replicaHosts.stream().distinct().toList();
+        ReplicaPlacement placement = plan(topology.layout(), hosts.size(), processCount, coresPerHost);
+        if (placement == null || hosts.size() == 1) {
+            return placement;
+        }
+        return new ReplicaPlacement(
+                topology.layout(),
+                replicaHosts.stream().mapToInt(hosts::indexOf).toArray(),
+                coresPerHost);
+    }
+
+    /** Returns the lines of the topology file that place a replica. */
+    String formatKeys(int replicaId) {
+        return "process = " + TomlTable.quoteString(ProcessConfig.formatName(getProcess(replicaId))) + "\nloop = "
+                + getLoop(replicaId) + "\n";
     }
 
     int getProcess(int replicaId) {
         return processes[replicaId];
     }
 
-    int getLoop(int replicaId) {
+    private int getLoop(int replicaId) {
         Role role = getRole(replicaId);
         int firstLoop = Stream.of(Role.values())
                 .takeWhile(earlier -> earlier != role)
@@ -71,39 +117,47 @@ public final class ReplicaPlacement {
         };
     }
 
-    private void placeGroup(int group, double[] loads) {
-        List<Integer> members = Collections.min(
-                listSets(),
-                Comparator.<List<Integer>>comparingDouble(set -> set.stream()
-                                .mapToDouble(process -> loads[process])
-                                .min()
-                                .orElseThrow())
-                        .thenComparingDouble(set -> set.stream()
-                                .mapToDouble(process -> loads[process])
-                                .sum()));
-        Role role = layout.getRole(group);
-        for (int replica = 0; replica < SET_SIZE; replica++) {
-            processes[NodeIds.getNode(group, replica)] = members.get(replica);
-            loads[members.get(replica)] +=
-                    getShare(role) / layout.listGroups(role).count();
+    /** A group goes to an empty process, else where its role has the fewest replicas, and among those where the load is least. */
+    private static int[] assignProcesses(GroupLayout layout, int processCount) {
+        int[] processes = new int[layout.getGroupCount() * SET_SIZE];
+        if (processCount < SET_SIZE || processCount > processes.length) {
+            throw new InvalidInputException("the number of nodes is " + processCount + ", but the " + processes.length
+                    + " replicas need " + SET_SIZE + " to " + processes.length);
         }
+        List<Ring> rings = listRings(processCount);
+        double[] loads = new double[processCount];
+        for (Role role : List.of(Role.LEDGER, Role.ENGINE, Role.GATEWAY)) {
+            int[] roleCounts = new int[processCount];
+            Comparator<Ring> order = Comparator.<Ring, Boolean>comparing(
+                            ring -> ring.listNextProcesses().allMatch(process -> loads[process] > 0))
+                    .thenComparingInt(ring -> ring.listNextProcesses()
+                            .map(process -> roleCounts[process])
+                            .sum())
+                    .thenComparingDouble(ring -> ring.listNextProcesses()
+                            .mapToDouble(process -> loads[process])
+                            .sum());
+            int[] groups = layout.listGroups(role).toArray();
+            for (int group : groups) {
+                Ring ring = Collections.min(rings, order);
+                int[] members = ring.listNextProcesses().toArray();
+                ring.nextIndex += SET_SIZE;
+                for (int replica = 0; replica < SET_SIZE; replica++) {
+                    processes[NodeIds.getNode(group, replica)] = members[replica];
+                    roleCounts[members[replica]]++;
+                    loads[members[replica]] += getShare(role) / groups.length;
+                }
+            }
+        }
+        return processes;
     }
 
-    /** Disjoint sets, except that the last four or five processes share overlapping ones if three does not divide the count. */
-    private List<List<Integer>> listSets() {
-        int remainder = processCount % SET_SIZE;
-        int ringSize = remainder == 0 ? 0 : SET_SIZE + remainder;
-        int ringStart = processCount - ringSize;
-        List<List<Integer>> sets = new ArrayList<>();
-        for (int first = 0; first < ringStart; first += SET_SIZE) {
-            sets.add(List.of(first, first + 1, first + 2));
-        }
-        for (int first = 0; first < ringSize; first++) {
-            sets.add(IntStream.range(first, first + SET_SIZE)
-                    .mapToObj(index -> ringStart + index % ringSize)
-                    .toList());
-        }
-        return sets;
+    /** Rings of three, except that the last has four or five processes if three does not divide the count. */
+    private static List<Ring> listRings(int processCount) {
+        int ringCount = processCount / SET_SIZE;
+        return IntStream.range(0, ringCount)
+                .mapToObj(index ->
+                        new Ring(index * SET_SIZE, SET_SIZE + (index == ringCount - 1 ? processCount % SET_SIZE : 0)))
+                .toList();
     }
 
     private Role getRole(int replicaId) {

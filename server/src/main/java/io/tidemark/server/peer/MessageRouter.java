@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.io.Network;
+import io.tidemark.replication.io.StoppedReplica;
 import io.tidemark.server.loop.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -65,6 +66,12 @@ public final class MessageRouter implements Network.Listener {
         routersByReplica[replicaId] = this;
         listenersByReplica[replicaId] = listener;
         listeners.add(listener);
+    }
+
+    /** Tells the peers of a replica that it has stopped, now and in response to each later message. */
+    public void stopReplica(int replicaId) {
+        routersByReplica[replicaId] = this;
+        listenersByReplica[replicaId] = new StoppedReplica(replicaId, createNetwork(replicaId), loop);
     }
 
     /** Returns the network of one replica. In a shared process, the end of the loop's iteration flushes for all. */
@@ -154,7 +161,8 @@ public final class MessageRouter implements Network.Listener {
     private void deliverMessage(DirectBuffer buffer, int offset, int length) {
         Network.Listener listener = listenersByReplica[readId(buffer, offset + DESTINATION_OFFSET)];
         if (listener != null) {
-            listener.onMessage(readId(buffer, offset), buffer, offset + HEADER_LENGTH, length - HEADER_LENGTH);
+            StoppedReplica.deliverMessage(
+                    listener, readId(buffer, offset), buffer, offset + HEADER_LENGTH, length - HEADER_LENGTH);
         }
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.simulation.fault;
 
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.simulated.SimulatedCluster;
+import io.tidemark.replication.simulated.SimulatedDisk;
 import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.simulation.CommitListener;
 import java.util.function.Predicate;
@@ -21,12 +22,21 @@ final class DurabilityCheck implements CommitListener {
     public void onCommit(int group, DirectBuffer buffer, int offset, int length) {
         byte[] entry = new byte[length];
         buffer.getBytes(offset, entry);
-        // The second search reads whole disks, so it runs only when the first is inconclusive.
-        if (countCopies(group, node -> node.getDisk().hasSyncedRecently(entry)) < MAJORITY) {
-            long copyCount = countCopies(
-                    group, node -> mayHaveLostCopy(node) || node.getDisk().hasSynced(entry));
-            Invariant.check(copyCount >= MAJORITY, "an entry is synced on a majority before it is applied", copyCount);
+        // Each search costs more than the one before, so it runs only when that is inconclusive.
+        if (countCopies(group, node -> node.listDisks().stream().anyMatch(disk -> disk.hasSyncedRecently(entry)))
+                        >= MAJORITY
+                || countCopies(
+                                group,
+                                node -> mayHaveLostCopy(node)
+                                        || node.listDisks().stream().anyMatch(disk -> disk.hasSynced(entry)))
+                        >= MAJORITY) {
+            return;
         }
+        // A write-ahead log may hold the entry in several frames.
+        long copyCount = countCopies(
+                group,
+                node -> mayHaveLostCopy(node) || node.recoverSyncedState().hasSynced(entry));
+        Invariant.check(copyCount >= MAJORITY, "an entry is synced on a majority before it is applied", copyCount);
     }
 
     private long countCopies(int group, Predicate<SimulatedNode<?>> hasCopy) {
@@ -38,7 +48,7 @@ final class DurabilityCheck implements CommitListener {
 
     /** An acknowledgement may still be in flight when its sender's disk is damaged. */
     private static boolean mayHaveLostCopy(SimulatedNode<?> node) {
-        return node.getDisk().wasDamaged()
+        return node.listDisks().stream().anyMatch(SimulatedDisk::wasDamaged)
                 && (!node.isRunning() || node.getReplica().isRecovering());
     }
 }

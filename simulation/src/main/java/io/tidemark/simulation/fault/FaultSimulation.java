@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 /** One seed of the simulator: a run with short faults, then one with long faults on a new cluster. */
 public final class FaultSimulation {
 
+    private static final int SHARED_PROCESS_PERIOD = 3;
+
     private final long seed;
     private final Consumer<String> trace;
 
@@ -24,7 +26,11 @@ public final class FaultSimulation {
      */
     public Map<String, Long> run() {
         Map<String, Long> counts = new TreeMap<>();
-        new ShortFaultRun(new SplittableRandom(seed), trace, counts).runFaults();
+        var shortRun = new ShortFaultRun(new SplittableRandom(seed), trace, counts);
+        if (seed % SHARED_PROCESS_PERIOD == 0) {
+            shortRun.shareProcesses();
+        }
+        shortRun.runFaults();
         new LongFaultRun(new SplittableRandom(~seed), trace, counts).runFaults();
         return counts;
     }

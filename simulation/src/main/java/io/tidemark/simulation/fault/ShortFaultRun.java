@@ -39,6 +39,16 @@ final class ShortFaultRun {
                 .toList();
     }
 
+    /** Hosts all replicas on a few processes, whose write-ahead logs are small enough to wrap around and to fill up. */
+    void shareProcesses() {
+        int processCount = random.nextInt(3, 7);
+        long logCapacity = (32L << 10) << random.nextInt(4);
+        cluster.traceEvent(
+                "placing the replicas on " + processCount + " processes with logs of " + logCapacity + " bytes");
+        cluster.addCount("runs on shared processes", 1);
+        exchange.getCluster().shareProcesses(processCount, logCapacity);
+    }
+
     void runFaults() {
 
         cluster.traceEvent("starting " + exchange.getLayout() + " with faults " + faults);

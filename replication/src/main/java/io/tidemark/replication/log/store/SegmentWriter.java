@@ -125,7 +125,10 @@ final class SegmentWriter implements Disk.Task {
     public void onComplete() {
         filePosition = taskEndPosition;
         taskSegment = null;
-        if (walWriter != null && isCheckpointComplete) {
+        if (walWriter != null && filePosition >= walWriter.getAppendedLogPosition()) {
+            // Includes frames that were appended during the task for bytes that it wrote.
+            walWriter.releaseFrames();
+        } else if (walWriter != null && isCheckpointComplete) {
             walWriter.endCheckpoint();
         }
         if (unsyncedSegments.element().getEndPosition() == filePosition) {

@@ -28,27 +28,40 @@ public final class WalRecovery {
     private record SegmentKey(int replicaId, long sequence) {}
 
     private final Map<Integer, Disk> replicaDisks;
+    private final boolean requiresAllReplicas;
     private final Map<Integer, List<String>> fileNames = new HashMap<>();
     private final Map<SegmentKey, @Nullable DiskFile> segments = new LinkedHashMap<>();
 
-    private WalRecovery(Map<Integer, Disk> replicaDisks) {
+    private WalRecovery(Map<Integer, Disk> replicaDisks, boolean requiresAllReplicas) {
         this.replicaDisks = replicaDisks;
+        this.requiresAllReplicas = requiresAllReplicas;
     }
 
-    /** Makes the frames durable in the directories of {@code replicaDisks}, by replica id, and marks the log as empty. */
+    /**
+     * Makes the frames durable in the directories of {@code replicaDisks}, by replica id, and marks the log as empty.
+     *
+     * @throws IOException also if the log has a frame of another replica. The log then keeps all frames
+     */
     public static void emptyLog(Disk disk, Map<Integer, Disk> replicaDisks) throws IOException {
         try (DiskFile file = disk.openFile(WriteAheadLog.FILE_NAME)) {
-            new WalRecovery(replicaDisks).copyFrames(file);
+            new WalRecovery(replicaDisks, /* requiresAllReplicas= */ true).copyFrames(file);
             FileHeader.writeFields(file, WriteAheadLog.EMPTY_GENERATION);
             file.sync();
         }
     }
 
-    /** Makes the frames of one stopped replica durable in its directory, while the others use the log. */
-    public static void copyFramesOf(Disk disk, int replicaId, Disk replicaDisk) throws IOException {
+    /**
+     * Makes the frames of one stopped replica durable in its directory, while the others use the log, and then releases them.
+     * No task may be running on {@code replicaDisk}.
+     *
+     * @throws IOException with the frames still retained, since they may be the only copy of acknowledged entries
+     */
+    public static void retireWriter(Disk disk, WalWriter writer, Disk replicaDisk) throws IOException {
         try (DiskFile file = disk.openReadOnlyFile(WriteAheadLog.FILE_NAME)) {
-            new WalRecovery(Map.of(replicaId, replicaDisk)).copyFrames(file);
+            new WalRecovery(Map.of(writer.getReplicaId(), replicaDisk), /* requiresAllReplicas= */ false)
+                    .copyFrames(file);
         }
+        writer.releaseFrames();
     }
 
     private void copyFrames(DiskFile file) throws IOException {
@@ -97,6 +110,10 @@ public final class WalRecovery {
     /** Returns null for a segment that has been trimmed or lost, and for one of another replica. */
     private @Nullable DiskFile findSegment(SegmentKey key) throws IOException {
         Disk disk = replicaDisks.get(key.replicaId());
+        if (disk == null && requiresAllReplicas) {
+            throw new IOException("the write-ahead log has entries of the replica with id " + key.replicaId()
+                    + ", which this process no longer runs; start and stop the process with its former topology first");
+        }
         if (disk != null && !segments.containsKey(key)) {
             if (!fileNames.containsKey(key.replicaId())) {
                 fileNames.put(key.replicaId(), disk.listFiles());

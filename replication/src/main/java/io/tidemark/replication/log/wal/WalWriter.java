@@ -73,7 +73,7 @@ public final class WalWriter {
         retainedPosition = retainedAfterCheckpoint;
     }
 
-    /** Lets all frames be overwritten, once the replica has stopped for good. Any thread may call. */
+    /** Lets all frames be overwritten, once the segments have them. Another thread may call for a stopped replica. */
     public void releaseFrames() {
         retainedPosition = NOTHING_RETAINED;
     }

@@ -25,7 +25,7 @@ import org.agrona.BitUtil;
  * <p>Each {@link WalWriter} belongs to one event loop, and one further thread calls {@link #writeBatch}.
  */
 public final class WriteAheadLog {
-    static final String FILE_NAME = "write-ahead-log";
+    public static final String FILE_NAME = "write-ahead-log";
 
     /** The header has the first page. A batch starts a page, so that no write touches synced bytes. */
     static final int PAGE_LENGTH = 4_096;
@@ -100,10 +100,22 @@ public final class WriteAheadLog {
         if (!hasPendingFrames) {
             return false;
         }
+        beginBatch();
+        endBatch();
+        return true;
+    }
+
+    /** The first step of {@link #writeBatch}, up to the sync. The simulator lets time pass before {@link #endBatch}. */
+    public void beginBatch() throws IOException {
         Batch batch = takePendingBatch();
         WalFrame.putChecksums(batch.bytes, batch.length, checksum);
         // The padding holds frames of earlier batches or their remains, and copying a frame twice changes nothing.
         file.write(PAGE_LENGTH + batch.position % capacity, batch.bytes.clear().limit(alignToPage(batch.length)));
+    }
+
+    /** The second step of {@link #writeBatch}, on the same thread. */
+    public void endBatch() throws IOException {
+        Batch batch = writtenBatch;
         file.sync();
         batch.bytes.clear();
         syncedBatchNumber = batch.number;
@@ -111,7 +123,6 @@ public final class WriteAheadLog {
             batch.writers.get(i).notifySynced();
         }
         batch.writers.clear();
-        return true;
     }
 
     /** Returns the number of syncs so far. */

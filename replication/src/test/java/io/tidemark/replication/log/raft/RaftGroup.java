@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.LogReplayer;
+import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.log.LogConfig;
@@ -13,7 +14,9 @@ import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -22,22 +25,27 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class RaftGroup {
     final SimulatedCluster<HashChainMachine> cluster;
     final LogConfig.Builder config;
-    private final List<Long> expectedHashes = new ArrayList<>();
+    private final Map<Integer, List<Long>> expectedHashesByGroup = new HashMap<>();
     private final int snapshotPaddingLength;
     private final UnsafeBuffer command = new UnsafeBuffer(new byte[Replica.MAX_COMMAND_LENGTH]);
     private long lastCommandId;
 
     /** Creates stopped nodes. Each process reads {@code config} when it starts. */
     RaftGroup(long seed, LogConfig.Builder config, int snapshotPaddingLength) {
+        this(seed, config, snapshotPaddingLength, 1);
+    }
+
+    /** The further groups run the same load and the same check of committed entries, so that they can share processes. */
+    RaftGroup(long seed, LogConfig.Builder config, int snapshotPaddingLength, int groupCount) {
         this.config = config.setBufferBytes(LogConfig.MIN_BUFFER_BYTES);
         this.snapshotPaddingLength = snapshotPaddingLength;
         new SplittableRandom(seed).nextBytes(command.byteArray());
         cluster = new SimulatedCluster<>(
                 seed,
-                1,
+                groupCount,
                 (node, environment) -> new Replica<>(
-                        ReplicaConfig.createDefault(node, 1, LogFactory.fromConfig(config.build())),
-                        outbox -> createMachine(),
+                        ReplicaConfig.createDefault(node, groupCount, LogFactory.fromConfig(config.build())),
+                        outbox -> createMachine(NodeIds.getGroup(node)),
                         environment));
     }
 
@@ -100,21 +108,22 @@ final class RaftGroup {
         commitCommand();
         waitUntil(() -> cluster.getNodes().stream()
                 .filter(SimulatedNode::isRunning)
-                .map(SimulatedNode::getReplica)
-                .allMatch(replica ->
-                        !replica.isRecovering() && replica.getStateMachine().entryCount == getCommittedEntryCount()));
+                .allMatch(node -> !node.getReplica().isRecovering()
+                        && node.getReplica().getStateMachine().entryCount
+                                == getExpectedHashes(NodeIds.getGroup(node.getId()))
+                                        .size()));
     }
 
     int getCommittedEntryCount() {
-        return expectedHashes.size();
+        return getExpectedHashes(0).size();
     }
 
     /** Replays a node's files through the offline reader, and returns the number of entries in the resulting state. */
     long replayDisk(int replica) throws IOException {
         var replayer = new LogReplayer<>(
                 new CommittedLogReader(getNode(replica).getDisk()),
-                1,
-                outbox -> createMachine(),
+                cluster.getGroupCount(),
+                outbox -> createMachine(0),
                 (group, buffer, offset, length) -> {});
         while (replayer.applyNextEntry()) {
             // The machine checks each entry.
@@ -133,11 +142,15 @@ final class RaftGroup {
     }
 
     private boolean isAppliedBeyond(long commandId) {
-        return cluster.getNodes().stream()
+        return cluster.getGroupNodes(0).stream()
                 .anyMatch(node -> node.isRunning() && node.getReplica().getStateMachine().lastCommandId > commandId);
     }
 
-    private HashChainMachine createMachine() {
-        return new HashChainMachine(expectedHashes, snapshotPaddingLength);
+    private List<Long> getExpectedHashes(int group) {
+        return expectedHashesByGroup.computeIfAbsent(group, key -> new ArrayList<>());
+    }
+
+    private HashChainMachine createMachine(int group) {
+        return new HashChainMachine(getExpectedHashes(group), snapshotPaddingLength);
     }
 }

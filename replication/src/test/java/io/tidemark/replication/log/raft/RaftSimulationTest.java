@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,17 +42,29 @@ class RaftSimulationTest {
         runSeeds(6, InlineSyncs.ALL);
     }
 
+    /** Three groups share three processes, whose write-ahead logs wrap around and fill up. */
+    @Test
+    void committedEntriesSurviveAllFaultsOfSharedProcesses() {
+        runSeeds(30, seed -> new Run(seed, InlineSyncs.NONE, seed % 3 == 0, /* sharesProcesses= */ true));
+    }
+
     private static void runSeeds(int defaultSeedCount, InlineSyncs inlineSyncs) {
         runSeeds(defaultSeedCount, inlineSyncs, /* isMembershipVolatile= */ false);
     }
 
     private static void runSeeds(int defaultSeedCount, InlineSyncs inlineSyncs, boolean isMembershipVolatile) {
+        runSeeds(
+                defaultSeedCount,
+                seed -> new Run(seed, inlineSyncs, isMembershipVolatile, /* sharesProcesses= */ false));
+    }
+
+    private static void runSeeds(int defaultSeedCount, LongFunction<Run> runFactory) {
         long firstSeed = Long.getLong("firstSeed", 0);
         LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", defaultSeedCount))
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        new Run(seed, inlineSyncs, isMembershipVolatile).execute();
+                        runFactory.apply(seed).execute();
                     } catch (IOException | RuntimeException | AssertionError e) {
                         throw new AssertionError("seed " + seed + " failed: " + e, e);
                     }
@@ -64,7 +77,7 @@ class RaftSimulationTest {
         private final int largeCommandPeriod;
         private final boolean isMembershipVolatile;
 
-        Run(long seed, InlineSyncs inlineSyncs, boolean isMembershipVolatile) {
+        Run(long seed, InlineSyncs inlineSyncs, boolean isMembershipVolatile, boolean sharesProcesses) {
             this.isMembershipVolatile = isMembershipVolatile;
             random = new SplittableRandom(seed);
             LogConfig.Builder config = LogConfig.builder()
@@ -72,16 +85,20 @@ class RaftSimulationTest {
                     .setElectionTimeoutNs(MILLISECONDS.toNanos(random.nextBoolean() ? 350 : 70))
                     .setPipelineDepth(1 << random.nextInt(5))
                     .setInlineSyncs(inlineSyncs)
-                    .setBatchesFollowerApplies(inlineSyncs == InlineSyncs.ALL)
-                    .setFillsSegments(inlineSyncs != InlineSyncs.ALL)
+                    .setBatchesFollowerApplies(sharesProcesses || inlineSyncs == InlineSyncs.ALL)
+                    .setFillsSegments(!sharesProcesses && inlineSyncs != InlineSyncs.ALL)
                     .setStandbyLazy(random.nextInt(4) > 0)
-                    .setPreallocatedBytes(seed % 2 * (64 << 10))
+                    .setPreallocatedBytes(sharesProcesses ? 0 : seed % 2 * (64 << 10))
                     .setPreferredLeader(random.nextInt(NodeIds.REPLICA_COUNT));
             if (isMembershipVolatile) {
                 config.setElectionTimeoutNs(MILLISECONDS.toNanos(70))
                         .setExclusionDelayNs(MILLISECONDS.toNanos(30 + random.nextInt(70)));
             }
-            group = new RaftGroup(seed, config, random.nextInt(8) == 0 ? random.nextInt(150_000) : 0);
+            group = new RaftGroup(
+                    seed, config, random.nextInt(8) == 0 ? random.nextInt(150_000) : 0, sharesProcesses ? 3 : 1);
+            if (sharesProcesses) {
+                group.cluster.shareProcesses(NodeIds.REPLICA_COUNT, (32L << 10) << random.nextInt(5));
+            }
             group.cluster.getNetwork().setLatency(random.nextLong(2_000_000), 1L << random.nextInt(10, 24));
             largeCommandPeriod = 1 << random.nextInt(4, 16);
         }
