@@ -1,10 +1,9 @@
 package io.tidemark.cli;
 
-import io.tidemark.margin.Bounds;
-
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.HostBundles;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.margin.Bounds;
 import io.tidemark.server.config.ReplicaPlacement;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.log.InlineSyncs;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import java.io.File;
 
@@ -34,16 +33,12 @@ record HostSharing(Topology topology, NodeConfig node) {
      */
     long getEntryIntervalNs() {
         int nodeCount = isShared() ? 1 : topology.countProcessesOnHost(node);
-        return switch (getRole(node)) {
-            case GATEWAY ->
-                getIntervalNs(
-                        Setting.GATEWAY_ENTRY_INTERVAL_US,
-                        GATEWAY_INTERVAL_US_PER_NODE * Math.max(0, nodeCount - MAX_UNPACED_NODE_COUNT));
-            case ENGINE ->
-                getIntervalNs(Setting.ENGINE_ENTRY_INTERVAL_US, ENGINE_INTERVAL_US_PER_NODE * (nodeCount - 1));
-            case LEDGER ->
-                getIntervalNs(Setting.LEDGER_ENTRY_INTERVAL_US, LEDGER_INTERVAL_US_PER_NODE * (nodeCount - 1));
-        };
+        return MICROSECONDS.toNanos(
+                switch (getRole(node)) {
+                    case GATEWAY -> GATEWAY_INTERVAL_US_PER_NODE * Math.max(0, nodeCount - MAX_UNPACED_NODE_COUNT);
+                    case ENGINE -> ENGINE_INTERVAL_US_PER_NODE * (nodeCount - 1);
+                    case LEDGER -> LEDGER_INTERVAL_US_PER_NODE * (nodeCount - 1);
+                });
     }
 
     /** Returns whether the group is idle for most of the time between two entries. */
@@ -51,28 +46,15 @@ record HostSharing(Topology topology, NodeConfig node) {
         return getEntryIntervalNs() >= MIN_LONG_INTERVAL_NS;
     }
 
-    boolean usesBusyWait() {
-        return getRole(node) == Role.GATEWAY
-                && topology.tuning().getText(Setting.BUSY_WAIT).equals("on");
-    }
-
     InlineSyncs selectInlineSyncs() {
-        if (isShared()
-                || !hostsWholeCluster()
-                || usesBusyWait()
-                || topology.tuning().getText(Setting.LOG_INLINE_SYNCS).equals("off")) {
+        if (isShared() || !hostsWholeCluster()) {
             return InlineSyncs.NONE;
         }
         return hasLongEntryInterval() ? InlineSyncs.ALL : InlineSyncs.FOLLOWERS;
     }
 
     boolean fillsSegments() {
-        if (isShared()) {
-            return false;
-        }
-        return topology.tuning().overrides().containsKey(Setting.LOG_SEGMENTS)
-                ? topology.tuning().getText(Setting.LOG_SEGMENTS).equals("zero_filled")
-                : topology.countProcessesOnHost(node) <= MAX_ZERO_FILLING_NODE_COUNT;
+        return !isShared() && topology.countProcessesOnHost(node) <= MAX_ZERO_FILLING_NODE_COUNT;
     }
 
     /** A small exchange on one host serves development or tests, where a quick start matters more. */
@@ -95,10 +77,6 @@ record HostSharing(Topology topology, NodeConfig node) {
             case ENGINE -> 5;
             case LEDGER -> 3;
         };
-    }
-
-    private long getIntervalNs(Setting setting, long defaultUs) {
-        return MICROSECONDS.toNanos(topology.tuning().overrides().getOrDefault(setting, defaultUs));
     }
 
     private boolean hostsWholeCluster() {

@@ -99,8 +99,7 @@ final class HostedReplica {
     }
 
     private FileDisk openDisk(Path directory) {
-        return resources.add(
-                new FileDisk(directory, agent::wakeUp, settings.usesBusyWait(), process.backgroundSyncLock()));
+        return resources.add(new FileDisk(directory, agent::wakeUp, process.backgroundSyncLock()));
     }
 
     /** The pollers run in this order so that a commit reaches its clients in the same iteration. */

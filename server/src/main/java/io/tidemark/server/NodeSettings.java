@@ -1,7 +1,6 @@
 package io.tidemark.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.escrow.OpeningAllocation;
@@ -13,7 +12,6 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ReplicaConfig;
-import io.tidemark.replication.channel.ChannelConfig;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Setting;
@@ -106,10 +104,6 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
         return isOpen ? Access.PUBLIC : Access.READ_ONLY;
     }
 
-    boolean usesBusyWait() {
-        return new HostSharing(topology, node).usesBusyWait();
-    }
-
     LogConfig createLogConfig(int accountCount) {
         Tuning tuning = topology.tuning();
         var host = new HostSharing(topology, node);
@@ -117,10 +111,7 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                 .setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
                 .setPreallocatedBytes(host.computePreallocatedBytes(accountCount))
                 .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
-                .setPipelineDepth(tuning.getInt(Setting.LOG_PIPELINE_DEPTH))
-                .setStandbyLazy(tuning.getText(Setting.LOG_STANDBY).equals("lazy"))
-                .setAllowsEarlyCommit(topology.layout().getRole(node.getGroup()) == Role.GATEWAY
-                        && tuning.getText(Setting.FOLLOWER_ANSWERS).equals("auto"))
+                .setAllowsEarlyCommit(topology.layout().getRole(node.getGroup()) == Role.GATEWAY)
                 .setFillsSegments(host.fillsSegments())
                 .setInlineSyncs(host.selectInlineSyncs())
                 .setBatchesFollowerApplies(host.isShared() || host.hasLongEntryInterval())
@@ -135,8 +126,6 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
                         node.id(),
                         topology.layout().getGroupCount(),
                         LogFactory.fromConfig(createLogConfig(accountCount)))
-                .withMinEntryIntervalNs(new HostSharing(topology, node).getEntryIntervalNs())
-                .withChannels(ChannelConfig.DEFAULT.withMinFlushIntervalNs(
-                        MICROSECONDS.toNanos(topology.tuning().getLong(Setting.CHANNEL_FLUSH_INTERVAL_US))));
+                .withMinEntryIntervalNs(new HostSharing(topology, node).getEntryIntervalNs());
     }
 }

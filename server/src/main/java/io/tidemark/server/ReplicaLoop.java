@@ -48,7 +48,7 @@ final class ReplicaLoop {
         address = identity.node();
         Topology topology = replicaSettings.get(0).topology();
         SharedLog sharedLog = process.sharedLog();
-        loop = process.resources().add(new EventLoop(replicaSettings.get(0).usesBusyWait()));
+        loop = process.resources().add(new EventLoop());
         var routes = new PeerRoutes(
                 topology,
                 replicaSettings.stream().map(settings -> settings.node().id()).toList());

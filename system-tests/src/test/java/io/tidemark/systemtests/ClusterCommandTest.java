@@ -134,6 +134,38 @@ class ClusterCommandTest {
                         node -> assertThat(topology.createNodeTlsContext(node)).isNotNull());
     }
 
+    /** The hosts are loopback addresses, because the command checks that no node responds. */
+    @Test
+    void placeReplacesTheUnitsOfEachHostAndKeepsTheirSettings() throws IOException {
+        runClusterCommand(
+                        "init",
+                        "--exchange",
+                        exchangeDirectory,
+                        "--hosts",
+                        "127.0.0.1,127.0.0.2,127.0.0.3",
+                        "--nodes",
+                        9,
+                        "--user",
+                        "risk",
+                        "--state-directory",
+                        "/srv/risk",
+                        "--base-port",
+                        ForkPorts.findFreeRange(new GroupLayout(1, 1, 1)))
+                .assertSuccess();
+        assertInvalidInput(runClusterCommand("place", "--nodes", 4), "expected 3 for one a host");
+
+        runClusterCommand("place", "--nodes", 3).assertSuccess();
+
+        Path bundle = dataDirectory.resolve("hosts/127.0.0.2");
+        assertThat(bundle.resolve("systemd").toFile().list())
+                .containsExactlyInAnyOrder("tidemark.target", "tidemark-node-1.service");
+        assertThat(Files.readAllLines(bundle.resolve("systemd/tidemark-node-1.service")))
+                .contains(
+                        "User=risk",
+                        "ExecStart=/opt/tidemark/tidemark node --config /srv/risk/cluster.toml --id node-1");
+        assertThat(Topology.read(bundle.resolve("cluster.toml")).processes()).hasSize(3);
+    }
+
     @Test
     void tooFewHostsOrAnUnsafeUnitValueAreRefused() {
         assertInvalidInput(

@@ -34,20 +34,16 @@ public final class FileDisk implements Disk, AutoCloseable {
      * @param wakeUp called on a background thread when {@link #pollCompletions} has work
      */
     public FileDisk(Path directory, Runnable wakeUp) {
-        this(directory, wakeUp, /* busyWaits= */ false, /* syncLock= */ null);
+        this(directory, wakeUp, /* syncLock= */ null);
     }
 
-    /**
-     * With {@code busyWaits}, the thread of the commit queue uses a {@link BusyWait}.
-     *
-     * @param syncLock if present, held during each sync of a file
-     */
-    public FileDisk(Path directory, Runnable wakeUp, boolean busyWaits, @Nullable Lock syncLock) {
+    /** {@code syncLock}, if present, is held during each sync of a file. */
+    public FileDisk(Path directory, Runnable wakeUp, @Nullable Lock syncLock) {
         this.syncLock = syncLock;
         this.directory = directory;
-        commitRunner = createRunner(Queue.COMMIT, wakeUp, busyWaits);
-        maintenanceRunner = createRunner(Queue.MAINTENANCE, wakeUp, /* busyWaits= */ false);
-        bulkRunner = createRunner(Queue.BULK, wakeUp, /* busyWaits= */ false);
+        commitRunner = createRunner(Queue.COMMIT, wakeUp);
+        maintenanceRunner = createRunner(Queue.MAINTENANCE, wakeUp);
+        bulkRunner = createRunner(Queue.BULK, wakeUp);
     }
 
     @Override
@@ -124,8 +120,8 @@ public final class FileDisk implements Disk, AutoCloseable {
         return directory.toString();
     }
 
-    private static TaskRunner createRunner(Queue queue, Runnable wakeUp, boolean busyWaits) {
-        return new TaskRunner("disk-" + queue.name().toLowerCase(Locale.ROOT), wakeUp, busyWaits);
+    private static TaskRunner createRunner(Queue queue, Runnable wakeUp) {
+        return new TaskRunner("disk-" + queue.name().toLowerCase(Locale.ROOT), wakeUp);
     }
 
     private DiskFile openChannel(String name, OpenOption... options) throws IOException {

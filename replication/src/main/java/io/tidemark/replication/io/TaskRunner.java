@@ -16,14 +16,13 @@ final class TaskRunner {
     private final Queue<Disk.Task> finishedTasks = new OneToOneConcurrentArrayQueue<>(MAX_PENDING_TASK_COUNT);
     private final Runnable wakeUp;
     private final Thread thread;
-    private final BusyWait busyWait;
+
     private boolean isStarted;
     private int pendingTaskCount;
     private volatile boolean isStopped;
     private volatile @Nullable Throwable failure;
 
-    TaskRunner(String threadName, Runnable wakeUp, boolean busyWaits) {
-        busyWait = new BusyWait(busyWaits, System::nanoTime, () -> !submittedTasks.isEmpty());
+    TaskRunner(String threadName, Runnable wakeUp) {
         this.wakeUp = wakeUp;
         thread = new Thread(this::runTasks, threadName);
         thread.setDaemon(true);
@@ -65,20 +64,11 @@ final class TaskRunner {
         }
     }
 
-    private void awaitTask() {
-        if (!busyWait.beginWait(Long.MAX_VALUE)) {
-            while (submittedTasks.isEmpty() && !isStopped) {
-                LockSupport.park(this);
-            }
-        }
-        busyWait.endWait();
-    }
-
     private void runTasks() {
         while (!isStopped && failure == null) {
             Disk.Task task = submittedTasks.poll();
             if (task == null) {
-                awaitTask();
+                LockSupport.park(this);
                 continue;
             }
             try {

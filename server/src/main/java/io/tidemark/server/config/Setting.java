@@ -12,28 +12,6 @@ public enum Setting {
     ELECTION_TIMEOUT_MS(110, 10, 60_000),
     LOG_RETENTION_KIB(256 << 10, 16, 1L << 40),
     ARCHIVE_RETENTION_DAYS(30, 1, 10_000),
-    LOG_PIPELINE_DEPTH(8, 1, 1_024),
-    /** Unless it is set, nodes that share a host with many others use sparse files (journal/shared-disk.md). */
-    LOG_SEGMENTS("zero_filled", List.of("zero_filled", "sparse")),
-    LOG_STANDBY("lazy", List.of("lazy", "eager")),
-    LOG_INLINE_SYNCS("auto", List.of("auto", "off")),
-    FOLLOWER_ANSWERS("auto", List.of("auto", "off")),
-    SPECULATION("auto", List.of("auto", "off")),
-    /**
-     * Lowers a gateway's median latency by a fifth, but not reliably its p99, and occupies two cores. Turn it on where each
-     * gateway node has dedicated cores (journal/speculation.md).
-     */
-    BUSY_WAIT("off", List.of("off", "on")),
-
-    /** Saves packets but delays fills, cancels and credit. Set it if the automatic pacing is too weak (journal/packet-rate.md). */
-    CHANNEL_FLUSH_INTERVAL_US(0, 0, 100_000),
-
-    /** Unless they are set, the three entry intervals follow the number of nodes on the host. */
-    GATEWAY_ENTRY_INTERVAL_US(0, 0, 100_000),
-    ENGINE_ENTRY_INTERVAL_US(0, 0, 100_000),
-
-    LEDGER_ENTRY_INTERVAL_US(0, 0, 100_000),
-
     WARM_UP_CPU_SECONDS(20, 0, 60),
     METRICS_ACCESS("open_on_loopback", List.of("open_on_loopback", "token")),
     MAX_CONNECTIONS(1_024, 1, 65_536),
@@ -43,6 +21,20 @@ public enum Setting {
     MAX_SHARED_REQUESTS_IN_FLIGHT(4_096, 1, 1 << 20),
     CLIENT_IDLE_TIMEOUT_MS(5_000, 2_000, 3_600_000),
     EVENT_RING_CAPACITY(262_144, 16, 1 << 24);
+
+    /** Release 0.1.0 had these keys. None changes what a log means, so a topology file that has them stays valid. */
+    static final List<String> REMOVED_KEYS = List.of(
+            "log_pipeline_depth",
+            "log_segments",
+            "log_standby",
+            "log_inline_syncs",
+            "follower_answers",
+            "speculation",
+            "busy_wait",
+            "channel_flush_interval_us",
+            "gateway_entry_interval_us",
+            "engine_entry_interval_us",
+            "ledger_entry_interval_us");
 
     private final long defaultValue;
     private final long minValue;
@@ -67,6 +59,10 @@ public enum Setting {
 
     static Setting parseKey(String key) {
         List<String> keys = Arrays.stream(values()).map(Setting::getKey).toList();
+        if (REMOVED_KEYS.contains(key)) {
+            throw new InvalidInputException(
+                    "setting '" + key + "' no longer exists; its value is chosen automatically");
+        }
         if (!keys.contains(key)) {
             throw new InvalidInputException(
                     "unknown setting '" + key + "'; expected one of " + String.join(", ", keys));

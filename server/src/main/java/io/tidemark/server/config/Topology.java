@@ -99,8 +99,11 @@ public record Topology(
             Function<NodeConfig, int[]> counts = node -> scopes.getOrDefault(node, List.of()).stream()
                     .mapToInt(scope -> leaderCounts.getOrDefault(scope, 0))
                     .toArray();
-            leader = Collections.min(scopes.keySet(), Comparator.<NodeConfig>comparingInt(node -> counts.apply(node)[0])
-.thenComparingLong(this::countLaterReplicasOfRoleOnHost).thenComparing(counts, Arrays::compare));
+            leader = Collections.min(
+                    scopes.keySet(),
+                    Comparator.<NodeConfig>comparingInt(node -> counts.apply(node)[0])
+                            .thenComparingLong(this::countLaterReplicasOfRoleOnHost)
+                            .thenComparing(counts, Arrays::compare));
             listLeaderScopes(leader).forEach(scope -> leaderCounts.merge(scope, 1, Integer::sum));
         }
         return NodeIds.getReplica(leader.id());
@@ -135,11 +138,15 @@ public record Topology(
     }
 
     /** A host with fewer of them has fewer further chances to get its share of the leaders. */
-private long countLaterReplicasOfRoleOnHost(NodeConfig node) {
-return nodes.stream().filter(other -> other.getGroup() > node.getGroup() && layout.getRole(other.getGroup()) == layout.getRole(node.getGroup()) && isOnSameHost(other, node)).count();
-}
+    private long countLaterReplicasOfRoleOnHost(NodeConfig node) {
+        return nodes.stream()
+                .filter(other -> other.getGroup() > node.getGroup()
+                        && layout.getRole(other.getGroup()) == layout.getRole(node.getGroup())
+                        && isOnSameHost(other, node))
+                .count();
+    }
 
-private static boolean isOnSameHost(NodeConfig first, NodeConfig second) {
+    private static boolean isOnSameHost(NodeConfig first, NodeConfig second) {
         return first.address().host().equals(second.address().host());
     }
 }

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
 
 /** Parses and validates one topology file. Relative paths in it start at the file's directory. */
 final class TopologyReader {
@@ -176,6 +177,12 @@ final class TopologyReader {
         TomlTable table = root.getTable("tuning");
         Map<String, String> values = new HashMap<>();
         table.getKeys().forEach(key -> values.put(key, table.getScalarText(key)));
+        for (String key : Setting.REMOVED_KEYS) {
+            if (values.remove(key) != null) {
+                LoggerFactory.getLogger(Topology.class)
+                        .warn("{}: ignoring the setting {}, which no longer exists; delete its line", file, key);
+            }
+        }
         return table.locateErrors(() -> Tuning.parse(values));
     }
 }

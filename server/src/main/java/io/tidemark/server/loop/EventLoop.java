@@ -1,8 +1,6 @@
 package io.tidemark.server.loop;
 
-import io.tidemark.replication.io.BusyWait;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayList;
@@ -35,7 +33,7 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     }
 
     private final Selector selector;
-    private final BusyWait busyWait;
+
     private final long originNs = System.nanoTime();
     private final AtomicReference<State> state = new AtomicReference<>(State.RUNNING);
     private final List<Poller> pollers = new ArrayList<>();
@@ -53,12 +51,8 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     private long busyTimeNs;
 
     public EventLoop() throws IOException {
-        this(/* busyWaits= */ false);
-    }
 
-    public EventLoop(boolean busyWaits) throws IOException {
         selector = Selector.open();
-        busyWait = new BusyWait(busyWaits, this, this::pollForWork);
     }
 
     @Override
@@ -166,31 +160,12 @@ public final class EventLoop implements LoopContext, AutoCloseable {
         if (timeoutNs > 0 && nowNs < socketsDeferredUntilNs && state.compareAndSet(State.RUNNING, State.PARKED)) {
             LockSupport.parkNanos(Math.min(timeoutNs, socketsDeferredUntilNs - nowNs));
             selector.selectNow(keyCollector);
-        } else if (timeoutNs > 0) {
-            if (!busyWait.beginWait(timeoutNs)) {
-                blockOnSelector(timeoutNs - (nanoTime() - nowNs));
-            }
-            busyWait.endWait();
-        } else {
-            selector.selectNow(keyCollector);
-        }
-        state.set(State.RUNNING);
-    }
-
-    private void blockOnSelector(long timeoutNs) throws IOException {
-        if (timeoutNs > 0 && state.compareAndSet(State.RUNNING, State.WAITING)) {
+        } else if (timeoutNs > 0 && state.compareAndSet(State.RUNNING, State.WAITING)) {
             selector.select(keyCollector, (timeoutNs - 1) / NANOS_PER_MILLI + 1);
         } else {
             selector.selectNow(keyCollector);
         }
-    }
-
-    private boolean pollForWork() {
-        try {
-            return selector.selectNow(keyCollector) > 0 || state.get() == State.SIGNALLED;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        state.set(State.RUNNING);
     }
 
     private void serveSockets() {

@@ -60,8 +60,7 @@ public final class GatewayService extends RoleService {
         eventStream = new EventStream(ring, archive, archiveWorker);
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
-        if (context.tuning().getText(Setting.SPECULATION).equals("auto")
-                && context.environment().walWriter() == null) {
+        if (context.environment().walWriter() == null) {
             replica.enableSpeculation(output);
         }
     }

@@ -8,18 +8,15 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EventLoopTest {
     private int completedCount;
 
     /** The loop has no deadline, so one lost wake-up blocks it for ever. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void noWakeUpIsLost(boolean busyWaits) throws IOException {
-        try (EventLoop loop = new EventLoop(busyWaits)) {
+    @Test
+    void noWakeUpIsLost() throws IOException {
+        try (EventLoop loop = new EventLoop()) {
             submitRoundTrips(loop, Worker.create("test-worker", loop), 20_000);
             loop.run();
         }

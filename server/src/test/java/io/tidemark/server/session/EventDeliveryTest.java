@@ -149,7 +149,7 @@ class EventDeliveryTest {
 
     @Test
     void distantFollowerSendsAMembersOwnEventsBeforeTheLeader() throws IOException {
-        var servers = new SimulatedServers(directory, Map.of("log_standby", "eager"));
+        var servers = new SimulatedServers(directory, Map.of());
         servers.getCluster().getNetwork().setLatency(5_000_000, 0);
         // Each term measures the network anew.
         servers.logOn(servers.awaitLeader(GATEWAY), "admin").send(TestFrames.HANDOVER_REQUEST);

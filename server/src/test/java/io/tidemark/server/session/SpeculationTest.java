@@ -142,15 +142,6 @@ class SpeculationTest {
         assertThat(subscriber.events).extracting(TestClient.Event::orderId).containsExactly(2_001L);
     }
 
-    @Test
-    void settingTurnsSpeculationOff() throws IOException {
-        startServers(Map.of("speculation", "off"));
-
-        sendUncommittedRequests();
-
-        assertThat(replica.isSpeculative()).isFalse();
-    }
-
     private void startServers(Map<String, String> settings) throws IOException {
         servers = new SimulatedServers(directory, settings);
         leader = servers.awaitLeader(GATEWAY);

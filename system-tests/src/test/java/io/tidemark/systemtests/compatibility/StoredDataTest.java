@@ -3,6 +3,7 @@ package io.tidemark.systemtests.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.client.Order;
@@ -16,6 +17,7 @@ import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.systemtests.CommandResult;
 import io.tidemark.systemtests.FixClient;
 import io.tidemark.systemtests.TestCluster;
 import java.io.IOException;
@@ -46,6 +48,23 @@ class StoredDataTest {
             checkLedger(cluster);
             checkOrders(cluster);
             checkFixSession(cluster);
+            cluster.runCommand("cluster", "stop").assertSuccess();
+            cluster.runCommand("audit").assertSuccess();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFixtures")
+    void dataOfAReleaseMovesToThreeNodes(Path fixture, @TempDir Path workDirectory) throws Exception {
+        Path dataDirectory =
+                Fixtures.restoreCluster(fixture, workDirectory.resolve("data")).path();
+        CommandResult.runCommand("cluster", "place", "--nodes=3", "--cores=1", "--data", dataDirectory)
+                .assertSuccess();
+        try (var cluster = new TestCluster(ClusterDirectory.open(dataDirectory))) {
+            assertThat(cluster.runCommand("cluster", "start").assertSuccess()).contains("Started 3 of 3 nodes");
+
+            checkLedger(cluster);
+            checkOrders(cluster);
             cluster.runCommand("cluster", "stop").assertSuccess();
             cluster.runCommand("audit").assertSuccess();
         }

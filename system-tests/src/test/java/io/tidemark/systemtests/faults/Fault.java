@@ -3,11 +3,12 @@ package io.tidemark.systemtests.faults;
 import io.tidemark.cli.cluster.PartitionProxy;
 import io.tidemark.cli.cluster.PartitionProxy.Partition;
 import io.tidemark.server.config.NodeConfig;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** A fault of some nodes, and its repair. */
+/** A fault of the processes of some nodes, and its repair. */
 enum Fault {
     KILL,
     /** A planned stop, in which a leader hands over. */
@@ -36,10 +37,10 @@ enum Fault {
             case TERMINATE -> cluster.sendSignal("TERM", nodes);
             case PAUSE -> cluster.sendSignal("STOP", nodes);
             case ISOLATION, PEER_PARTITION, INBOUND_PARTITION, OUTBOUND_PARTITION ->
-                cluster.setPartition(createPartition(nodes));
+                cluster.setPartition(createPartition(cluster.listAffectedNodes(nodes)));
             case DELETED_DISK -> {
                 cluster.sendSignal("KILL", nodes);
-                nodes.forEach(node -> Disks.deleteDirectory(node.dataDirectory()));
+                cluster.listDirectories(nodes).forEach(Disks::deleteDirectory);
             }
             case OLD_DISK -> {
                 run.saveDisks(nodes);
@@ -49,12 +50,12 @@ enum Fault {
             }
             case DAMAGED_DISK -> {
                 cluster.sendSignal("KILL", nodes);
-                for (NodeConfig node : nodes) {
-                    Disks.damageFiles(node.dataDirectory(), run.random);
+                for (Path directory : cluster.listDirectories(nodes)) {
+                    Disks.damageFiles(directory, run.random);
                 }
             }
             case FULL_DISK -> {
-                for (NodeConfig node : nodes) {
+                for (NodeConfig node : cluster.listOneNodeOfEachProcess(nodes)) {
                     cluster.failWrites(node);
                 }
             }
@@ -68,7 +69,7 @@ enum Fault {
             case ISOLATION, PEER_PARTITION, INBOUND_PARTITION, OUTBOUND_PARTITION ->
                 run.cluster.setPartition(Partition.NONE);
             default -> {
-                for (NodeConfig node : nodes) {
+                for (NodeConfig node : run.cluster.listOneNodeOfEachProcess(nodes)) {
                     run.cluster.startNode(node);
                 }
             }

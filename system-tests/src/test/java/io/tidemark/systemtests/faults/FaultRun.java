@@ -32,6 +32,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link FaultyCluster} under {@link RandomTrading}, and the checks that follow each fault. */
 final class FaultRun implements AutoCloseable {
@@ -47,13 +48,18 @@ final class FaultRun implements AutoCloseable {
 
     /** {@code loadFactor} 1 is about 400 requests/s. */
     FaultRun(Path directory, long seed, int shardCount, int loadFactor) throws IOException {
+        this(directory, seed, shardCount, loadFactor, FaultyCluster.findNodeCount());
+    }
+
+    FaultRun(Path directory, long seed, int shardCount, int loadFactor, @Nullable Integer nodeCount)
+            throws IOException {
         this.directory = directory;
         exchangeDirectory = Files.createDirectories(directory.resolve("exchange"));
         historyFile = directory.resolve("history.csv");
         random = new SplittableRandom(seed);
         Exchange exchange = TightExchange.createExchange();
         ExchangeWriter.write(exchange, exchangeDirectory);
-        cluster = new FaultyCluster(directory.resolve("data"), exchange, shardCount);
+        cluster = new FaultyCluster(directory.resolve("data"), exchange, shardCount, nodeCount);
         Map<String, String> tokens =
                 cluster.commands.getDirectory().readCredentials().getTokens(UserRole.MEMBER);
         ClientConfig config = cluster.commands.createOperatorConfig();
@@ -100,15 +106,15 @@ final class FaultRun implements AutoCloseable {
     /** Copies the disks of running nodes as a snapshot of their volumes would. */
     void saveDisks(List<NodeConfig> nodes) throws Exception {
         cluster.sendSignal("STOP", nodes);
-        for (NodeConfig node : nodes) {
-            Disks.replaceWithCopy(node.dataDirectory(), directory.resolve(node.name()));
+        for (Path original : cluster.listDirectories(nodes)) {
+            Disks.replaceWithCopy(original, directory.resolve(original.getFileName()));
         }
         cluster.sendSignal("CONT", nodes);
     }
 
     void restoreDisks(List<NodeConfig> nodes) throws IOException {
-        for (NodeConfig node : nodes) {
-            Disks.replaceWithCopy(directory.resolve(node.name()), node.dataDirectory());
+        for (Path original : cluster.listDirectories(nodes)) {
+            Disks.replaceWithCopy(directory.resolve(original.getFileName()), original);
         }
     }
 

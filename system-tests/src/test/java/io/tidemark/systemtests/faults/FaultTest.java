@@ -159,6 +159,7 @@ class FaultTest {
 
     /** Each group gets another fault, because starting a process is the slowest step. */
     @Test
+    @EnabledIf("hasProcessForEachReplica")
     void replicasWithFailedDisksAreRebuiltAndThenCompleteAMajority() throws Exception {
         List<Fault> faults =
                 List.of(Fault.OLD_DISK, Fault.DAMAGED_DISK, Fault.FULL_DISK, Fault.DAMAGED_DISK, Fault.DELETED_DISK);
@@ -211,13 +212,17 @@ class FaultTest {
 
         Fault.TERMINATE.injectFault(run, survivors);
         for (NodeConfig survivor : survivors) {
-            run.cluster.startNode(survivor, "--lost-node", lostNode.name());
+            run.cluster.startNode(
+                    survivor,
+                    "--lost-node",
+                    run.cluster.listProcesses(List.of(lostNode)).get(0).name());
         }
         run.awaitProgress();
         run.cluster.startNode(lostNode);
     }
 
     @Test
+    @EnabledIf("hasProcessForEachReplica")
     void leaderRebuildsBothFollowers() throws Exception {
         List<NodeConfig> followers = run.cluster
                 .awaitLeaderAndFollowers(run.cluster.layout.getEngineGroup(0))
@@ -234,6 +239,7 @@ class FaultTest {
 
     @ParameterizedTest
     @EnumSource(names = {"PAUSE", "OUTBOUND_PARTITION"})
+    @EnabledIf("hasProcessForEachReplica")
     void lostGatewayIsReclaimedAndSpendsNothingTwiceWhenItReturns(Fault fault) throws Exception {
         long reclaimCount = run.countReclaims();
         fault.injectFault(run, run.cluster.listReplicas(GATEWAY));
@@ -320,6 +326,11 @@ class FaultTest {
         return Runtime.getRuntime().availableProcessors() > 2 || Long.getLong("faultSeconds") != null;
     }
 
+    /** Some tests need a fault that hits one group and spares the others. */
+    static boolean hasProcessForEachReplica() {
+        return FaultyCluster.findNodeCount() == null;
+    }
+
     private static void sendFlood(MemberClient flooder, long firstOrderId) {
         long endOrderId = firstOrderId + FLOOD_ORDER_COUNT;
         for (long batchStart = firstOrderId; batchStart < endOrderId; batchStart += FLOOD_BATCH_SIZE) {
@@ -338,7 +349,8 @@ class FaultTest {
         for (int group = 0; group < run.cluster.layout.getGroupCount(); group++) {
             nodes.add(run.cluster.awaitLeaderAndFollowers(group).get(rankOfGroup.applyAsInt(group)));
         }
-        return nodes;
+        // The processes of all of them would be a majority.
+        return run.cluster.hasSharedProcesses() ? nodes.subList(0, 1) : nodes;
     }
 
     /** Watches for several election timeouts. A slow machine can only make this miss a bug, not report a false one. */

@@ -14,6 +14,8 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaPlacement;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.systemtests.ForkPorts;
 import io.tidemark.systemtests.TestCluster;
@@ -26,11 +28,17 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** The processes of a {@link TightExchange} behind a {@link PartitionProxy}, and the means to make them fail. */
 final class FaultyCluster implements AutoCloseable {
+    /** Gives each of three processes two loops for its gateways. */
+    private static final int SHARED_CORE_COUNT = 16;
+
     private static final String PROXY_HOST = "127.0.0.2";
+    private static final String NODE_COUNT_KEY = "nodes";
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
     /** The replicas of this group are further apart than a sync takes, so that its followers answer clients too. */
@@ -47,10 +55,17 @@ final class FaultyCluster implements AutoCloseable {
     private final NodeProbe probe;
     private volatile long distantDelayMs = DISTANT_DELAY_MS;
 
-    FaultyCluster(Path dataDirectory, Exchange exchange, int shardCount) throws IOException {
+    /** Without a {@code nodeCount}, each replica has its own process. */
+    FaultyCluster(Path dataDirectory, Exchange exchange, int shardCount, @Nullable Integer nodeCount)
+            throws IOException {
         layout = ClusterDirectory.selectLayout(exchange, shardCount);
         var plan = new ClusterPlan(
-                layout, List.of(PROXY_HOST), ForkPorts.findFreeRange(layout), /* usesTls= */ false, createTuning());
+                layout,
+                List.of(PROXY_HOST),
+                ForkPorts.findFreeRange(layout),
+                /* usesTls= */ false,
+                createTuning(),
+                nodeCount == null ? null : ReplicaPlacement.plan(layout, 1, nodeCount, SHARED_CORE_COUNT));
         Path topologyFile =
                 ClusterDirectory.create(dataDirectory, plan, exchange).getTopologyFile();
         Files.writeString(
@@ -77,6 +92,48 @@ final class FaultyCluster implements AutoCloseable {
 
     List<NodeConfig> listReplicas(int group) {
         return listNodes().stream().filter(node -> node.getGroup() == group).toList();
+    }
+
+    /** Returns the value of {@code nodes} in the property {@code faultSettings}, or null. */
+    static @Nullable Integer findNodeCount() {
+        String count = readSettings().get(NODE_COUNT_KEY);
+        return count == null ? null : Integer.valueOf(count);
+    }
+
+    boolean hasSharedProcesses() {
+        return listProcesses(listNodes()).size() < listNodes().size();
+    }
+
+    List<ProcessConfig> listProcesses(List<NodeConfig> nodes) {
+        return nodes.stream()
+                .map(node -> commands.getDirectory().topology().getProcessOf(node.id()))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns {@code nodes} and the replicas that share their processes. */
+    List<NodeConfig> listAffectedNodes(List<NodeConfig> nodes) {
+        return listProcesses(nodes).stream()
+                .flatMap(process -> process.listReplicaIds().stream())
+                .map(listNodes()::get)
+                .toList();
+    }
+
+    /** Returns one replica of each process of {@code nodes}. */
+    List<NodeConfig> listOneNodeOfEachProcess(List<NodeConfig> nodes) {
+        return listProcesses(nodes).stream()
+                .map(process -> listNodes().get(process.listReplicaIds().get(0)))
+                .toList();
+    }
+
+    /** Returns all directories of the processes of {@code nodes}. */
+    List<Path> listDirectories(List<NodeConfig> nodes) {
+        return Stream.concat(
+                        listAffectedNodes(nodes).stream().map(NodeConfig::dataDirectory),
+                        listProcesses(nodes).stream()
+                                .filter(ProcessConfig::isShared)
+                                .map(ProcessConfig::dataDirectory))
+                .toList();
     }
 
     /** Returns the statuses of the leaders, by group. The query bypasses every partition. */
@@ -114,7 +171,7 @@ final class FaultyCluster implements AutoCloseable {
     /** Sends {@code signal}, such as {@code STOP}, to all {@code nodes} at once. */
     void sendSignal(String signal, List<NodeConfig> nodes) throws Exception {
         List<ProcessHandle> processes = new ArrayList<>();
-        for (NodeConfig node : nodes) {
+        for (NodeConfig node : listOneNodeOfEachProcess(nodes)) {
             processes.add(getHandle(node));
         }
         Signals.sendSignal(signal, processes);
@@ -127,14 +184,20 @@ final class FaultyCluster implements AutoCloseable {
     /** Makes the node's writes fail as on a full disk, by a limit on the file size, and waits until it has stopped. */
     void failWrites(NodeConfig node) throws Exception {
         ProcessHandle process = getHandle(node);
-        long sizeLimit = Files.size(getProcess(node).getLogFile()) + 2_048;
+        long sizeLimit = Files.size(getProcess(node).getLogFile())
+                + 2_048L * listAffectedNodes(List.of(node)).size();
         Process prlimit = new ProcessBuilder("prlimit", "--pid=" + process.pid(), "--fsize=" + sizeLimit).start();
         assertThat(prlimit.waitFor()).as("exit code of prlimit").isZero();
         TestCluster.waitUntil(node.name() + " has stopped", () -> !process.isAlive());
         assertThat(Files.readAllLines(getProcess(node).getLogFile()))
                 .last()
                 .asString()
-                .contains("stopping", node.dataDirectory().toString());
+                .contains(
+                        "stopping",
+                        (hasSharedProcesses()
+                                        ? listProcesses(List.of(node)).get(0).dataDirectory()
+                                        : node.dataDirectory())
+                                .toString());
     }
 
     /** Starts {@code tidemark node} without waiting for it. */
@@ -165,8 +228,14 @@ final class FaultyCluster implements AutoCloseable {
         CloseHelper.closeAll(probe, commands, proxy);
     }
 
-    /** The property {@code faultSettings} holds further settings as {@code KEY=VALUE}, separated by spaces. */
     private static Tuning createTuning() {
+        Map<String, String> settings = readSettings();
+        settings.remove(NODE_COUNT_KEY);
+        return Tuning.parse(settings);
+    }
+
+    /** The property {@code faultSettings} holds further settings as {@code KEY=VALUE}, separated by spaces. */
+    private static Map<String, String> readSettings() {
         Map<String, String> settings = new HashMap<>(
                 Map.of("warm_up_cpu_seconds", "0", "log_retention_kib", Integer.toString(LOG_RETENTION_KIB)));
         for (String setting : System.getProperty("faultSettings", "").split(" ", -1)) {
@@ -176,7 +245,7 @@ final class FaultyCluster implements AutoCloseable {
                 settings.put(keyAndValue[0], keyAndValue[1]);
             }
         }
-        return Tuning.parse(settings);
+        return settings;
     }
 
     private static boolean isDistant(int node) {

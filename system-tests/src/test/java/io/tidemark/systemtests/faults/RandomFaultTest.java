@@ -8,7 +8,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,12 +26,23 @@ class RandomFaultTest {
 
     @Test
     void promisesHoldThroughRandomFaults() throws Exception {
+        runRounds(FaultyCluster.findNodeCount(), FAULTS_PER_CHECK);
+    }
+
+    /** {@code check-promises} runs the test above with {@code nodes=3} instead. */
+    @Test
+    @DisabledIfSystemProperty(named = "faultSeconds", matches = "[0-9]+")
+    void promisesHoldThroughRandomFaultsOfSharedProcesses() throws Exception {
+        runRounds(3, FAULTS_PER_CHECK / 2);
+    }
+
+    private void runRounds(@Nullable Integer nodeCount, int faultsPerCheck) throws Exception {
         long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(Long.getLong("faultSeconds", 0));
-        try (var run =
-                new FaultRun(directory, Long.getLong("faultSeed", 1), /* shardCount= */ 2, /* loadFactor= */ 5)) {
+        try (var run = new FaultRun(
+                directory, Long.getLong("faultSeed", 1), /* shardCount= */ 2, /* loadFactor= */ 5, nodeCount)) {
             Findings findings;
             do {
-                for (int i = 0; i < FAULTS_PER_CHECK; i++) {
+                for (int i = 0; i < faultsPerCheck; i++) {
                     run.awaitProgress();
                     runRandomFault(run);
                 }
@@ -49,7 +62,9 @@ class RandomFaultTest {
         boolean isOutage = fault.keepsDiskIntact() && random.nextBoolean();
         List<NodeConfig> nodes = new ArrayList<>();
         int groupCount = run.cluster.layout.getGroupCount();
-        random.ints(random.nextLong(1, groupCount), 0, groupCount).distinct().forEach(group -> {
+        // A shared process has replicas of other groups too, so more than one could be a majority.
+        long faultyGroupCount = run.cluster.hasSharedProcesses() ? 1 : random.nextLong(1, groupCount);
+        random.ints(faultyGroupCount, 0, groupCount).distinct().forEach(group -> {
             List<NodeConfig> replicas = new ArrayList<>(run.cluster.listReplicas(group));
             Collections.rotate(replicas, random.nextInt(replicas.size()));
             nodes.addAll(replicas.subList(0, isOutage ? random.nextInt(2, 4) : 1));

@@ -81,8 +81,8 @@ class WriteAheadLogTest {
         try (DiskFile file = logDisk.openFile(WriteAheadLog.FILE_NAME)) {
             // The sector that ends the first frame of the batch and starts the second.
             byte[] staleSector = new byte[512];
-random.nextBytes(staleSector);
-file.write(2 * WriteAheadLog.PAGE_LENGTH + 1_024, ByteBuffer.wrap(staleSector));
+            random.nextBytes(staleSector);
+            file.write(2 * WriteAheadLog.PAGE_LENGTH + 1_024, ByteBuffer.wrap(staleSector));
             file.sync();
         }
 
@@ -125,7 +125,7 @@ file.write(2 * WriteAheadLog.PAGE_LENGTH + 1_024, ByteBuffer.wrap(staleSector));
         appendEntry(0, 100);
         log.writeBatch();
         finishDiskTasks();
-disks.get(0).setWritesFailing(true);
+        disks.get(0).setWritesFailing(true);
         assertThatIOException().isThrownBy(() -> WalRecovery.retireWriter(logDisk, writers.get(0), disks.get(0)));
         commitEntries(1, 50);
         long batchCount = log.getSyncedBatchNumber();
