@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.admin.FixedPoint;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
@@ -47,7 +48,7 @@ public record OrderEvent(
                 event.effect(),
                 event.quantity(),
                 WireDecimals.decodePrice(event.price()),
-                WireDecimals.decodeMoney(event.amount()),
+                FixedPoint.convertCents(event.amount()),
                 event.tradeId(),
                 event.reason());
     }

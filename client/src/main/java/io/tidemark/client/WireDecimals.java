@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.FixedPoint;
 import io.tidemark.protocol.base.InvalidInputException;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +21,7 @@ final class WireDecimals {
     }
 
     static @Nullable BigDecimal decodePrice(long price) {
-        return price == Messages.NO_PRICE ? null : new BigDecimal(Prices.format(price));
-    }
-
-    static BigDecimal decodeMoney(long cents) {
-        return BigDecimal.valueOf(cents, Money.SCALE);
+        return price == Messages.NO_PRICE ? null : FixedPoint.convertPrice(price);
     }
 
     private static long encodeDecimal(String field, BigDecimal value, int scale) {

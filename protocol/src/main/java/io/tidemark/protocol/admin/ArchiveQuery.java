@@ -8,6 +8,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
+import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -60,17 +61,29 @@ public sealed interface ArchiveQuery<T> extends AdminRequest<ArchivePage<T>> {
             Side side,
             Effect effect,
             long quantity,
-            @Price long price) {}
+            @Price long price) {
+        public BigDecimal decimalPrice() {
+            return FixedPoint.convertPrice(price);
+        }
+    }
 
     /** A transfer that has moved money. {@code timeUs} is the shard's Unix time. */
     record Transfer(
             long timeUs,
             long transferId,
             TransferType type,
-            @Cents long amount) {}
+            @Cents long amount) {
+        public BigDecimal decimalAmount() {
+            return FixedPoint.convertCents(amount);
+        }
+    }
 
     /** An account's profit of a day. The statement's profit is the sum over the member's accounts. */
-    record AccountProfit(String account, @Cents long profit) {}
+    record AccountProfit(String account, @Cents long profit) {
+        public BigDecimal decimalProfit() {
+            return FixedPoint.convertCents(profit);
+        }
+    }
 
     /** An account's lots at a settlement. */
     record SettledPosition(
@@ -78,7 +91,11 @@ public sealed interface ArchiveQuery<T> extends AdminRequest<ArchivePage<T>> {
             String contract,
             long longLots,
             long shortLots,
-            @Price long settlementPrice) {}
+            @Price long settlementPrice) {
+        public BigDecimal decimalSettlementPrice() {
+            return FixedPoint.convertPrice(settlementPrice);
+        }
+    }
 
     /** Lists fills in the order in which the shard applied them. */
     record ListFills(Selection selection) implements ArchiveQuery<Fill> {}

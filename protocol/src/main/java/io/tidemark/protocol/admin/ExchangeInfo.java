@@ -3,6 +3,7 @@ package io.tidemark.protocol.admin;
 import io.tidemark.protocol.admin.FixedPoint.Cents;
 import io.tidemark.protocol.admin.FixedPoint.Price;
 import io.tidemark.protocol.admin.FixedPoint.Rate;
+import java.math.BigDecimal;
 import java.util.List;
 
 /**
@@ -17,7 +18,15 @@ public record ExchangeInfo(int tradingDay, List<ProductInfo> products, List<Cont
             @Cents long calendarCharge,
             long memberLimit,
             long groupLimit,
-            long maxOrderQuantity) {}
+            long maxOrderQuantity) {
+        public BigDecimal decimalMarginRate() {
+            return FixedPoint.convertRate(marginRate);
+        }
+
+        public BigDecimal decimalCalendarCharge() {
+            return FixedPoint.convertCents(calendarCharge);
+        }
+    }
 
     public record ContractInfo(
             String contract,
@@ -30,7 +39,35 @@ public record ExchangeInfo(int tradingDay, List<ProductInfo> products, List<Cont
             @Price long upperLimit,
             @Cents long minMargin,
             int weight,
-            @Price long mark) {}
+            @Price long mark) {
+        public BigDecimal decimalMultiplier() {
+            return FixedPoint.convertPrice(multiplier);
+        }
+
+        public BigDecimal decimalTickSize() {
+            return FixedPoint.convertPrice(tickSize);
+        }
+
+        public BigDecimal decimalSettlementPrice() {
+            return FixedPoint.convertPrice(settlementPrice);
+        }
+
+        public BigDecimal decimalLowerLimit() {
+            return FixedPoint.convertPrice(lowerLimit);
+        }
+
+        public BigDecimal decimalUpperLimit() {
+            return FixedPoint.convertPrice(upperLimit);
+        }
+
+        public BigDecimal decimalMinMargin() {
+            return FixedPoint.convertCents(minMargin);
+        }
+
+        public BigDecimal decimalMark() {
+            return FixedPoint.convertPrice(mark);
+        }
+    }
 
     /** {@code group} is empty for an account that belongs to no group. */
     public record AccountInfo(

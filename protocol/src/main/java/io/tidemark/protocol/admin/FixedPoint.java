@@ -6,6 +6,7 @@ import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
@@ -14,12 +15,30 @@ import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.util.StdConverter;
 
-/** Annotations for {@code long} fixed-point values, which JSON shows as exact decimal strings. */
+/**
+ * Annotations for {@code long} fixed-point values, which JSON shows as exact decimal strings. In the result of a client's query,
+ * each such component also has a {@code BigDecimal} accessor: {@code decimalPrice()} for {@code price()}.
+ */
 public final class FixedPoint {
     /** Rates count units of 10<sup>-4</sup>. */
     public static final int RATE_SCALE = 4;
 
     private FixedPoint() {}
+
+    /** Returns the amount with two decimals. */
+    public static BigDecimal convertCents(long cents) {
+        return BigDecimal.valueOf(cents, Money.SCALE);
+    }
+
+    /** Returns the price or multiplier without trailing zeros in its fraction. */
+    public static BigDecimal convertPrice(long price) {
+        return new BigDecimal(Prices.format(price));
+    }
+
+    /** Returns the rate as a fraction, without trailing zeros. */
+    public static BigDecimal convertRate(long rate) {
+        return new BigDecimal(Decimals.format(rate, RATE_SCALE));
+    }
 
     /** Money in cents. */
     @Retention(RetentionPolicy.RUNTIME)

@@ -6,6 +6,7 @@ import io.tidemark.protocol.admin.FixedPoint.Price;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** A query of one member's accounts on a gateway. */
@@ -51,7 +52,15 @@ public sealed interface GatewayQuery<R> extends AdminRequest<R> {
             @Price long price,
             long quantity,
             long filledQuantity,
-            @Cents long frozen) {}
+            @Cents long frozen) {
+        public BigDecimal decimalPrice() {
+            return FixedPoint.convertPrice(price);
+        }
+
+        public BigDecimal decimalFrozen() {
+            return FixedPoint.convertCents(frozen);
+        }
+    }
 
     record AccountPosition(String account, String contract, long longLots, long shortLots) {}
 }
