@@ -1,11 +1,9 @@
 package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.bulk.BulkCommand;
-import io.tidemark.benchmarks.channels.ChannelsCommand;
 import io.tidemark.benchmarks.check.CheckCommand;
 import io.tidemark.benchmarks.check.ColdEntriesCommand;
 import io.tidemark.benchmarks.check.StateMachinesCommand;
-import io.tidemark.benchmarks.correction.CorrectionCommand;
 import io.tidemark.benchmarks.failover.FailoverCommand;
 import io.tidemark.benchmarks.fix.FixCommand;
 import io.tidemark.benchmarks.floor.FloorCommand;
@@ -31,7 +29,6 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             ScenariosCommand.class,
             FailoverCommand.class,
-            CorrectionCommand.class,
             FixCommand.class,
             KillSwitchCommand.class,
             BulkCommand.class,
@@ -40,9 +37,7 @@ import picocli.CommandLine.ScopeType;
             ColdEntriesCommand.class,
             StateMachinesCommand.class,
             PeerCommand.class,
-            ChannelsCommand.class,
             PoliciesCommand.class,
-            MarginCommand.class,
             HelpCommand.class,
         })
 public final class Benchmarks {

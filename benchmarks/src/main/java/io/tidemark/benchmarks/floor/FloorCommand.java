@@ -31,27 +31,6 @@ public final class FloorCommand extends ReferenceCommand {
     @Option(names = "--batch-interval-us", paramLabel = "N", description = "Least time between two batches of a group.")
     int batchIntervalUs;
 
-    /** Prototypes of a log that the replicas of a host share, on one machine (journal/shared-nodes.md). */
-    enum Sharing {
-        NONE,
-        /** Three processes, whose threads each stand for an event loop with many groups. */
-        NODE,
-        /** One process for each replica, and three daemons. */
-        DAEMON
-    }
-
-    @Option(names = "--sharing", description = "One of: ${COMPLETION-CANDIDATES}.")
-    Sharing sharing = Sharing.NONE;
-
-    @Option(names = "--amplification", description = "The bytes in a shared log for each byte of a request.")
-    int amplification = 1;
-
-    @Option(names = "--copy-length", description = "Also copy a shared log to a second file, in pieces of this length.")
-    int copyLength;
-
-    @Option(names = "--direct", description = "Write a shared log with O_DIRECT.")
-    boolean isDirect;
-
     @Override
     protected int getGroupCount() {
         return groupCount;
@@ -59,40 +38,14 @@ public final class FloorCommand extends ReferenceCommand {
 
     @Override
     protected List<String> getNodeJavaOptions() {
-        return List.of("-XX:+UseSerialGC", "-Xmx128m", "-XX:TieredStopAtLevel=1");
+        return List.of("-XX:+UseSerialGC", "-Xmx64m", "-XX:TieredStopAtLevel=1");
     }
 
     @Override
     protected void runNode(int node, Path directory, Runnable onReady) throws IOException {
         Bounds.checkRange("--pipeline-depth", pipelineDepth, 1, 64);
-        int host = selectHost(node);
-        Path socketFile = directory.resolveSibling("daemon-" + host);
-        if (sharing == Sharing.NONE) {
-            runReplica(node, new FloorLog(directory), onReady);
-        } else if (node < NodeIds.REPLICA_COUNT) {
-            var log = new SharedFloorLog(directory, amplification, copyLength, isDirect);
-            log.serveReplicas(socketFile);
-            getPlacement()
-                    .getNodes()
-                    .filter(other -> sharing == Sharing.NODE && other != node && selectHost(other) == host)
-                    .forEach(other -> SharedFloorLog.startThread(() -> {
-                        runReplica(other, log, () -> {});
-                        return null;
-                    }));
-            runReplica(node, log, onReady);
-        } else if (sharing == Sharing.DAEMON) {
-            runReplica(node, SharedFloorLog.connectToDaemon(socketFile), onReady);
-        } else {
-            onReady.run();
-        }
-    }
-
-    private static int selectHost(int node) {
-        return (node + NodeIds.getGroup(node)) % NodeIds.REPLICA_COUNT;
-    }
-
-    private void runReplica(int node, DurableLog log, Runnable onReady) throws IOException {
         Placement placement = getPlacement();
+        var log = new FloorLog(directory);
         try (ServerSocketChannel listener = ServerSocketChannel.open()) {
             listener.bind(Sockets.getAddress(placement, node));
             onReady.run();

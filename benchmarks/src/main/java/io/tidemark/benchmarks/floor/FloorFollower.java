@@ -12,7 +12,7 @@ final class FloorFollower {
     private FloorFollower() {}
 
     /** Returns when the leader disconnects. */
-    static void followLeader(ServerSocketChannel listener, DurableLog log) throws IOException {
+    static void followLeader(ServerSocketChannel listener, FloorLog log) throws IOException {
         ByteBuffer input = ByteBuffer.allocateDirect(FloorLog.MAX_APPEND_LENGTH);
         ByteBuffer acknowledgement = ByteBuffer.allocateDirect(Long.BYTES);
         try (SocketChannel leader = listener.accept().setOption(TCP_NODELAY, true)) {

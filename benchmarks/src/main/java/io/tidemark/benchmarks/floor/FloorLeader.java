@@ -31,7 +31,7 @@ final class FloorLeader {
     private final Selector selector = Selector.open();
     private final Consumer<SelectionKey> keyHandler = this::handleKey;
     private final ServerSocketChannel listener;
-    private final DurableLog log;
+    private final FloorLog log;
     private final List<Connection> followers = new ArrayList<>();
     private final List<Connection> clients = new ArrayList<>();
     private final ArrayDeque<Batch> freeBatches = new ArrayDeque<>();
@@ -59,7 +59,7 @@ final class FloorLeader {
     FloorLeader(
             ServerSocketChannel listener,
             List<SocketChannel> followerChannels,
-            DurableLog log,
+            FloorLog log,
             int pipelineDepth,
             long batchIntervalNs)
             throws IOException {

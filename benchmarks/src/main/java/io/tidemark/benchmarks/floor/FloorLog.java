@@ -9,7 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** A zero-filled file that is overwritten cyclically, so that a sync never has to write metadata. */
-final class FloorLog implements DurableLog {
+final class FloorLog {
     static final int MAX_APPEND_LENGTH = 1 << 18;
 
     private static final int FILE_LENGTH = 1 << 23;
@@ -27,8 +27,8 @@ final class FloorLog implements DurableLog {
         file.force(true);
     }
 
-    @Override
-    public void appendDurably(ByteBuffer bytes) throws IOException {
+    /** Consumes {@code bytes}, and returns after {@code fdatasync}. */
+    void appendDurably(ByteBuffer bytes) throws IOException {
         if (offset + bytes.remaining() > FILE_LENGTH) {
             offset = 0;
         }

@@ -1,2 +1,0 @@
-/** Times the recomputation of all accounts after a price move. */
-package io.tidemark.benchmarks.correction;

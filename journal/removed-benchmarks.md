@@ -1,0 +1,14 @@
+# Removed benchmarks
+
+A benchmark that answered one design question still has to follow every change of the interfaces that it drives. These were
+removed once their question was settled. Commit 5d9d4fa has all of them, under `benchmarks/src/main/java/io/tidemark/benchmarks/`.
+
+| Path | Command | Question | Results | What measures it now |
+|---|---|---|---|---|
+| `MarginCommand.java` | `margin` | Can one thread revalue 90,000 accounts within a correction cycle? | [Components](measurements-0.1.0-components.md#reference-data-and-margin) | `scenario price-move` |
+| `correction/` | `correction` | How long should the slice of a correction pass be? | [Corrections](corrections.md) | `scenario price-move`, on real processes |
+| `channels/` | `channels` | What do flush and entry intervals cost in latency, and save in packets? | [Channels](channels.md) | `load --set`, on real processes |
+| `floor/SharedFloorLog.java`, `floor/DurableLog.java`, added by 9abbb71 | Options of `floor` | Should a host's replicas share a log in one process, or through a daemon? | One process: commit eb651d0 implements it | `load`: nodes now have a shared log |
+
+`policies` stays, because it is the quick way to evaluate a change of the allocation rules. `kill-switch` stays, because nothing
+else times the kill switch on real processes.
