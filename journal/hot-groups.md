@@ -1,7 +1,7 @@
 # What does not shard
 
 Targets: 1,000,000 new orders/s of one member through one gateway, and 500,000/s into one contract. The commands and the
-current figures are in `docs/performance.md`. The figures here are single runs on a shared 32-core AMD EPYC virtual machine,
+figures of release 0.1.0 are in `measurements-0.1.0-one-machine.md`. The figures here are single runs on a shared 32-core AMD EPYC virtual machine,
 where the speed of a thread varied by a factor of two within a minute. They show directions only.
 
 ## One gateway

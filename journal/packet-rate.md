@@ -73,7 +73,7 @@ references. Moving leadership off a slow host automatically is the missing piece
 
 ## With one leader on each host
 
-Two further 8 s runs on the [final layout](../docs/performance-separate-machines.md), where the defaults give an accept p50 of
+Two further 8 s runs on the [final layout](measurements-0.1.0-separate-machines.md), where the defaults give an accept p50 of
 5.2 to 5.6 ms and a cancel p50 of 26 to 29 ms:
 
 | Setting | Accept p50 / p99 | Cancel p50 / p99 |

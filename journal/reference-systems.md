@@ -5,7 +5,7 @@
 The latency targets are ratios to two references, so a badly tuned reference would flatter Tidemark.
 
 Conditions: one 32-vCPU AMD EPYC virtual machine with one disk, JDK 17, loopback, and the commands of
-docs/reference-systems.md: 300,000 new orders/s for 10 s, with `--warm-up 2` for the floor and 3 for the peer. **Builds and
+docs/performance.md: 300,000 new orders/s for 10 s, with `--warm-up 2` for the floor and 3 for the peer. **Builds and
 other clusters shared the machine**, at a load average of 20 or more. Treat a p99 difference under 2x as noise, and measure
 again beside any result. Every run answered all 3,000,000 orders. Each cell is one run: p50 / p99 / p99.9 in ms.
 

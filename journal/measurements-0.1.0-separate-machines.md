@@ -1,7 +1,11 @@
-# Performance on separate machines
+# Measurements of 0.1.0 on separate machines
+
+These are the figures that release 0.1.0 (commit 4d09a33) published. They were measured at that commit or, where stated, an
+earlier one, and the commands are that release's. [Performance](../docs/performance.md) has the current method and results.
+"The floor" is a bare replicated log, and "the peer" is Aeron Cluster with a funds check.
 
 At full size and 300,000 new orders/s, the median run has an order-to-accept **p99 of 13.6 ms**. Latency counts from the
-scheduled send time, from the first order on. [Performance](performance.md) has the figures for one machine.
+scheduled send time, from the first order on. [Another entry](measurements-0.1.0-one-machine.md) has the figures for one machine.
 
 | Target | Measured | Met |
 |---|---|---|
@@ -31,10 +35,10 @@ Tapes of 20 s. The three systems ran in three rounds. Every request was answered
 | | 5.6 | 13.6 | 19 | 15 | 79 | passed | 3 |
 | | 5.2 | 13.6 | 20 | 15 | 55 | passed | 0 |
 | A gateway's leader killed after 10 s | 5.1 | 13.2 | 20 | 15 | 52 | passed | 14 |
-| Tag `baseline`, `log_implementation=raft` | 7.1 | 18.3 | 29 | 31 | 57 | not run | |
+| Baseline (a85f257), `log_implementation=raft` | 7.1 | 18.3 | 29 | 31 | 57 | not run | |
 | | 7.8 | 24 | 48 | 56 | 64 | not run | |
 | | 7.3 | 19.8 | 34 | 35 | 62 | not run | |
-| [Floor](reference-systems.md), 48 groups | 5.1 | 13.0 | 19 | 15 | | | |
+| [Floor](../docs/performance.md#reference-systems), 48 groups | 5.1 | 13.0 | 19 | 15 | | | |
 | | 5.3 | 15.1 | 22 | 18 | | | |
 | | 5.1 | 13.2 | 26 | 25 | | | |
 
