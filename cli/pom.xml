@@ -81,6 +81,31 @@
       <build>
         <plugins>
           <plugin>
+            <artifactId>maven-antrun-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>client-javadoc</id>
+                <phase>prepare-package</phase>
+                <goals>
+                  <goal>run</goal>
+                </goals>
+                <configuration>
+                  <target>
+                    <javadoc destdir="${project.build.directory}/javadoc" classpathref="maven.compile.classpath"
+                             windowtitle="Tidemark client ${project.version}" encoding="UTF-8" access="public"
+                             failonerror="true" additionalparam="-quiet -notimestamp -Xdoclint:reference -J-XX:TieredStopAtLevel=1">
+                      <packageset dir="../client/src/main/java"/>
+                      <!-- The types that the client's methods take and return. -->
+                      <fileset dir="../protocol/src/main/java" includes="**/admin/*.java **/Reason.java **/Tls.java **/InvalidInputException.java"/>
+                      <fileset dir="../protocol/target/generated-sources/sbe"
+                               includes="**/Side.java **/Effect.java **/TimeInForce.java **/EventType.java **/TransferType.java"/>
+                    </javadoc>
+                  </target>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
             <version>3.7.1</version>
             <executions>

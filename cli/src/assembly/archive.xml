@@ -31,6 +31,10 @@
         <include>server/src/main/resources/**/openapi.*</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/javadoc</directory>
+      <outputDirectory>client/javadoc</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

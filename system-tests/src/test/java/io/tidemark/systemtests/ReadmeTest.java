@@ -35,6 +35,13 @@ class ReadmeTest {
         runCommand(directory, "tar xzf '" + CHECKOUT.resolve("cli/target/" + name + ".tar.gz") + "'");
         Path home = directory.resolve(name);
 
+        assertThat(List.of(
+                        "client/javadoc/io/tidemark/client/MemberClient.html",
+                        "client/src/main/java/io/tidemark/client/MemberClient.java",
+                        "protocol/src/main/resources/client-protocol.xml",
+                        "protocol/src/main/resources/protocol-types.xml",
+                        "server/src/main/resources/api/openapi.yaml"))
+                .allSatisfy(file -> assertThat(home.resolve(file)).isNotEmptyFile());
         runReadmeCommands(home);
         try (Stream<Path> files = Files.walk(home)) {
             for (Path page :
