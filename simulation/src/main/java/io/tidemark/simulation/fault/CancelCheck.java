@@ -27,15 +27,19 @@ final class CancelCheck {
     private final SplittableRandom random;
     private final List<Scope> sentScopes = new ArrayList<>();
     private final List<Confirmation> confirmations = new ArrayList<>();
+    private final boolean sendsCancelAlls;
 
     CancelCheck(SimulatedExchange exchange) {
         this.exchange = exchange;
         random = new SplittableRandom(exchange.getConfig().seed());
+        // A cancel-all explains any cancel in its scope, so half of the runs have none.
+        sendsCancelAlls = random.nextBoolean();
     }
 
     /** Most phases have none, so that orders stay on the books. */
     void scheduleCancelAlls(long durationNs) {
-        for (int count = random.nextInt(4) == 0 ? random.nextInt(1, 6) : 0; count > 0; count--) {
+        int cancelCount = sendsCancelAlls && random.nextInt(4) == 0 ? random.nextInt(1, 6) : 0;
+        for (int index = 0; index < cancelCount; index++) {
             exchange.getCluster().getScheduler().schedule(random.nextLong(durationNs), this::sendCancelAll);
         }
     }
