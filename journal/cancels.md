@@ -28,6 +28,10 @@ The price is that an order placed just after the call can precede the acknowledg
 for the gateways. A second cancel-all while a notice is outstanding needs a second notice, because the acknowledgement may be in
 the channel already with new orders behind it. It is sent after the first acknowledgement, which bounds a lost gateway's backlog.
 
+Twelve HTTP calls on three processes with 2,000 new orders/s, on a machine at a load average of 40, took 869, 103 and 126 ms, and
+then 26 to 61 ms. The first opens the user's connections and runs cold code. The 50 ms then counted from the start of the call, so
+the first two returned without waiting for healthy gateways. They now count from the engine's response.
+
 ## Forwarding a cancel
 
 A cancel took three commits in series: gateway, engine, gateway. The first now runs beside the second.

@@ -25,12 +25,12 @@ public final class EngineCancels {
     /** The future fails with an {@link OutcomeUnknownException} that names an engine which did not respond. */
     public static CompletableFuture<CancelAllResult> cancelAll(
             AdminCaller caller, String member, @Nullable String account) {
-        long deadlineNs = System.nanoTime() + GATEWAY_TIMEOUT_NS;
         var query = new CancelRequest.ListAwaitedGateways(member, account);
         List<CompletableFuture<List<Integer>>> calls = caller.getLayout()
                 .listGroups(Role.ENGINE)
                 .mapToObj(engine -> caller.call(engine, new CancelRequest.CancelAll(member, account), ENGINE_TIMEOUT)
-                        .thenCompose(gateways -> awaitGateways(caller, engine, query, gateways, deadlineNs)))
+                        .thenCompose(gateways ->
+                                awaitGateways(caller, engine, query, gateways, System.nanoTime() + GATEWAY_TIMEOUT_NS)))
                 .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
                 .thenApply(unused -> new CancelAllResult(calls.stream()
