@@ -107,6 +107,21 @@ class FaultTest {
         run.tradeThroughFault(fault, selectReplicas(group -> 1));
     }
 
+    @Test
+    void tradingContinuesWithoutTheLinksBetweenAllLeaders() throws Exception {
+        List<Integer> leaders = selectReplicas(group -> 0).stream().map(NodeConfig::id).toList();
+        long reclaimCount = run.countReclaims();
+
+        run.cluster.setPartition((source, target) -> leaders.contains(source) && leaders.contains(target));
+        // The first wait can be satisfied by events that were under way before the cut.
+        run.awaitProgress();
+        run.awaitProgress();
+        run.awaitIdleFigures();
+
+        assertThat(run.countReclaims()).isEqualTo(reclaimCount);
+        run.cluster.setPartition(Partition.NONE);
+    }
+
     /** The requests are applied but their answers are lost, so the client sends them again, to new leaders. */
     @Test
     void requestsWhoseAnswersAreLostApplyOnce() throws Exception {
