@@ -58,9 +58,9 @@ the first commit on any replica of the engine. Each cell is p50 / p99 in ms.
 | 3 ms | off | 5.13 / 5.52 | 8.60 / 9.11 | 15.16 / 15.89 |
 | | on | 5.13 / 5.52 | 5.15 / 5.57 | 11.72 / 12.40 |
 
-No run on real processes counts yet. Eight runs of `benchmarks/run load --nodes 3` with two gateways and two engines, alternating
+No run on real processes counts yet. Ten runs of `benchmarks/run load --nodes 3` with two gateways and two engines, alternating
 `gateway_entry_interval_us` 1 (no forwarding) and 0, shared their machine with other work at load averages of 60 to 300. All passed
-the audit and had false rejects, and accept p99 was 0.2 to 18 s, so they say nothing about the targets.
+the audit and had false rejects, and accept p99 was 0.2 to 26 s, so they say nothing about the targets.
 
 The first planted bug forwarded each cancel under gateway 0's number. The simulator did not find it, probably because keys rarely
 coincide and any cancel-all of a run explained a removal. Half of the runs now have no cancel-all, and the planted bug forwards
