@@ -276,7 +276,8 @@ final class Matcher {
             }
 
             long makerTopUp = computeTopUp(maker, quantity, lotMargin);
-            ClaimResult makerResult = makerTopUp == 0 ? ClaimResult.GRANTED : takeMakerTopUp(taker, maker, makerTopUp);
+            ClaimResult makerResult =
+                    makerTopUp == 0 ? ClaimResult.GRANTED : takeMakerTopUp(taker, takerTopUp, maker, makerTopUp);
             if (makerResult == ClaimResult.GRANTED) {
                 pinnedCredit -= takerTopUp;
                 executeTrade(taker, maker, quantity, lotMargin);
@@ -298,13 +299,24 @@ final class Matcher {
         }
         // The slice and the pinned credit together are too little, so this claim is never granted at once.
         releasePinnedCredit(order);
-        order.setClaimedTopUp(amount);
-        return holder.claimCredit(slice, amount, order.getAccount(), order.getDeadlineNs());
+        // A maker of the same member shares the slice. Separate claims would pass one grant back and forth for ever.
+        long claimedAmount = amount;
+        if (pinnedMakerMember == getMember(order)) {
+            claimedAmount += pinnedMakerCredit;
+            releasePinnedMakerCredit();
+        }
+        order.setClaimedTopUp(claimedAmount);
+        return holder.claimCredit(slice, claimedAmount, order.getAccount(), order.getDeadlineNs());
     }
 
-    private ClaimResult takeMakerTopUp(Order taker, Order maker, long amount) {
+    private ClaimResult takeMakerTopUp(Order taker, long takerTopUp, Order maker, long amount) {
         if (pinnedMakerMember != getMember(maker)) {
             releasePinnedMakerCredit();
+        }
+        if (getMember(maker) == getMember(taker)) {
+            pinnedMakerMember = getMember(maker);
+            pinnedMakerCredit += pinnedCredit - takerTopUp;
+            pinnedCredit = takerTopUp;
         }
         long pinnedPart = Math.min(amount, pinnedMakerCredit);
         Slice slice = getFundsSlice(maker);

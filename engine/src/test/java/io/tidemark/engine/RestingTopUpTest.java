@@ -16,6 +16,7 @@ import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Order 2 waits for the top-up of the resting order 1, which a higher margin rate has left short. */
 class RestingTopUpTest {
@@ -47,6 +48,21 @@ class RestingTopUpTest {
 
         assertThat(fixture.gatewayOutput).containsExactly("removed 1", "removed 2 ioc_unfilled");
         assertThat(fixture.engine.getHolder().getIdle(ResourceIds.getFunds(1))).isEqualTo(1000);
+    }
+
+    /** One grant covers either top-up. Passing it between the two orders would never end the entry. */
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void ordersOfOneMemberWaitForBothTopUpsTogether() {
+        fixture.removeOrder(2);
+        fixture.placeOrder(3, UNFUNDED_ACCOUNT, Side.SELL, 2, 100, TimeInForce.IOC);
+        grantTopUp();
+        assertThat(fixture.gatewayOutput).containsExactly("removed 2");
+
+        grantTopUp();
+
+        assertThat(fixture.gatewayOutput)
+                .containsExactly("removed 2", "filled 1 2@100 2000+1000", "filled 3 2@100 2000+1000");
     }
 
     private void grantTopUp() {
