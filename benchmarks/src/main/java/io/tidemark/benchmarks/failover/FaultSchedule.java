@@ -29,7 +29,10 @@ import java.util.stream.Collectors;
 /** Injects one fault after another at fixed seconds of a replay, and then finds their effects in its report. */
 final class FaultSchedule {
     private static final int FOLLOWER_PHASE_SECONDS = 8;
-    private static final int TRIAL_SECONDS = 4;
+
+    /** Includes the restart of a process with many replicas. */
+    private static final int TRIAL_SECONDS = 12;
+
     private static final int FAULT_SECONDS = 2;
     private static final int SLOW_FOLLOWER_PAUSE_MS = 40;
     private static final int SLOW_FOLLOWER_RUN_MS = 10;
@@ -154,12 +157,16 @@ final class FaultSchedule {
         }
     }
 
-    /** Affects one follower of every group, or in shared processes every replica of one process. */
+    /** Affects one follower of every group. A shared process also has leaders, so only the trials of leaders affect it. */
     private void runFollowerPhase(FollowerState state) throws IOException, InterruptedException {
         List<NodeReport> followers = List.copyOf(run.getNodes().listNodes().stream()
-                .filter(node -> !node.leader())
+                .filter(node -> !node.leader() && node.process().equals(node.node()))
                 .collect(Collectors.toMap(NodeReport::group, node -> node, (first, other) -> first))
                 .values());
+        if (followers.isEmpty() && state != FollowerState.HEALTHY) {
+            second += FOLLOWER_PHASE_SECONDS;
+            return;
+        }
         sleepUntil(second);
         addLatency(Codes.getCode(state) + " followers: accept p99", LatencyKind.ACCEPT, FOLLOWER_PHASE_SECONDS, 99);
         second += FOLLOWER_PHASE_SECONDS;
