@@ -47,8 +47,8 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     /**
      * Opens the log on the environment's disk.
      *
-     * @param stateMachineFactory creates the state before the first entry. Called here, and again for each snapshot
-     *     that is loaded
+     * @param stateMachineFactory creates the state before the first entry. Called here, and again on a background
+     * thread for each snapshot that is loaded
      */
     public Replica(ReplicaConfig config, Function<Outbox, S> stateMachineFactory, NodeEnvironment environment) {
         this(config, stateMachineFactory, PredecessorFactory.NONE, environment);
@@ -64,7 +64,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         this.predecessorFactory = predecessorFactory;
         this.stateMachineFactory = stateMachineFactory;
         this.environment = environment;
-        state = new ReplicatedState<>(config.groupCount(), stateMachineFactory, predecessorFactory);
+        state = createState();
         channels = new ChannelTransport(
                 config.node(),
                 config.groupCount(),
@@ -303,9 +303,13 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         }
     }
 
-    private void replaceState() {
+    private ReplicatedState<S> createState() {
+        return new ReplicatedState<>(config.groupCount(), stateMachineFactory, predecessorFactory);
+    }
+
+    private void replaceState(ReplicatedState<S> newState) {
         Invariant.check(!isLeader(), "an established leader keeps its state");
-        state = new ReplicatedState<>(config.groupCount(), stateMachineFactory, predecessorFactory);
+        state = newState;
         if (isSpeculative) {
             isSpeculative = false;
             requireNonNull(speculationListener).onSpeculationDiscarded();
@@ -367,8 +371,9 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         }
 
         @Override
-        public void resetState() {
-            replaceState();
+        public Runnable buildInitialState() {
+            ReplicatedState<S> newState = createState();
+            return () -> replaceState(newState);
         }
 
         @Override
@@ -377,10 +382,13 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         }
 
         @Override
-        public void loadSnapshot(DataInput input) throws IOException {
-            replaceState();
-            state.readSnapshot(input);
-            loadedSnapshotCount++;
+        public Runnable buildState(DataInput input) throws IOException {
+            ReplicatedState<S> newState = createState();
+            newState.readSnapshot(input);
+            return () -> {
+                replaceState(newState);
+                loadedSnapshotCount++;
+            };
         }
     }
 }

@@ -78,8 +78,8 @@ final class GroupMonitor {
             }
 
             @Override
-            public void loadSnapshot(DataInput snapshot) throws IOException {
-                host.loadSnapshot(snapshot);
+            public Runnable buildState(DataInput snapshot) throws IOException {
+                return host.buildState(snapshot);
             }
 
             @Override
@@ -88,8 +88,8 @@ final class GroupMonitor {
             }
 
             @Override
-            public void resetState() {
-                host.resetState();
+            public Runnable buildInitialState() {
+                return host.buildInitialState();
             }
         };
     }

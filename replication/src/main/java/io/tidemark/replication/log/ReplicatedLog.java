@@ -103,21 +103,24 @@ public interface ReplicatedLog extends Network.Listener {
         void onCommit(long index, long term, DirectBuffer buffer, int offset, int length);
 
         /**
-         * Delivers the next entry before its commit. What follows is either {@link #onCommit} for the same entry, or {@link
-         * #loadSnapshot} or {@link #resetState}.
+         * Delivers the next entry before its commit. What follows is either {@link #onCommit} for the same entry, or a
+         * replacement of the state.
          */
         void onSpeculation(DirectBuffer buffer, int offset, int length);
 
-        /** Restores the state before the first entry, after which the entries are delivered again. */
-        void resetState();
+        /** Like {@link #buildState}, for the state before the first entry. */
+        Runnable buildInitialState();
 
         /**
          * Writes the state as of the last delivered entry. May run on a background thread. Until it returns the log calls
-         * neither {@link #onCommit} nor {@link #loadSnapshot}.
+         * neither {@link #onCommit} nor {@link #buildState}.
          */
         void saveSnapshot(DataOutput output) throws IOException;
 
-        /** Replaces the whole state: at start-up, behind the leader's retained log, or after a failed speculation. */
-        void loadSnapshot(DataInput input) throws IOException;
+        /**
+         * Builds a new state from a snapshot on a background thread: at start-up, behind the leader's retained log, or after a failed
+         * speculation. Returns the action that makes it the current state, which the log runs before it delivers another entry.
+         */
+        Runnable buildState(DataInput input) throws IOException;
     }
 }

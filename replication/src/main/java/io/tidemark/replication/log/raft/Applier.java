@@ -1,9 +1,13 @@
 package io.tidemark.replication.log.raft;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.replication.log.store.ReadAhead;
 import io.tidemark.replication.log.store.RecordBatch;
 import io.tidemark.replication.log.store.Snapshot;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Delivers committed entries to the host, and saves and loads its snapshots. */
 final class Applier {
@@ -18,6 +22,8 @@ final class Applier {
     private final RaftContext context;
     private final ReplicatedLog.Host host;
     private final RecordBatch records = new RecordBatch();
+    private final ReadAhead readAhead;
+    private final Disk disk;
     private long appliedIndex;
     private long appliedTerm;
 
@@ -26,14 +32,27 @@ final class Applier {
 
     private boolean isSnapshotDue;
     private boolean isSavingSnapshot;
+    private boolean isRestoring;
 
-    Applier(RaftContext context, ReplicatedLog.Host host) {
+    /** Replaces the host's state with the one that has been built in the background. */
+    private @Nullable Runnable stateInstaller;
+
+    private @Nullable Snapshot builtSnapshot;
+
+    Applier(RaftContext context, Disk disk, ReplicatedLog.Host host) {
+        this.disk = disk;
+        readAhead = context.log.createReadAhead();
         this.context = context;
         this.host = host;
     }
 
     long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    /** Returns whether the host's state is about to be replaced. */
+    boolean isRestoring() {
+        return isRestoring;
     }
 
     /** Sets whether to save a snapshot as soon as all committed entries are applied. */
@@ -43,12 +62,17 @@ final class Applier {
 
     /** Returns whether this replica, if elected, would need a noticeable time to apply its first entry. */
     boolean isDelayed() {
-        return isSavingSnapshot || context.log.countBytesAfter(appliedIndex) > context.config.bufferBytes();
+        return isSavingSnapshot
+                || isRestoring
+                || context.log.countBytesAfter(appliedIndex) > context.config.bufferBytes();
     }
 
     /** Does a bounded amount of work, and returns whether more is due. */
     boolean poll() {
-        if (isSavingSnapshot) {
+        if (builtSnapshot != null) {
+            installState(builtSnapshot);
+        }
+        if (isSavingSnapshot || isRestoring) {
             return false;
         }
         Snapshot snapshot = context.snapshots.getLatest();
@@ -56,8 +80,12 @@ final class Applier {
                 && (appliedIndex == 0 || appliedIndex + 1 < context.log.getFirstIndex());
         if (needsSnapshot || hasSpeculationFailed()) {
             restoreState(snapshot);
+            return false;
         }
         if (canApplyEntry()) {
+            if (!readAhead.prepareRead(appliedIndex + 1)) {
+                return false;
+            }
             applyEntries();
         }
         // A deposed leader's state may still include an entry behind appliedIndex.
@@ -73,6 +101,7 @@ final class Applier {
     void deliverUncommittedEntry() {
         if (speculativeTerm != NO_TERM
                 || isSavingSnapshot
+                || isRestoring
                 || canApplyEntry()
                 || appliedIndex == context.log.getLastIndex()) {
             return;
@@ -94,11 +123,20 @@ final class Applier {
     }
 
     private void restoreState(Snapshot snapshot) {
+        isRestoring = true;
+        Runnable completion = () -> builtSnapshot = snapshot;
         if (snapshot.index() == 0) {
-            host.resetState();
+            disk.submitTask(Disk.Queue.BULK, Disk.Task.of(() -> stateInstaller = host.buildInitialState(), completion));
         } else {
-            context.snapshots.loadSnapshot(snapshot, host::loadSnapshot);
+            context.snapshots.loadSnapshot(snapshot, input -> stateInstaller = host.buildState(input), completion);
         }
+    }
+
+    private void installState(Snapshot snapshot) {
+        Objects.requireNonNull(stateInstaller).run();
+        stateInstaller = null;
+        builtSnapshot = null;
+        isRestoring = false;
         appliedIndex = snapshot.index();
         appliedTerm = snapshot.term();
         speculativeTerm = NO_TERM;

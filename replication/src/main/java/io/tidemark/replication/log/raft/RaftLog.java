@@ -63,7 +63,7 @@ public final class RaftLog implements ReplicatedLog {
         context = new RaftContext(node, config, environment);
         recovery = new Recovery(context, clock.nanoTime());
         election = new Election(context, recovery);
-        applier = new Applier(context, host);
+        applier = new Applier(context, disk, host);
         syncScheduler = new SyncScheduler(context, clock);
         snapshotTransfer = new SnapshotTransfer(context, clock);
         localDelays = new LocalDelays(context.log, environment.threadCpuClock(), clock.nanoTime());
@@ -295,14 +295,15 @@ public final class RaftLog implements ReplicatedLog {
         if (follower != null && follower.isApplyDeferred(nowNs)) {
             return false;
         }
-        long previousIndex = applier.getAppliedIndex();
+        boolean wasRestoring = applier.isRestoring();
         boolean hasBacklog = applier.poll();
-        if (applier.getAppliedIndex() < previousIndex) {
+        if (applier.isRestoring() && !wasRestoring && !isReplaying) {
             context.logger.info(
-                    "Replaying the log, because entry {} was applied but did not commit", previousIndex + 1);
+                    "Replacing the state after entry {} with the latest snapshot and the log",
+                    applier.getAppliedIndex());
             isReplaying = true;
         }
-        if (follower != null && !hasBacklog) {
+        if (follower != null && applier.getAppliedIndex() == context.getCommitIndex()) {
             follower.onAllApplied(nowNs);
         }
         return hasBacklog;

@@ -1,12 +1,12 @@
 package io.tidemark.replication.log.raft;
 
+import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.log.raft.wire.SnapshotChunkDecoder;
 import io.tidemark.replication.log.raft.wire.SnapshotChunkEncoder;
 import io.tidemark.replication.log.raft.wire.SnapshotRequestDecoder;
 import io.tidemark.replication.log.raft.wire.SnapshotRequestEncoder;
 import io.tidemark.replication.log.store.Snapshot;
 import java.nio.ByteBuffer;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -22,8 +22,8 @@ final class SnapshotTransfer {
     private final NanoClock clock;
     private final SnapshotRequestEncoder requestEncoder = new SnapshotRequestEncoder();
     private final SnapshotChunkEncoder chunkEncoder = new SnapshotChunkEncoder();
-    private final ByteBuffer sentChunk = ByteBuffer.allocate(CHUNK_LENGTH);
-    private final DirectBuffer sentChunkView = new UnsafeBuffer(sentChunk);
+    private final ByteBuffer[] sentChunks = new ByteBuffer[NodeIds.REPLICA_COUNT];
+    private final boolean[] isReading = new boolean[NodeIds.REPLICA_COUNT];
     private final byte[] receivedChunk = new byte[CHUNK_LENGTH];
     private boolean isVerifying;
     private int source;
@@ -35,6 +35,9 @@ final class SnapshotTransfer {
     SnapshotTransfer(RaftContext context, NanoClock clock) {
         this.context = context;
         this.clock = clock;
+        for (int peer : context.peers) {
+            sentChunks[peer] = ByteBuffer.allocate(CHUNK_LENGTH);
+        }
     }
 
     /**
@@ -84,13 +87,17 @@ final class SnapshotTransfer {
 
     private void sendChunk(int peer, long snapshotIndex, long offset) {
         Snapshot snapshot = context.snapshots.findSnapshot(snapshotIndex);
-        if (snapshot != null) {
-            int length = context.snapshots.readChunk(snapshot, offset, sentChunk.clear());
-            context.sender
-                    .beginMessage(chunkEncoder)
-                    .snapshotIndex(snapshotIndex)
-                    .fileOffset(offset);
-            context.sender.sendMessage(peer, sentChunkView, length);
+        if (snapshot != null && !isReading[peer]) {
+            isReading[peer] = true;
+            ByteBuffer chunk = sentChunks[peer].clear();
+            context.snapshots.readChunk(snapshot, offset, chunk, () -> {
+                isReading[peer] = false;
+                context.sender
+                        .beginMessage(chunkEncoder)
+                        .snapshotIndex(snapshotIndex)
+                        .fileOffset(offset);
+                context.sender.sendMessage(peer, new UnsafeBuffer(chunk), chunk.position());
+            });
         }
     }
 

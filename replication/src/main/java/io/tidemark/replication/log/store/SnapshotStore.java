@@ -57,13 +57,14 @@ public final class SnapshotStore {
         publishFile(SAVED_NAME, file -> Optional.of(SnapshotFile.writeState(file, index, term, writer)), completion);
     }
 
-    /** Verifies a snapshot and passes its content to {@code reader}. Blocks. */
-    public void loadSnapshot(Snapshot snapshot, Snapshot.StateReader reader) {
-        try (DiskFile file = openSnapshot(snapshot)) {
-            SnapshotFile.readState(file, snapshot, reader);
-        } catch (IOException e) {
-            throw new StorageException(disk, e);
-        }
+    /** Verifies a snapshot and passes its content to {@code reader} on a background thread. Damage stops the replica. */
+    public void loadSnapshot(Snapshot snapshot, Snapshot.StateReader reader, Runnable completion) {
+        Disk.Task load = () -> {
+            try (DiskFile file = openSnapshot(snapshot)) {
+                SnapshotFile.readState(file, snapshot, reader);
+            }
+        };
+        disk.submitTask(Disk.Queue.BULK, Disk.Task.of(load, completion));
     }
 
     /** Verifies a snapshot in the background, which also brings it into the page cache. Damage stops the replica. */
@@ -76,13 +77,14 @@ public final class SnapshotStore {
         disk.submitTask(Disk.Queue.BULK, Disk.Task.of(verification, completion));
     }
 
-    /** Reads raw bytes of the file, for {@link #receiveChunk} on another replica, and returns their count. Blocks. */
-    public int readChunk(Snapshot snapshot, long offset, ByteBuffer target) {
-        try (DiskFile file = openSnapshot(snapshot)) {
-            return file.read(offset, target);
-        } catch (IOException e) {
-            throw new StorageException(disk, e);
-        }
+    /** Reads raw bytes of the file, for {@link #receiveChunk} on another replica, in the background. They end at the position of {@code target}. */
+    public void readChunk(Snapshot snapshot, long offset, ByteBuffer target, Runnable completion) {
+        Disk.Task read = () -> {
+            try (DiskFile file = openSnapshot(snapshot)) {
+                target.position(file.read(offset, target));
+            }
+        };
+        disk.submitTask(Disk.Queue.BULK, Disk.Task.of(read, completion));
     }
 
     /** Writes the next part of another replica's file in the background. Offset 0 starts a new file. */

@@ -138,6 +138,23 @@ class RaftReplicationTest {
     }
 
     @Test
+    void replicaFollowsItsLeaderWhileItLoadsSnapshot() {
+        var node = group.getNode(2);
+        group.runLoad(2000, 2000);
+        node.crashProcess();
+        node.startProcess();
+        node.getDisk().setLatency(1_000_000_000, 1_000_000_000);
+
+        group.runForMs(500);
+        assertThat(node.getReplica().getLeaderReplica()).isZero();
+        assertThat(node.getReplica().getCounters().loadedSnapshotCount()).isZero();
+
+        node.getDisk().setLatency(100_000, 500_000);
+        group.waitForConvergence();
+        assertThat(node.getReplica().getCounters().loadedSnapshotCount()).isOne();
+    }
+
+    @Test
     void wipedReplicaCatchesUpWhenTransferOutlastsSnapshotInterval() {
         RaftGroup distantGroup = startDistantGroup(LogConfig.builder().setRetentionBytes(RETENTION_BYTES), 1_500_000);
         var node = distantGroup.getNode(2);
