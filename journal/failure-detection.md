@@ -46,3 +46,25 @@ against a long stall that comes without warning.
 
 Heartbeats are not free while the JVM is cold. 12 s after their start, 18 idle nodes used 0.28 cores with a heartbeat interval of
 50 ms, 0.29 with 87 ms and 0.13 with 1 s (one run each, about 30% of it in the compiler).
+
+## From 350 to 110 ms
+
+The target for a paused, cut-off or powered-off leader became 150 ms. The timeout is now 110 ms with five heartbeats, which leaves
+40 ms for the election, the new session and the backlog.
+
+- The timeout also bounded waits that include a sync or a first round trip: a candidate's election, a handover, a snapshot chunk, and
+  the leader's own check of its followers. Those keep 350 ms, so a slow disk or a distant replica causes no new elections.
+- Batches to the standby, followers' deferred applies and the final commit record were multiples of the heartbeat interval. They keep
+  their 50 ms unit, or the shorter interval would have doubled their syncs. A primary that receives entries gets no heartbeat.
+- Two intervals per late contact would have been 44 ms. The extension is now twice the lateness, with the same 1.4 s in all. A stall of
+  the observer extends it too: after a whole machine stalls, the leader may resume later than its followers.
+- A leader that runs for 50 of every 170 ms used to keep its term. It now counts as starved, and hands over.
+
+### Leases across a leader change
+
+A gateway dropped its leases at each leader change, because log time omits the interval between two leaders. In a run on three
+processes, the wait for new ones took 8 and 26 ms after elections of 13 and 24 ms; with the shard down it never ends.
+
+The arrival time of an entry is no bound, since a standby or a partition can delay it for any time. The wall clock may jump. So the
+leader's probe echoes a timestamp of the follower beside the age of its term (`TermClock`), and the successor logs the resulting upper bound in
+its first entry. The bound exceeds the real gap by at most one probe interval and a round trip, of a lease of 6 s.

@@ -72,3 +72,34 @@ Each line is one planted change, run against seeds 0 to 499 of `RaftSimulationTe
 Random faults missed the last three and barely saw the one before, so each of those four has a scripted test that fails with
 the bug planted. The first script for the earlier-term rule passed with the bug as well: all entries reached the follower
 within one sync.
+
+## Restarting while a replica is dead
+
+A dead host plus one clean restart stopped a group until an operator used `--lost-node`.
+
+| Option | Verdict |
+|---|---|
+| Skip a peer that has been silent for long | Unsafe. The survivor may have been cut off while the restarted replica committed with the silent one. |
+| A configuration entry in the log | Needs the configuration in snapshots, and still needs the rule that both others sync it first. Not built. |
+| **A record beside the term, in three phases** | Chosen (`Membership`). The order path and the snapshots do not change, and a `term` file of 0.1.0 is a valid record. |
+
+It has a cost that no design without clocks avoids. If the excluded replica returns and one of the other two fails before it is
+readmitted, two live replicas wait for the third. The absent one holds an active record and cannot tell a crash of its partner from
+a partner that went on without it and was then rolled back. Readmission therefore does not wait for the replica to catch up. In one
+run of `benchmarks/run failover --nodes 3`, six groups readmitted a restarted process within 0.7 s of its start of listening.
+
+What went wrong, all of it in liveness:
+
+- On paper, a voter with a pending record refused the only replica that had the latest entries, after a later leader had ended the
+  exclusion without it. Our first repair let that voter write a record of its own, which could overwrite an active one and was unsafe. Now
+  only leaders write records, and a pending record names a log position: a candidate ahead of it is not excluded. An excluded
+  replica therefore must not learn of snapshots, which would move its log too.
+- The model then found, in 12 steps, two replicas that each excluded the other after the leader had lost its disk. Vote requests now
+  carry the record, and the later one wins.
+
+`recovery/` holds in 371,696 states with the quick bounds, and in 5.2 to 14.1 million with each of the four large ones. Each of its
+eight rules has a counterexample of 7 to 15 steps.
+
+`replication/planted-bugs/run` plants four bugs in the real code. `RaftExclusionTest` catches all four. 200 seeds of
+`RaftSimulationTest` with an exclusion delay under 100 ms catch only `count-excluded-follower`: the others need an old disk
+within a particular phase, which is what the model and the scripted tests are for.

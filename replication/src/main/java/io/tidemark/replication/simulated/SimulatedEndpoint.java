@@ -151,7 +151,9 @@ final class SimulatedEndpoint implements Network {
             byte[] bytes = new byte[length];
             buffer.getBytes(offset, bytes);
             var packet = new Packet(
-                    scheduler.nanoTime() + network.drawLatencyNs() + network.getSendDelayNs(localNode),
+                    scheduler.nanoTime()
+                            + network.drawLatencyNs()
+                            + network.getLinkDelayNs(localNode, destination.localNode),
                     new UnsafeBuffer(bytes));
             packets.add(packet);
             scheduler.scheduleAt(packet.arrivalNs(), this::deliverArrivedPackets);

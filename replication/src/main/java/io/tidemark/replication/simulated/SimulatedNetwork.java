@@ -13,7 +13,7 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final @Nullable SimulatedEndpoint[] endpoints;
     private final boolean[][] blocked;
-    private final long[] sendDelaysNs;
+    private final long[][] linkDelaysNs;
     private long delayNs = 50_000;
     private long jitterNs = 10_000;
 
@@ -22,7 +22,7 @@ public final class SimulatedNetwork {
         this.random = random;
         endpoints = new SimulatedEndpoint[nodeCount];
         blocked = new boolean[nodeCount][nodeCount];
-        sendDelaysNs = new long[nodeCount];
+        linkDelaysNs = new long[nodeCount][nodeCount];
     }
 
     /** Sets the one-way latency of later messages to {@code delayNs} plus a random part of {@code jitterNs}. */
@@ -33,11 +33,16 @@ public final class SimulatedNetwork {
 
     /** Adds {@code sendDelayNs} to the latency of the later messages that {@code node} sends. */
     public void setSendDelay(int node, long sendDelayNs) {
-        sendDelaysNs[node] = sendDelayNs;
+        Arrays.fill(linkDelaysNs[node], sendDelayNs);
     }
 
-    long getSendDelayNs(int node) {
-        return sendDelaysNs[node];
+    /** Like {@link #setSendDelay}, for one destination. */
+    public void setLinkDelay(int sourceNode, int destinationNode, long delayNs) {
+        linkDelaysNs[sourceNode][destinationNode] = delayNs;
+    }
+
+    long getLinkDelayNs(int sourceNode, int destinationNode) {
+        return linkDelaysNs[sourceNode][destinationNode];
     }
 
     public long drawLatencyNs() {

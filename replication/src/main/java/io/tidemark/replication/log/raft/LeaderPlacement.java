@@ -12,7 +12,10 @@ final class LeaderPlacement {
     /** A delay is clearly longer than another above twice that plus this margin, and similar below half of that excess. */
     private static final long MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(3);
 
-    private static final int SLOW_ROUND_COUNT = 4;
+    private static final int MIN_SLOW_ROUND_COUNT = 4;
+
+    /** Where the followers are slow too, stalls are long, so the leader must stay slower for this many times their delay. */
+    private static final int PERSISTENCE_FACTOR = 30;
 
     /** A new leader connects its channels and compiles its code first. */
     private static final long MIN_TERM_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
@@ -45,33 +48,39 @@ final class LeaderPlacement {
     int selectSuccessor(long nowNs) {
         long delayNs = monitor.computeDelayNs(context.self, nowNs);
         long hostDelayNs = delayNs - monitor.computeOwnWorkDelayNs();
-        slowRoundCount = isSlowerThanFollowers(hostDelayNs, nowNs) ? slowRoundCount + 1 : 0;
-        if (slowRoundCount == SLOW_ROUND_COUNT) {
+        long followerDelayNs = computeFollowerDelayNs(nowNs);
+        slowRoundCount = isClearlyLonger(hostDelayNs, followerDelayNs) ? slowRoundCount + 1 : 0;
+        long requiredNs = 2 * context.config.electionTimeoutNs() + PERSISTENCE_FACTOR * followerDelayNs;
+        int fasterFollower = NO_REPLICA;
+        if (slowRoundCount >= Math.max(MIN_SLOW_ROUND_COUNT, requiredNs / PeerMonitor.MEAN_ROUND_NS)) {
             firstSlowNs = Math.min(firstSlowNs, nowNs);
+            fasterFollower = findFasterFollower(hostDelayNs, nowNs);
         }
-        int fasterFollower = slowRoundCount >= SLOW_ROUND_COUNT ? findFasterFollower(hostDelayNs, nowNs) : NO_REPLICA;
         if (fasterFollower != NO_REPLICA && nowNs - termStartNs >= MIN_TERM_DURATION_NS) {
             context.logger.warn(
                     "The disk, CPU and network of this leader add {} us, and those of replica {} add {} us",
                     TimeUnit.NANOSECONDS.toMicros(delayNs),
                     fasterFollower,
                     TimeUnit.NANOSECONDS.toMicros(monitor.computeDelayNs(fasterFollower, nowNs)));
-            context.history.recordSlowTerm(delayNs, firstSlowNs - termStartNs, nowNs);
+            context.history.recordSlowTerm(context.getTerm(), delayNs, firstSlowNs - termStartNs, nowNs);
             slowRoundCount = 0;
             return fasterFollower;
         }
         return isReturnDue(delayNs, nowNs) ? context.config.preferredLeader() : NO_REPLICA;
     }
 
-    /** Compares with every healthy follower. A standby syncs rarely, so it alone is slow to notice a shared stall. */
-    private boolean isSlowerThanFollowers(long delayNs, long nowNs) {
+    /**
+     * Returns the longest recent delay of any healthy follower. A standby syncs rarely, so it alone is slow to notice a shared
+     * stall, and an overloaded machine stalls its replicas in turn.
+     */
+    private long computeFollowerDelayNs(long nowNs) {
+        long delayNs = 0;
         for (int follower : context.peers) {
-            if (pipeline.getStream(follower).isHealthy(nowNs)
-                    && !isClearlyLonger(delayNs, monitor.computeDelayNs(follower, nowNs))) {
-                return false;
+            if (pipeline.getStream(follower).isHealthy(nowNs)) {
+                delayNs = Math.max(delayNs, monitor.computePeakDelayNs(follower, nowNs));
             }
         }
-        return true;
+        return delayNs;
     }
 
     private int findFasterFollower(long delayNs, long nowNs) {

@@ -17,15 +17,19 @@ final class LeadershipHistory {
     /** Time for an operator to stop or service the host. */
     private static final long DECLINE_DURATION_NS = TimeUnit.MINUTES.toNanos(5);
 
+    private long slowTerm;
     private long penaltyNs;
     private long penaltyDurationNs;
     private long penaltyEndNs = Long.MIN_VALUE;
     private long declineEndNs = Long.MIN_VALUE;
 
     /** Records a handover because of {@code delayNs}, which first appeared {@code healthyDurationNs} into the term. */
-    void recordSlowTerm(long delayNs, long healthyDurationNs, long nowNs) {
-        long backoffNs = healthyDurationNs < RECURRENCE_INTERVAL_NS ? BACKOFF_FACTOR * penaltyDurationNs : 0;
-        penaltyDurationNs = Math.max(MIN_PENALTY_DURATION_NS, Math.min(MAX_PENALTY_DURATION_NS, backoffNs));
+    void recordSlowTerm(long term, long delayNs, long healthyDurationNs, long nowNs) {
+        if (term != slowTerm) {
+            slowTerm = term;
+            long backoffNs = healthyDurationNs < RECURRENCE_INTERVAL_NS ? BACKOFF_FACTOR * penaltyDurationNs : 0;
+            penaltyDurationNs = Math.max(MIN_PENALTY_DURATION_NS, Math.min(MAX_PENALTY_DURATION_NS, backoffNs));
+        }
         penaltyEndNs = nowNs + penaltyDurationNs;
         penaltyNs = delayNs;
     }

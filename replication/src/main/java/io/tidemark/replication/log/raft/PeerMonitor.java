@@ -18,6 +18,9 @@ final class PeerMonitor {
 
     private static final long MAX_REPORT_AGE_NS = 4 * MEAN_ROUND_NS;
 
+    /** A peak loses this fraction with each report, and so halves in about 2 s. */
+    private static final int PEAK_DECAY_DIVISOR = 60;
+
     private final RaftContext context;
     private final LocalDelays localDelays;
 
@@ -72,6 +75,7 @@ final class PeerMonitor {
         peer.receiveTimeNs = nowNs;
         peer.thirdRoundTripNs = probe.thirdRoundTripNs();
         peer.localDelayNs = probe.localDelayNs();
+        peer.peakDelayNs = Math.max(peer.localDelayNs, peer.peakDelayNs - peer.peakDelayNs / PEAK_DECAY_DIVISOR);
         peer.penaltyNs = probe.penaltyNs();
         peer.declinesLeadership = probe.flags().declinesLeadership();
         // The clock of an earlier process had another origin.
@@ -90,6 +94,11 @@ final class PeerMonitor {
     long computeDelayNs(int replica, long nowNs) {
         long localDelayNs = replica == context.self ? localDelays.computeDelayNs() : peers[replica].localDelayNs;
         return localDelayNs + computeNetworkDelayNs(replica, nowNs);
+    }
+
+    /** Like {@link #computeDelayNs} for a peer, with the recent peak of its disk and CPU delays. */
+    long computePeakDelayNs(int replica, long nowNs) {
+        return peers[replica].peakDelayNs + computeNetworkDelayNs(replica, nowNs);
     }
 
     long computeOwnWorkDelayNs() {
@@ -114,7 +123,12 @@ final class PeerMonitor {
         long peersRoundTripNs = Math.max(peers[first].thirdRoundTripNs, peers[second].thirdRoundTripNs);
         long sumNs = (getRoundTripNs(first) + getRoundTripNs(second) + peersRoundTripNs) / 2;
         long oppositeNs = replica == context.self ? peersRoundTripNs : getRoundTripNs(context.getThirdReplica(replica));
-        return Math.max(0, sumNs - oppositeNs);
+        // The three samples may be of different ages, as after a restart, but a share never exceeds a round trip that
+        // includes it.
+        long maxShareNs = replica == context.self
+                ? Math.min(getRoundTripNs(first), getRoundTripNs(second))
+                : getRoundTripNs(replica);
+        return Math.max(0, Math.min(maxShareNs, sumNs - oppositeNs));
     }
 
     private long getRoundTripNs(int replica) {
@@ -130,6 +144,7 @@ final class PeerMonitor {
         long receiveTimeNs;
         long thirdRoundTripNs;
         long localDelayNs;
+        long peakDelayNs;
         long penaltyNs;
         boolean declinesLeadership;
     }

@@ -7,6 +7,7 @@ import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,29 @@ class LeaderPlacementTest {
     void slowFollowerCausesNoHandover(Slowdown slowdown) {
         setSlow(slowdown, 1, true);
         runLoad(10_000);
+
+        assertThat(leaders).containsExactly(0);
+    }
+
+    @Test
+    void slowLinkToOneFollowerCausesNoHandover() {
+        group.cluster.getNetwork().setLinkDelay(0, 1, MILLISECONDS.toNanos(20));
+        runLoad(10_000);
+
+        assertThat(leaders).containsExactly(0);
+    }
+
+    @Test
+    void overloadedSharedDiskThatStallsReplicasInTurnCausesNoHandover() {
+        var random = new SplittableRandom(1);
+        group.cluster.getNodes().forEach(node -> node.getDisk().setLatency(10_000_000, 40_000_000));
+        for (int step = 0; step < 600; step++) {
+            runLoad(100);
+            for (var node : group.cluster.getNodes()) {
+                long maxLatencyNs = MILLISECONDS.toNanos(random.nextInt(8) == 0 ? 800 : 40);
+                node.getDisk().setLatency(maxLatencyNs / 4, maxLatencyNs);
+            }
+        }
 
         assertThat(leaders).containsExactly(0);
     }
