@@ -230,6 +230,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
     }
 
     @Override
+    public void limitOmittedTime(long maxOmittedNs) {
+        leases.limitOmittedTime(maxOmittedNs);
+    }
+
+    @Override
     public void onLeaderChange() {
         leases.onLeaderChange();
         cancelOnDisconnect.onLeaderChange(nowNs);

@@ -29,7 +29,8 @@ class LeaseTest extends GatewayFixture {
 
         advanceTime(LEASE_DURATION.minusNanos(1));
         sendOrder(ACCOUNT, 1, 2, 100);
-        advanceTime(Duration.ofMillis(1));
+        advanceTime(Duration.ofMillis(2));
+        applyEntry(replica -> {});
         sendOrder(ACCOUNT, 2, 1, 100);
         sendReplace(ACCOUNT, 1, 3, 100);
         sendReplace(ACCOUNT, 1, 1, 100);
@@ -79,6 +80,27 @@ class LeaseTest extends GatewayFixture {
         runLedger();
 
         expectEvents("accepted 1 x80 800.00");
+    }
+
+    @Test
+    void newLeaderKeepsTheLeaseLessTheTimeThatTheLogOmits() {
+        applyEntry(Gateway::onLeaderChange);
+        runLedger();
+        replicas.unresponsiveGroups.set(SHARD_GROUP);
+        applyEntry(replica -> {
+            replica.limitOmittedTime(LEASE_DURATION.minusSeconds(1).toNanos());
+            replica.onLeaderChange();
+        });
+
+        sendOrder(ACCOUNT, 1, 1, 100);
+        expectEvents("accepted 1 x1 10.00");
+
+        advanceTime(Duration.ofMillis(999));
+        applyEntry(replica -> {});
+        assertThat(gateway.isReady()).isTrue();
+        advanceTime(Duration.ofMillis(2));
+        applyEntry(replica -> {});
+        assertThat(gateway.isReady()).isFalse();
     }
 
     @Test

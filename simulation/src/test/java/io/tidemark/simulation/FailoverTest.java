@@ -7,6 +7,7 @@ import io.tidemark.replication.simulated.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +42,19 @@ class FailoverTest extends ScriptedTest {
         }
         runForMs(500);
         assertThat(calls).extracting(Call::getReason).containsOnly(Reason.NONE);
+    }
+
+    @Test
+    void newLeaderOfGatewayKeepsItsLeaseWhileTheShardIsDown() {
+        assertSucceeds(createBuy(0, 1, "90"));
+        runForMs(500);
+        exchange.getCluster().getGroupNodes(getMemberShardGroup()).forEach(SimulatedNode::pauseProcess);
+        exchange.getCluster().findLeader(0).orElseThrow().losePower();
+
+        assertAnswer(createBuy(0, 1, "90"), Reason.NONE);
+
+        runForMs(6000);
+        assertAnswer(createBuy(0, 1, "90"), Reason.CREDIT_UNAVAILABLE);
     }
 
     private void injectFault(HostFault fault, SimulatedNode<?> leader) {
