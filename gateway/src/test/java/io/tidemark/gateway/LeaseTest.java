@@ -29,8 +29,7 @@ class LeaseTest extends GatewayFixture {
 
         advanceTime(LEASE_DURATION.minusNanos(1));
         sendOrder(ACCOUNT, 1, 2, 100);
-        advanceTime(Duration.ofMillis(2));
-        applyEntry(replica -> {});
+        advanceTime(Duration.ofMillis(1));
         sendOrder(ACCOUNT, 2, 1, 100);
         sendReplace(ACCOUNT, 1, 3, 100);
         sendReplace(ACCOUNT, 1, 1, 100);
