@@ -146,3 +146,32 @@ gateway's 3,560 ns, and 180 of an engine's 1,170.
 against 249. The same start had taken 231 and 252 ns on a faster day of the host. The benchmark shows the gateway about 10
 orders at a time, and without any prefetching it took 409 instead of 454 ns. The position table did remove the allocation:
 JMH's profiler went from 0.46 to 0.065 bytes an order, of which 0.057 are JMH's own.
+
+## Fourth pass: funded closes, and many groups on a thread
+
+**Problem.** Funded closes put portfolio computations on the order path, the default workload grew to 3.15 requests an order, and a
+shared node's leader applies about four orders an entry.
+
+**Method.** `benchmarks/run state-machines` applies the logs of all groups of a role on one thread. Separate runs of one build took 3.5 to
+11 µs an order as the machine's load moved between 40 and 350. So the versions ran in one JVM with a class loader each, and took turns
+after every 50 ms of log. All versions ended with the same snapshots.
+
+CPU time of the gateways in ns an order, two rounds each. *Leader* changes the group after every entry, and *follower* after 50 ms of
+entries. *Quick* is the quick compiler with 10 ms of entries at a time. Each row includes the ones above it.
+
+| Version | Leader | Follower | Quick |
+|---|---|---|---|
+| Start | 9,528, 5,814 | 3,418, 3,543 | 6,471, 6,350 |
+| + search closes on product totals; share the terms of contracts and spreads in a process | 8,539, 4,931 | 3,203, 3,357 | 5,765, 5,790 |
+| + prefetch only the channels in use, also for short entries | 8,307, 4,737 | 3,252, 3,232 | 5,852, 5,721 |
+| + load the state machine's 265 fixed objects before each entry (36a5dd3, removed in 9cefa9f) | 7,467, 4,885 | 3,267, 3,238 | 5,766, 5,946 |
+
+No row changed the engines, at 2.0 to 2.4 µs.
+
+- The guess that closes dominate was wrong. All of `margin` was about a tenth of a leader's samples, and no method had more than 5%. The rest is
+  cache misses all along the path, mostly for slices, orders, accounts and the ends of channels.
+- The size of a batch matters more than any code. One build took 11.3 µs an order when the group changed after each entry of 0.7 ms, 7.3 µs
+  after 2.8 ms and 5.2 µs after 11 ms.
+- Loading the fixed objects gained a tenth in the first round, under heavy load, and lost 3% in the second. It needed reflection, and was removed.
+- A shard built two arrays for each limit that a fill touched. Without them it allocates 46 instead of 82 bytes an order, from 1.5 to 3 s after the open.
+  In that interval a gateway allocates 3 bytes and an engine 8. Most of what remains is first use: pools, slices, demands and positions in new contracts.

@@ -40,6 +40,10 @@ public final class OpeningAllocation {
 
     private final long[] engineWeightTotals;
 
+    // Group numbers in ascending order.
+    private final int[] allEngines;
+    private final int[][] enginesByProduct;
+
     private final Long2LongCounterMap settledByResource = new Long2LongCounterMap(0);
 
     /** The gateways whose accounts carry a position in the product of a group's limit. They get a double share. */
@@ -53,6 +57,14 @@ public final class OpeningAllocation {
         gatewaysByGroup = collectGateways(referenceData.getGroupCount(), referenceData::getAccountGroup);
         limitPolicy = exchange.limitPolicy();
         engineWeights = computeEngineWeights();
+        allEngines = IntStream.range(0, layout.engineCount())
+                .map(layout::getEngineGroup)
+                .toArray();
+        enginesByProduct = Arrays.stream(engineWeights)
+                .map(weights -> IntStream.of(allEngines)
+                        .filter(engine -> weights[layout.getIndexInRole(engine)] > 0)
+                        .toArray())
+                .toArray(int[][]::new);
         engineWeightTotals = Arrays.stream(engineWeights)
                 .mapToLong(weights -> IntStream.of(weights).sum())
                 .toArray();
@@ -118,16 +130,24 @@ public final class OpeningAllocation {
     /** Returns the gateways of the owner's accounts, then the engines that may have an opening slice. */
     int[] getHolders(long resource) {
         int[] gateways = getGateways(resource);
-        int[] holders = Arrays.copyOf(gateways, gateways.length + layout.engineCount());
-        int count = gateways.length;
-        for (int engine = 0; engine < layout.engineCount(); engine++) {
-            if (ResourceIds.isFunds(resource)
-                    || (limitPolicy.openingEnginePercent() > 0
-                            && engineWeights[ResourceIds.getProduct(resource)][engine] > 0)) {
-                holders[count++] = layout.getEngineGroup(engine);
-            }
+        int[] engines = getEngines(resource);
+        int[] holders = Arrays.copyOf(gateways, gateways.length + engines.length);
+        System.arraycopy(engines, 0, holders, gateways.length, engines.length);
+        return holders;
+    }
+
+    int countHolders(long resource) {
+        return getGateways(resource).length + getEngines(resource).length;
+    }
+
+    /** Returns the index of {@code holder} in {@link #getHolders}, or a negative value. Does not allocate. */
+    int findHolderIndex(long resource, int holder) {
+        int[] gateways = getGateways(resource);
+        if (holder < layout.gatewayCount()) {
+            return Arrays.binarySearch(gateways, holder);
         }
-        return Arrays.copyOf(holders, count);
+        int index = Arrays.binarySearch(getEngines(resource), holder);
+        return index < 0 ? index : gateways.length + index;
     }
 
     LimitPolicy getLimitPolicy() {
@@ -153,6 +173,13 @@ public final class OpeningAllocation {
                     productWeights, engine -> productWeights[engine] == 0 ? 0 : productWeights[engine] + baseWeight);
         }
         return weights;
+    }
+
+    private int[] getEngines(long resource) {
+        if (ResourceIds.isFunds(resource)) {
+            return allEngines;
+        }
+        return limitPolicy.openingEnginePercent() > 0 ? enginesByProduct[ResourceIds.getProduct(resource)] : NO_HOLDERS;
     }
 
     private int[] getGateways(long resource) {

@@ -27,7 +27,7 @@ final class OpeningFills {
 
     /** Returns false if {@code holder} has no opening slice of {@code resource}. */
     boolean tryAddFill(long resource, int holder, long amount) {
-        int index = Arrays.binarySearch(opening.getHolders(resource), holder);
+        int index = opening.findHolderIndex(resource, holder);
         if (index < 0) {
             return false;
         }
@@ -67,7 +67,7 @@ final class OpeningFills {
     private long[] getOrAddAmounts(long resource) {
         long[] amounts = amountsByResource.get(resource);
         if (amounts == null) {
-            amounts = new long[opening.getHolders(resource).length];
+            amounts = new long[opening.countHolders(resource)];
             amountsByResource.put(resource, amounts);
             resources.addLong(resource);
         }

@@ -186,8 +186,8 @@ public final class Pool {
     /** Returns what the waiting claims of all holders lack. */
     long getBacklog() {
         long backlog = 0;
-        for (WaitingRequest request : requests) {
-            backlog = SaturatingMath.add(backlog, request.getBacklog());
+        for (int index = 0; index < requests.size(); index++) {
+            backlog = SaturatingMath.add(backlog, requests.get(index).getBacklog());
         }
         return backlog;
     }
@@ -199,8 +199,8 @@ public final class Pool {
 
     long getAllowanceTotal() {
         long total = 0;
-        for (Loan loan : loans) {
-            total = SaturatingMath.add(total, loan.allowance);
+        for (int index = 0; index < loans.size(); index++) {
+            total = SaturatingMath.add(total, loans.get(index).allowance);
         }
         return total;
     }

@@ -99,7 +99,8 @@ final class Rebalancer {
             return nowNs;
         }
         long sweepTimeNs = Long.MAX_VALUE;
-        for (WaitingRequest request : pool.requests) {
+        for (int index = 0; index < pool.requests.size(); index++) {
+            WaitingRequest request = pool.requests.get(index);
             if (request.isBlocked()) {
                 sweepTimeNs = Math.min(sweepTimeNs, request.getTimeAfterRoundTripsNs(SWEEP_DELAY_ROUND_TRIPS));
             }
@@ -110,7 +111,8 @@ final class Rebalancer {
     /** Returns what the holders with parked claims lack, or 0 while released credit keeps arriving. */
     private long getStalledBacklog(Pool pool) {
         long backlog = 0;
-        for (WaitingRequest request : pool.requests) {
+        for (int index = 0; index < pool.requests.size(); index++) {
+            WaitingRequest request = pool.requests.get(index);
             if (request.smallestClaim > 0
                     && nowNs - pool.lastReleaseTimeNs >= SWEEP_DELAY_ROUND_TRIPS * request.refillTimeNs) {
                 backlog = SaturatingMath.add(backlog, request.getBacklog());

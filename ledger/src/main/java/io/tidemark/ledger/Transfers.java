@@ -74,6 +74,9 @@ final class Transfers {
     }
 
     void advanceWithdrawals() {
+        if (withdrawalsByMember.isEmpty()) {
+            return;
+        }
         for (Deque<Withdrawal> queue : withdrawalsByMember.values()) {
             while (!queue.isEmpty() && tryFinishWithdrawal(queue.getFirst())) {
                 queue.removeFirst();
