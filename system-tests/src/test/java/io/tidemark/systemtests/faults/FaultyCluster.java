@@ -47,7 +47,7 @@ final class FaultyCluster implements AutoCloseable {
     static final long DISTANT_DELAY_MS = 2;
 
     /** Small, so that snapshots and log trimming overlap the faults. */
-    static final int LOG_RETENTION_KIB = 2_048;
+    static final int LOG_RETENTION_KIB = 896;
 
     final TestCluster commands;
     final GroupLayout layout;
