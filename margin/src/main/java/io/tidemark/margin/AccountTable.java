@@ -63,6 +63,33 @@ final class AccountTable {
         ArrayCodec.writeInts(output, fields, names.size() * STRIDE);
     }
 
+    /** Writes the accounts that were appended to a copy of {@code base}. */
+    void writeAdditions(AccountTable base, DataOutput output) throws IOException {
+        output.writeInt(base.names.size());
+        output.writeInt(names.size() - base.names.size());
+        for (int account = base.names.size(); account < names.size(); account++) {
+            output.writeUTF(names.getName(account));
+            output.writeInt(getMember(account));
+            output.writeInt(getGateway(account));
+            output.writeUTF(getGroup(account) == ReferenceData.NO_GROUP ? "" : groupNames.getName(getGroup(account)));
+        }
+    }
+
+    /** Returns a copy with the stored additions, or this table if there are none. */
+    AccountTable readAdditions(DataInput input) throws IOException {
+        int baseCount = input.readInt();
+        if (baseCount != names.size()) {
+            throw new IOException(
+                    "snapshot is of an exchange that opened with " + baseCount + " accounts, expected " + names.size());
+        }
+        int addedCount = ArrayCodec.readLength(input, Bounds.MAX_ACCOUNT_COUNT);
+        AccountTable table = addedCount == 0 ? this : copy();
+        for (int index = 0; index < addedCount; index++) {
+            table.add(input.readUTF(), input.readInt(), input.readInt(), input.readUTF());
+        }
+        return table;
+    }
+
     void restoreFrom(DataInput input) throws IOException {
         names.restoreFrom(input);
         groupNames.restoreFrom(input);

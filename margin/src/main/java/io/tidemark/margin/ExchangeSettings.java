@@ -47,9 +47,13 @@ public final class ExchangeSettings {
     /** The updates of the parts that precede the last one of a change. */
     private final List<ReferenceUpdate> pendingUpdates = new ArrayList<>();
 
+    /** A snapshot leaves out its accounts, which are nearly all of the data. No update changes an account. */
+    private final ReferenceData openingData;
+
     private ReferenceData referenceData;
 
     public ExchangeSettings(ReferenceData referenceData) {
+        openingData = referenceData;
         this.referenceData = referenceData;
     }
 
@@ -177,7 +181,7 @@ public final class ExchangeSettings {
 
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeByte(VERSION);
-        referenceData.writeTo(output);
+        ReferenceDataCodec.write(referenceData, openingData, output);
         for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
             ArrayCodec.writeInts(output, blocked.stream().toArray(), blocked.cardinality());
         }
@@ -190,7 +194,7 @@ public final class ExchangeSettings {
 
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.checkVersion(input, "exchange settings", VERSION);
-        referenceData = ReferenceData.readFrom(input);
+        referenceData = ReferenceDataCodec.read(Snapshots.getVersion(input) >= 2 ? openingData : null, input);
         for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
             IntStream.of(ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT)).forEach(blocked::set);
         }

@@ -222,11 +222,11 @@ public final class ReferenceData {
 
     /** Writes the versioned binary form. Data built by the same steps gives the same bytes. */
     public void writeTo(DataOutput output) throws IOException {
-        ReferenceDataCodec.write(this, output);
+        ReferenceDataCodec.write(this, /* opening= */ null, output);
     }
 
     public static ReferenceData readFrom(DataInput input) throws IOException {
-        return ReferenceDataCodec.read(input);
+        return ReferenceDataCodec.read(/* opening= */ null, input);
     }
 
     private MarginTerms createMarginTerms(Contract contract) {

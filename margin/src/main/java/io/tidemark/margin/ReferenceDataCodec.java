@@ -4,6 +4,7 @@ import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** The binary form of {@link ReferenceData}. */
 final class ReferenceDataCodec {
@@ -11,7 +12,8 @@ final class ReferenceDataCodec {
 
     private ReferenceDataCodec() {}
 
-    static void write(ReferenceData data, DataOutput output) throws IOException {
+    /** If {@code opening} is not null, its accounts are left out, and {@link #read} needs it too. */
+    static void write(ReferenceData data, @Nullable ReferenceData opening, DataOutput output) throws IOException {
         output.writeByte(VERSION);
         output.writeInt(data.getProductCount());
         for (Product product : data.getProducts()) {
@@ -27,7 +29,11 @@ final class ReferenceDataCodec {
             output.writeLong(member.equityCents());
         }
         output.writeInt(data.getGatewayCount());
-        data.accounts.writeTo(output);
+        if (opening == null) {
+            data.accounts.writeTo(output);
+        } else {
+            data.accounts.writeAdditions(opening.accounts, output);
+        }
         output.writeInt(data.getLimitOverrides().size());
         for (LimitOverride override : data.getLimitOverrides()) {
             writeScope(override.scope(), output);
@@ -45,14 +51,18 @@ final class ReferenceDataCodec {
         }
     }
 
-    static ReferenceData read(DataInput input) throws IOException {
+    static ReferenceData read(@Nullable ReferenceData opening, DataInput input) throws IOException {
         Snapshots.checkVersion(input, "reference data", VERSION);
         ReferenceDataBuilder builder = new ReferenceDataBuilder();
         Snapshots.readEach(input, () -> builder.addProduct(readProduct(input)));
         Snapshots.readEach(input, () -> builder.addContract(readContract(input)));
         Snapshots.readEach(input, () -> builder.addMember(new Member(input.readUTF(), input.readLong())));
         builder.gatewayCount = ArrayCodec.readLength(input, Bounds.MAX_GATEWAY_COUNT);
-        builder.accounts.restoreFrom(input);
+        if (opening == null) {
+            builder.accounts.restoreFrom(input);
+        } else {
+            builder.accounts = opening.accounts.readAdditions(input);
+        }
         Snapshots.readEach(
                 input,
                 () -> builder.putOverride(
