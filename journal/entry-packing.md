@@ -22,9 +22,16 @@ indicates a backlog, and the snapshot interval. Keeping the interval would have 
 
 Two fault tests depended on unpacked sizes. One padded a command with zeros. The other floods a gateway until its log is trimmed. Raising
 its order count was wrong: the slow client then fell behind both the event ring and the retained log, which ends its session by design.
+The tests' retention shrank instead.
 
 ## Snapshots
 
-Before, at full size after 3 s: 4.3 MB for a gateway, 3.7 MB for an engine and 13.3 MB for a shard.
+The mean of a role at full size, 3 s after the open, from `benchmarks/run state-machines`:
 
-- Positions were three 8-byte fields each, and are now variable-length integers.
+| Version | Gateway | Engine | Shard |
+|---|---|---|---|
+| Start | 4.33 MB | 3.70 MB | 13.34 MB |
+| Without the accounts of `exchange.bin`, and with positions as variable-length integers | 1.28 MB | 0.65 MB | 5.17 MB |
+
+The accounts are 3.05 MB of each, so the positions gained 5.1 MB at a shard. Writing to memory took 9 to 13, 6 to 11 and 32 to 46 ms of CPU time
+before, and 11, 4 to 7 and 31 to 36 ms after, which is within the noise. The accounts were copied in bulk, so the gain is in the disk and the network.
