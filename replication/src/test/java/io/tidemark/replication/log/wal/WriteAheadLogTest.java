@@ -156,6 +156,19 @@ class WriteAheadLogTest {
     }
 
     @Test
+    void powerLossRightAfterTheRecoveryLosesNothing() throws IOException {
+        for (long index = 1; index <= 10; index++) {
+            appendEntry(0, 100);
+            log.writeBatch();
+            WalRecovery.emptyLog(logDisk, Map.of(0, disks.get(0), 1, disks.get(1)));
+
+            restartAfterPowerLoss();
+
+            assertThat(listSyncedIndexes()).containsExactly(index, 0L);
+        }
+    }
+
+    @Test
     void logWithEntriesOfAnotherReplicaIsNotEmptied() throws IOException {
         appendEntry(0, 100);
         appendEntry(1, 100);
