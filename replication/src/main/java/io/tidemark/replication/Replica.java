@@ -211,6 +211,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return log.isReplaying() || state.isAwaitingUpgrade();
     }
 
+    /** Returns whether this replica leads, and has measured that a hop to its followers outlasts a sync. */
+    public boolean isNetworkSlow() {
+        return log.getNetworkCommitTimeNs() > 0;
+    }
+
     /** Returns whether this replica is a follower that learns of commits before its leader. */
     public boolean commitsEarly() {
         return log.commitsEarly();

@@ -19,8 +19,10 @@ import io.tidemark.server.http.MonitoringRoutes;
 import io.tidemark.server.http.Router;
 import io.tidemark.server.loop.Agent;
 import io.tidemark.server.loop.AgentListener;
+import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.Worker;
+import io.tidemark.server.peer.SharedConnections;
 import io.tidemark.server.session.Authenticator;
 import io.tidemark.server.session.ClientRegistry;
 import io.tidemark.server.session.GatewayService;
@@ -113,6 +115,15 @@ final class HostedReplica {
             loop.getEventLoop().setIdleTask(() -> {
                 replica.applySpeculatively();
                 loop.getEventLoop().deferSocketsUntil(replica.getPacedUntilNs());
+            });
+        }
+        SharedConnections sharedConnections = process.sharedConnections();
+        if (sharedConnections != null) {
+            agent.addPoller(nowNs -> {
+                if (replica.isNetworkSlow()) {
+                    sharedConnections.markNetworkSlow();
+                }
+                return Poller.NO_DEADLINE;
             });
         }
         agent.addPoller(clients);

@@ -11,6 +11,7 @@ import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.peer.MessageRouter;
 import io.tidemark.server.peer.PeerIdentity;
+import io.tidemark.server.peer.SharedConnections;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -148,6 +149,7 @@ public final class Node implements AutoCloseable {
                 NodeCredentials.read(topology.nodeCredentialsFile()),
                 tlsContext,
                 sharedLog,
+                sharedLog == null ? null : new SharedConnections(),
                 sharedLog == null ? null : new ReentrantLock(/* fair= */ true),
                 resources);
     }

@@ -41,6 +41,12 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
     /** That of release 0.1.0, whose data this release upgrades. */
     static final int PREVIOUS_STATE_MACHINE_VERSION = 2;
 
+    /**
+     * The groups of a shared process also share its packets. Fewer entries in flight, and no events from followers, gave a
+     * lower p99 between hosts (journal/shared-nodes.md).
+     */
+    private static final int SHARED_PIPELINE_DEPTH = 3;
+
     public NodeSettings(Topology topology, NodeConfig node) {
         this(topology, node, LogConfig.NO_REPLICA);
     }
@@ -107,11 +113,14 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
     LogConfig createLogConfig(int accountCount) {
         Tuning tuning = topology.tuning();
         var host = new HostSharing(topology, node);
-        return LogConfig.builder()
-                .setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
+        LogConfig.Builder config = LogConfig.builder();
+        if (host.isShared()) {
+            config.setPipelineDepth(SHARED_PIPELINE_DEPTH);
+        }
+        return config.setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
                 .setPreallocatedBytes(host.computePreallocatedBytes(accountCount))
                 .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
-                .setAllowsEarlyCommit(topology.layout().getRole(node.getGroup()) == Role.GATEWAY)
+                .setAllowsEarlyCommit(!host.isShared() && topology.layout().getRole(node.getGroup()) == Role.GATEWAY)
                 .setFillsSegments(host.fillsSegments())
                 .setInlineSyncs(host.selectInlineSyncs())
                 .setBatchesFollowerApplies(host.isShared() || host.hasLongEntryInterval())

@@ -3,6 +3,7 @@ package io.tidemark.server;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.server.config.NodeCredentials;
+import io.tidemark.server.peer.SharedConnections;
 import java.util.concurrent.locks.Lock;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -20,5 +21,6 @@ record ProcessContext(
         NodeCredentials credentials,
         @Nullable SSLContext tlsContext,
         @Nullable SharedLog sharedLog,
+        @Nullable SharedConnections sharedConnections,
         @Nullable Lock backgroundSyncLock,
         Resources resources) {}

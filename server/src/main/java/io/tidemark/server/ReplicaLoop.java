@@ -12,6 +12,7 @@ import io.tidemark.server.loop.UnauthenticatedConnections;
 import io.tidemark.server.peer.MessageRouter;
 import io.tidemark.server.peer.PeerIdentity;
 import io.tidemark.server.peer.PeerRoutes;
+import io.tidemark.server.peer.SharedConnections;
 import io.tidemark.server.peer.TcpNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,7 +59,13 @@ final class ReplicaLoop {
                 routes::isPartner,
                 process.tlsContext(),
                 loop);
-        router = new MessageRouter(loop, routes, connections, routersByReplica, sharedLog != null);
+        SharedConnections shared = process.sharedConnections();
+        router = new MessageRouter(
+                loop,
+                routes,
+                shared == null ? connections : shared.createNetwork(routes, connections),
+                routersByReplica,
+                shared != null);
         connections.setListener(router);
         loop.addPoller(nowNs -> {
             router.drainInbox();
@@ -66,6 +73,11 @@ final class ReplicaLoop {
         });
         for (NodeSettings settings : replicaSettings) {
             openReplica(settings);
+        }
+        if (shared != null && address == PeerRoutes.findSharedAddress(topology, topology.getProcessOf(address))) {
+            loop.addPoller(shared.attachOwner(loop, connections, router));
+        } else if (shared != null) {
+            shared.addListener(loop, routes, router);
         }
         // What a commit waits for leaves first: the local sync, then the packets to the followers.
         loop.addPoller(nowNs -> {

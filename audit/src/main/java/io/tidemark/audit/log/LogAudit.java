@@ -3,16 +3,20 @@ package io.tidemark.audit.log;
 import io.tidemark.audit.promise.Tasks;
 import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.io.Disk;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Replays the logs of all groups, in parallel, through a {@link ClusterChecker}. It writes nothing. */
 public final class LogAudit {
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
     private LogAudit() {}
 
     /** The number of entries replayed, and a note for each replica that was missing, unreadable or behind. */
@@ -36,7 +40,8 @@ public final class LogAudit {
             List<CompletableFuture<Coverage>> replays = IntStream.range(
                             0, checker.getLayout().getGroupCount())
                     .mapToObj(group -> CompletableFuture.supplyAsync(
-                            new GroupReplay(checker, group, predecessors.apply(group), disks)::replayGroup, executor))
+                            () -> replayGroup(() -> new GroupReplay(checker, group, predecessors.apply(group), disks)),
+                            executor))
                     .toList();
             List<Coverage> groups = replays.stream().map(Tasks::awaitResult).toList();
             checker.checkFinalState();
@@ -45,6 +50,19 @@ public final class LogAudit {
                     groups.stream().flatMap(group -> group.notes().stream()).toList());
         } finally {
             executor.shutdownNow();
+        }
+    }
+
+    /** A running replica may trim the files that a replay starts from. The next attempt starts from later ones. */
+    private static Coverage replayGroup(Supplier<GroupReplay> replays) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return replays.get().replayGroup();
+            } catch (UncheckedIOException error) {
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw error;
+                }
+            }
         }
     }
 }

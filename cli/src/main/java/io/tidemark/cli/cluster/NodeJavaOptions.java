@@ -16,8 +16,8 @@ public final class NodeJavaOptions {
     public static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
 
     private static final int SHARED_HEAP_PERCENT = 66;
-    private static final long SHARED_BASE_HEAP_MIB = 512;
-    private static final long HEAP_MIB_PER_REPLICA = 96;
+    private static final long SHARED_BASE_HEAP_MIB = 768;
+    private static final long HEAP_MIB_PER_REPLICA = 112;
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
 
     private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
@@ -102,6 +102,8 @@ public final class NodeJavaOptions {
                 // The first touch of a page would stall a loop, for long on a virtual machine.
                 "-Xms" + heapMib + "m",
                 "-XX:+AlwaysPreTouch",
+                // The collector would otherwise move on to untouched pages before it reuses any.
+                "-XX:SoftMaxHeapSize=" + heapMib + "m",
                 // One compiler thread for each loop finishes within the warm-up.
                 "-XX:CICompilerCount=" + (2 + process.loops().size()));
     }

@@ -103,9 +103,9 @@ public final class ReplicaPlacement {
         return firstLoop + (int) (rank % countLoops(role));
     }
 
-    /** The remaining cores serve the write-ahead log, the kernel's packets and the snapshots. */
+    /** A process has about one loop for each core, so that a loop is idle for much of the time. */
     private int countLoops(Role role) {
-        return Math.max(1, (int) (coresPerProcess * 0.7 * getShare(role)));
+        return Math.max(1, (int) (coresPerProcess * getShare(role)));
     }
 
     /** Returns the role's approximate share of a cluster's CPU time. */

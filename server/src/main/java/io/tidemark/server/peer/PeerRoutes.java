@@ -1,5 +1,6 @@
 package io.tidemark.server.peer;
 
+import io.tidemark.protocol.Role;
 import io.tidemark.replication.NodeIds;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
@@ -11,7 +12,8 @@ import java.util.List;
  * replicas, whose port it shares.
  *
  * <p>A loop stays connected to its <em>partners</em>, the loops with the other replicas of its groups, so that a commit crosses
- * no queue between threads. A message to another group shares the packets to a partner in its destination's process.
+ * no queue between threads. A message to another group shares the packets to a partner in its destination's process,
+ * or else takes the {@link SharedConnections}.
  */
 public final class PeerRoutes {
     /** The next hop of a replica in this process. */
@@ -37,10 +39,25 @@ public final class PeerRoutes {
                 int address = loop.get(0);
                 int nextHop = partners.get(address)
                         ? address
-                        : addresses.stream().filter(partners::get).findFirst().orElse(address);
+                        : addresses.stream()
+                                .filter(partners::get)
+                                .findFirst()
+                                .orElse(findSharedAddress(topology, process));
                 loop.forEach(replicaId -> nextHops[replicaId] = process.equals(ownProcess) ? LOCAL : nextHop);
             }
         }
+    }
+
+    /**
+     * Returns the loop that owns the {@link SharedConnections} of {@code process}. It is an engine's if there is one, which no
+     * accept waits for and no correction delays.
+     */
+    public static int findSharedAddress(Topology topology, ProcessConfig process) {
+        return process.loops().stream()
+                .map(loop -> loop.get(0))
+                .filter(address -> topology.layout().getRole(NodeIds.getGroup(address)) == Role.ENGINE)
+                .findFirst()
+                .orElse(process.loops().get(0).get(0));
     }
 
     public boolean isPartner(int address) {

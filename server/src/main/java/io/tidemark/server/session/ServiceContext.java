@@ -49,7 +49,9 @@ public record ServiceContext(
                 replica.openChannel(group);
             }
             // Credit moves between gateways and shards while orders wait for it, so those channels are not paced.
-            if (layout.getRole(group) == Role.ENGINE || layout.getRole(getGroup()) == Role.ENGINE) {
+            // A shared process paces its connections instead.
+            if (environment.walWriter() == null
+                    && (layout.getRole(group) == Role.ENGINE || layout.getRole(getGroup()) == Role.ENGINE)) {
                 replica.paceChannel(group);
             }
         }

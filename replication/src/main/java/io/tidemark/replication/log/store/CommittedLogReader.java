@@ -171,6 +171,8 @@ public final class CommittedLogReader {
                     if (SnapshotFile.isIntact(file)) {
                         return SnapshotFile.readHeader(file).orElseThrow();
                     }
+                } catch (NoSuchFileException e) {
+                    // A running replica has trimmed it, so a later snapshot is the oldest.
                 }
             }
         }
