@@ -109,7 +109,8 @@ class FaultTest {
 
     @Test
     void tradingContinuesWithoutTheLinksBetweenAllLeaders() throws Exception {
-        List<Integer> leaders = selectReplicas(group -> 0).stream().map(NodeConfig::id).toList();
+        List<Integer> leaders =
+                selectReplicas(group -> 0).stream().map(NodeConfig::id).toList();
         long reclaimCount = run.countReclaims();
 
         run.cluster.setPartition((source, target) -> leaders.contains(source) && leaders.contains(target));
