@@ -165,6 +165,11 @@ public final class Lender {
         markDirty(pool);
     }
 
+    /** Keeps a deposit of this entry in the pool until a holder asks. A share that went to a lost holder would be unusable. */
+    public void retainDeposit(Pool pool) {
+        rebalancer.requireRequests(pool);
+    }
+
     public void setCapacityTarget(Pool pool, long capacity) {
         pool.setCapacityTarget(capacity);
         markDirty(pool);

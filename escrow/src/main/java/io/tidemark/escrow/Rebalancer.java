@@ -93,6 +93,16 @@ final class Rebalancer {
         pool.isRestoreDue = true;
     }
 
+    /** Revokes the denials without a grant and cancels a due restoration, so that each holder asks for its next slice. */
+    void requireRequests(Pool pool) {
+        pool.isRestoreDue = false;
+        for (Loan loan : pool.loans) {
+            if (loan.denialThreshold != Loan.NO_DENIAL) {
+                holders.sendAllocation(pool, loan, 0, loan.allowance);
+            }
+        }
+    }
+
     /** Returns when the waiting claims stop relying on trims and releases, or {@code Long.MAX_VALUE}. */
     private long getSweepTimeNs(Pool pool) {
         if (getStalledBacklog(pool) > 0 && pool.loans.stream().noneMatch(Loan::isReturnDue)) {
@@ -178,7 +188,7 @@ final class Rebalancer {
         if (!isNeeded || nowNs < pool.exhaustedUntilNs || pool.getBacklog() > 0 || !isCutComplete(pool)) {
             return;
         }
-        // After a deposit, the holders that were refusing orders should not have to ask first.
+        // After a release or a gain, the holders that were refusing orders should not have to ask first.
         grantShares(pool, listStaleDenials(pool));
         // While every claim is denied the slices stay empty, so a member without funds causes no messages.
         if (pool.isRestoreDue && (hasGranted || pool.denialCount == 0)) {

@@ -169,6 +169,7 @@ final class Transfers {
             if (oldest != null) {
                 oldest.exemptDeposit(shard, member);
             }
+            shard.lender.retainDeposit(shard.getFundsPool(member));
             member.deposits += request.amount();
             shard.getCounter(LedgerCounter.DEPOSITS_TOTAL).increment();
         } else {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransferTest extends ScriptedTest {
@@ -36,6 +37,26 @@ class TransferTest extends ScriptedTest {
         runForMs(950);
         assertAnswer(createBuy(1, 1, "100"), Reason.NONE);
         assertAnswer(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+    }
+
+    /** Group 2 is a gateway, and group 4 the engine of another contract. */
+    @ParameterizedTest
+    @CsvSource({"2, 20", "4, 20", "2, 5", "4, 5", "2, 1", "4, 1"})
+    void wholeDepositIsUsableWhileAnotherHolderIsDown(int lostGroup, int orderQuantity) {
+        for (int lot = 0; lot < 10; lot++) {
+            assertSucceeds(createBuy(0, 1, "100"));
+        }
+        for (int gateway = 0; gateway < 3; gateway++) {
+            assertAnswer(createBuy(gateway, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+        }
+        runForMs(1000);
+        exchange.getCluster().getGroupNodes(lostGroup).forEach(SimulatedNode::losePower);
+
+        assertAnswer(createDeposit("2000"), Reason.NONE);
+        runForMs(100);
+        for (int lotCount = 0; lotCount < 20; lotCount += orderQuantity) {
+            assertAnswer(createBuy(0, orderQuantity, "100"), Reason.NONE);
+        }
     }
 
     @Test
