@@ -71,7 +71,7 @@ public final class FailoverCommand implements Callable<Integer> {
                     unansweredCount,
                     result.report().getRejectsByReason(),
                     result.audit().isPresent() ? "passed" : "skipped");
-            return unansweredCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+            return unansweredCount == 0 && schedule.isComplete() ? ExitCode.OK : ExitCode.SOFTWARE;
         }
     }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -67,6 +68,8 @@ final class FaultSchedule {
 
     private final Map<String, Long> leaderChangeCounts = new LinkedHashMap<>();
 
+    private final List<String> skippedTrials = new ArrayList<>();
+
     private long startNs;
     private long second = FOLLOWER_PHASE_SECONDS;
 
@@ -109,6 +112,12 @@ final class FaultSchedule {
             output.println();
         });
         leaderChangeCounts.forEach((name, count) -> output.printf(Locale.ROOT, "%-52s %7d%n", name, count));
+        skippedTrials.forEach(output::println);
+    }
+
+    /** Returns whether the cluster had recovered in time for every fault. */
+    boolean isComplete() {
+        return skippedTrials.isEmpty();
     }
 
     /** Lets the process of the first gateway's leader run for only a fraction of the time. */
@@ -116,7 +125,11 @@ final class FaultSchedule {
         sleepUntil(second);
         long endSecond = second + STARVED_PHASE_SECONDS;
         long recoverySecond = second + STARVED_SECONDS;
-        List<NodeReport> leaders = List.of(findLeaderOfHealthyGroup(layout.getGroupName(0)));
+        List<NodeReport> leaders = findTarget("starvation", 0).stream().toList();
+        if (leaders.isEmpty()) {
+            second = endSecond;
+            return;
+        }
         Set<String> initialLeaders = listLeaderNames();
         Map<Integer, NodeStatus> initialStatuses = probe.queryLeaders(PROBE_TIMEOUT);
         addLatency("starved leader, first second: accept p99", LatencyKind.ACCEPT, 1, 99);
@@ -189,7 +202,11 @@ final class FaultSchedule {
 
     private void runLeaderTrial(LeaderFault fault, int group) throws IOException, InterruptedException {
         sleepUntil(second);
-        NodeReport leader = findLeaderOfHealthyGroup(layout.getGroupName(group));
+        NodeReport leader = findTarget(Codes.getCode(fault), group).orElse(null);
+        if (leader == null) {
+            second += TRIAL_SECONDS;
+            return;
+        }
         long faultNs = System.nanoTime();
         switch (fault) {
             case KILL -> sendSignal("KILL", List.of(leader));
@@ -214,16 +231,29 @@ final class FaultSchedule {
         second += TRIAL_SECONDS;
     }
 
-    private NodeReport findLeaderOfHealthyGroup(String group) throws IOException {
-        List<NodeReport> replicas = run.getNodes().listNodes().stream()
-                .filter(node -> node.group().equals(group))
-                .toList();
-        if (!replicas.stream().allMatch(node -> node.state() == NodeReport.State.READY)) {
-            throw new CommandFailedException(group + " has not recovered from the previous fault: " + replicas);
+    /** Returns the leader of {@code group}, or records why {@code trial} is skipped. */
+    private Optional<NodeReport> findTarget(String trial, int group) throws IOException {
+        List<NodeReport> nodes = run.getNodes().listNodes();
+        List<String> unreadyNames = listUnreadyNodes(nodes);
+        if (!unreadyNames.isEmpty()) {
+            skippedTrials.add("skipped at second " + second + ": " + trial + " of " + layout.getGroupName(group)
+                    + ", because of " + String.join(", ", unreadyNames));
+            return Optional.empty();
         }
         // Reconnects the probe, so that a handover does not include a logon.
         probe.queryStatuses(PROBE_TIMEOUT);
-        return replicas.stream().filter(NodeReport::leader).findFirst().orElseThrow();
+        return Optional.of(nodes.stream()
+                .filter(node -> node.leader() && node.group().equals(layout.getGroupName(group)))
+                .findFirst()
+                .orElseThrow());
+    }
+
+    /** Covers all groups, because a fault of a shared process would be the second fault of any group that is still recovering. */
+    private static List<String> listUnreadyNodes(List<NodeReport> nodes) {
+        return nodes.stream()
+                .filter(node -> node.state() != NodeReport.State.READY)
+                .map(node -> node.node() + " (" + Codes.getCode(node.state()) + ")")
+                .toList();
     }
 
     private void requestHandover(NodeReport leader) throws IOException {
