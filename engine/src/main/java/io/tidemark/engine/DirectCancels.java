@@ -103,6 +103,13 @@ final class DirectCancels {
                 .toList();
     }
 
+    /** Returns whether {@code group} is a gateway that was lost and has not acknowledged the notice of that loss. */
+    boolean isLost(int group) {
+        return group < barriers.length
+                && !barriers[group].isEmpty()
+                && barriers[group].containsScope(CancelScope.ON_DISCONNECT);
+    }
+
     long getLossCount(int gateway) {
         return lossCounts[gateway];
     }

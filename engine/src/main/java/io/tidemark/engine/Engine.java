@@ -124,7 +124,11 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
         lots = new EngineLots(settings, pool, holder, new DemandReporter(layout, opening, holder, outbox));
         firstUnfencedEpoch = new int[layout.gatewayCount()];
-        pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
+        pacer = new StepPacer(
+                policy.stepSize(),
+                layout.getGroupCount(),
+                writer,
+                group -> outbox.isResponsive(group) && !isLost(group));
         selected = new SelectedOrders(settings, firstUnfencedEpoch);
         matcher = new Matcher(
                 index,
@@ -477,6 +481,11 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         firstUnfencedEpoch[gateway] = epoch + 1;
         reporter.reportFence(gateway, epoch);
         cancels.cancelFencedOrders(gateway, epoch);
+    }
+
+    /** A lost gateway counts as responsive for a while longer, but the cancels of its orders must not wait for it. */
+    private boolean isLost(int group) {
+        return directCancels.isLost(group);
     }
 
     private boolean hasStepWork() {

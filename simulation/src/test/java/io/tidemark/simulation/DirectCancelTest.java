@@ -2,6 +2,8 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.util.List;
@@ -70,6 +72,23 @@ class DirectCancelTest extends ScriptedTest {
 
         exchange.getCluster().getGroupNodes(0).subList(0, 2).forEach(SimulatedNode::losePower);
         runForMs(3500);
+
+        assertThat(exchange.getEngine(0).getLiveOrderCount()).isZero();
+    }
+
+    @Test
+    void cancelsOfManyOrdersDoNotWaitForTheLostGateway() {
+        int orderCount = 9000;
+        assertSucceeds(createCommand(new Command.SetPositionLimit(Scope.MEMBER, "M1", "P", 2L * orderCount)));
+        exchange.enableCancelOnDisconnect(0);
+        for (int index = 0; index < orderCount; index++) {
+            exchange.sendRequest(createBuy(COUNTERPARTY_ON_GATEWAY_0, 1, "50"));
+        }
+        exchange.waitUntilQuiescent();
+        assertThat(exchange.getEngine(0).getLiveOrderCount()).isEqualTo(orderCount);
+
+        exchange.getCluster().getGroupNodes(0).forEach(SimulatedNode::losePower);
+        runForMs(1000);
 
         assertThat(exchange.getEngine(0).getLiveOrderCount()).isZero();
     }
