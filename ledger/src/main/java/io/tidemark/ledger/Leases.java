@@ -106,7 +106,12 @@ final class Leases {
     }
 
     void beginEntry() {
-        runningTimeNs += Math.min(MAX_STEP_NS, shard.getNowNs() - lastEntryTimeNs);
+        long intervalNs = shard.getNowNs() - lastEntryTimeNs;
+        runningTimeNs += Math.min(MAX_STEP_NS, intervalNs);
+        if (intervalNs > 2 * MAX_STEP_NS) {
+            // A gateway may have returned during this shard's pause, and its request has not been logged yet.
+            postponeFences(CONNECTED_DURATION_NS);
+        }
         lastEntryTimeNs = shard.getNowNs();
         uptime.beginEntry(shard.getNowNs(), shard.getWallTimeUs());
     }
@@ -144,6 +149,10 @@ final class Leases {
             gateway.requestedEpoch = request.epoch();
             gateway.leaseEndNs = 0;
             gateway.fenceTimeNs = runningTimeNs + SILENCE_TIMEOUT_NS;
+        }
+        if (request.epoch() - 1 > gateway.fencedEpoch) {
+            // The shard that ended the earlier epoch may be unable to reach any engine, and then no barrier would come.
+            fenceEpoch(gateway, request.epoch() - 1);
         }
         gateway.requestTimeNs = request.requestTimeNs();
     }

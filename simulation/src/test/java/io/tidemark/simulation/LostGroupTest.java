@@ -163,6 +163,41 @@ class LostGroupTest extends ScriptedTest {
     }
 
     @Test
+    void shardReclaimsEpochThatWasFencedByShardWithoutEngines() {
+        assertSucceeds(createBuy(0, 5, "100"));
+        int otherShard = getMemberShardGroup() + 1;
+        exchange.getLayout().listGroups(Role.ENGINE).forEach(engine -> blockLinks(otherShard, engine));
+        exchange.getCluster().blockGroupLink(0, otherShard);
+        runForMs(15_000);
+        exchange.getCluster().healFaults();
+        exchange.getLayout().listGroups(Role.ENGINE).forEach(engine -> blockLinks(otherShard, engine));
+        runForMs(15_000);
+
+        assertThat(exchange.getGateway(0).getEpoch()).isOne();
+        assertThat(exchange.getEngine(0).getLiveOrderCount()).isZero();
+        assertWithdrawable("1000");
+    }
+
+    @Test
+    void resumedShardsFenceNoGatewayThatReturnedDuringTheirPause() {
+        assertSucceeds(createBuy(0, 1, "90"));
+        stopGroup(0);
+        runForMs(7900);
+        exchange.getLayout()
+                .listGroups(Role.LEDGER)
+                .forEach(shard -> exchange.getCluster().getGroupNodes(shard).forEach(SimulatedNode::pauseProcess));
+        startGroup(0);
+        exchange.getLayout().listGroups(Role.LEDGER).forEach(shard -> blockLinks(0, shard));
+        runForMs(8000);
+        exchange.getCluster().getNodes().forEach(SimulatedNode::resumeProcess);
+        runForMs(500);
+        healFaults();
+        runForMs(5000);
+
+        assertThat(exchange.getEngine(0).getLiveOrderCount()).isOne();
+    }
+
+    @Test
     void shardsFenceWhenEveryGatewayIsLost() {
         assertSucceeds(createBuy(0, 1, "90"), createBuy(1, 1, "90"), createBuy(2, 1, "90"));
         exchange.getLayout().listGroups(Role.GATEWAY).forEach(this::stopGroup);
