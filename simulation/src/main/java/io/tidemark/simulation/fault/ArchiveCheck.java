@@ -44,9 +44,17 @@ final class ArchiveCheck {
     /** Returns the number of segments that exist only as files. The run must be shorter than the retention. */
     long verifyArchives() {
         exchange.waitUntilQuiescent();
-        long storedSegmentCount = IntStream.range(0, exchange.getLayout().shardCount())
-                .mapToLong(this::verifyShard)
-                .sum();
+        long storedSegmentCount;
+        int eventCount;
+        // Time passes between the shards, and an order that waits at its engine for a step or a top-up can still trade.
+        do {
+            eventCount = exchange.getEvents().size();
+            archivedRows.clear();
+            storedSegmentCount = IntStream.range(0, exchange.getLayout().shardCount())
+                    .mapToLong(this::verifyShard)
+                    .sum();
+            exchange.waitUntilQuiescent();
+        } while (exchange.getEvents().size() != eventCount);
         List<String> expectedRows = listExpectedRows();
         Collections.sort(expectedRows);
         Collections.sort(archivedRows);

@@ -28,6 +28,7 @@ final class DisconnectCheck {
     private final long[] disruptionEndNs;
 
     private Topology topology;
+    private int changeCount;
 
     DisconnectCheck(RandomCluster cluster) {
         this.cluster = cluster;
@@ -55,10 +56,11 @@ final class DisconnectCheck {
                 }
             }
         }
-        var newTopology = new Topology(layout, List.copyOf(faults));
-        topology = newTopology;
+        topology = new Topology(layout, List.copyOf(faults));
+        // A fault that ends and starts again gives an equal topology, but has a timeout of its own.
+        int changeNumber = ++changeCount;
         cluster.getScheduler().schedule(CANCEL_TIMEOUT_NS, () -> {
-            if (topology.equals(newTopology)) {
+            if (changeCount == changeNumber) {
                 verifyBooks(nowNs);
             }
         });

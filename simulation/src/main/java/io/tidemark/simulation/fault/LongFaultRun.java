@@ -2,6 +2,8 @@ package io.tidemark.simulation.fault;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.time.Duration;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -17,6 +20,7 @@ final class LongFaultRun {
 
     private static final int PHASE_COUNT = 10;
     private static final int MAX_FAULT_COUNT = 3;
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration MAX_BUSY_TIME = Duration.ofSeconds(15);
 
     /** Lets the workload's last requests finish, so that none competes with those of a check. */
@@ -87,6 +91,7 @@ final class LongFaultRun {
             do {
                 fault = LongFault.drawFault(random, cluster.exchange, drawGroup());
             } while (mayCostMajority(fault));
+            waitUntilRecovered(fault);
             faults.add(fault);
             cluster.traceEvent("starting " + fault.describeFault(layout));
             cluster.addCount("long faults", 1);
@@ -111,6 +116,19 @@ final class LongFaultRun {
                 .filter(other -> fault.isOfSingleNodes() || other.isOfSingleNodes())
                 .anyMatch(other -> IntStream.range(0, layout.getGroupCount())
                         .anyMatch(group -> fault.isWithinGroup(group) && other.isWithinGroup(group)));
+    }
+
+    /** A restarted node counts toward no majority until it has caught up, so its fault lasts until then. */
+    private void waitUntilRecovered(LongFault nextFault) {
+        if (!nextFault.isOfSingleNodes()) {
+            return;
+        }
+        BooleanSupplier isRecovered = () -> cluster.exchange.getCluster().getNodes().stream()
+                .filter(node -> nextFault.isWithinGroup(NodeIds.getGroup(node.getId())))
+                .allMatch(node -> node.isRunning() && !node.getReplica().isRecovering());
+        Invariant.check(
+                cluster.getScheduler().runUntil(isRecovered, RECOVERY_TIMEOUT.toNanos()),
+                "the restarted nodes of a group without faults recover within 3 s");
     }
 
     private void applyFaults() {
