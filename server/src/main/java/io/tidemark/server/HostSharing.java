@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.log.InlineSyncs;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import java.io.File;
 
@@ -17,6 +18,7 @@ record HostSharing(Topology topology, NodeConfig node) {
     private static final long MIN_LONG_INTERVAL_NS = 5_000_000;
     private static final int MAX_ZERO_FILLING_NODE_COUNT = 48;
 
+    private static final long CROWDED_ELECTION_TIMEOUT_MS = 350;
     private static final int MIN_LARGE_ACCOUNT_COUNT = 10_000;
     private static final long MAX_NODE_PREALLOCATED_BYTES = 1 << 30;
     private static final long MAX_HOST_PREALLOCATED_BYTES = 12L << 30;
@@ -39,6 +41,17 @@ record HostSharing(Topology topology, NodeConfig node) {
                     case ENGINE -> ENGINE_INTERVAL_US_PER_NODE * (nodeCount - 1);
                     case LEDGER -> LEDGER_INTERVAL_US_PER_NODE * (nodeCount - 1);
                 });
+    }
+
+    /**
+     * Heartbeats wake their processes, so a host with too many of those to sync each entry at once keeps a longer timeout. It
+     * is the same for all replicas of a group, as long as their hosts are alike.
+     */
+    long getElectionTimeoutMs() {
+        boolean isCrowded = !isShared() && topology.countProcessesOnHost(node) > MAX_ZERO_FILLING_NODE_COUNT;
+        return isCrowded && !topology.tuning().overrides().containsKey(Setting.ELECTION_TIMEOUT_MS)
+                ? CROWDED_ELECTION_TIMEOUT_MS
+                : topology.tuning().getLong(Setting.ELECTION_TIMEOUT_MS);
     }
 
     /** Returns whether the group is idle for most of the time between two entries. */

@@ -119,7 +119,7 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
         }
         return config.setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
                 .setPreallocatedBytes(host.computePreallocatedBytes(accountCount))
-                .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
+                .setElectionTimeoutNs(MILLISECONDS.toNanos(host.getElectionTimeoutMs()))
                 .setAllowsEarlyCommit(!host.isShared() && topology.layout().getRole(node.getGroup()) == Role.GATEWAY)
                 .setFillsSegments(host.fillsSegments())
                 .setInlineSyncs(host.selectInlineSyncs())

@@ -1,5 +1,6 @@
 package io.tidemark.server;
 
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.FramedConnection;
 import io.tidemark.replication.io.StorageException;
@@ -29,6 +30,10 @@ final class ReplicaLoop {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaLoop.class);
     private static final long HANDOVER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    // Larger batches save a tenth of a busy process's CPU time, and so shorten its queues (journal/shared-nodes.md).
+    private static final long GATEWAY_PERIOD_NS = TimeUnit.MICROSECONDS.toNanos(400);
+    private static final long OTHER_PERIOD_NS = TimeUnit.MICROSECONDS.toNanos(800);
+
     private final ProcessContext process;
     private final int address;
     private final EventLoop loop;
@@ -50,6 +55,11 @@ final class ReplicaLoop {
         Topology topology = replicaSettings.get(0).topology();
         SharedLog sharedLog = process.sharedLog();
         loop = process.resources().add(new EventLoop());
+        if (sharedLog != null) {
+            boolean isGateway =
+                    topology.layout().getRole(replicaSettings.get(0).node().getGroup()) == Role.GATEWAY;
+            loop.setMinPeriodNs(isGateway ? GATEWAY_PERIOD_NS : OTHER_PERIOD_NS);
+        }
         var routes = new PeerRoutes(
                 topology,
                 replicaSettings.stream().map(settings -> settings.node().id()).toList());

@@ -96,14 +96,15 @@ public final class NodeJavaOptions {
         long heapMib = SHARED_BASE_HEAP_MIB
                 + HEAP_MIB_PER_REPLICA * process.listReplicaIds().size();
         return List.of(
-                // A pause would stop every replica of the process.
-                "-XX:+UseShenandoahGC",
+                // A concurrent collector's barriers cost more than these rare pauses (journal/shared-nodes.md).
+                "-XX:+UseParallelGC",
+                "-XX:-UseAdaptiveSizePolicy",
+                "-XX:MaxTenuringThreshold=1",
+                "-Xmn" + heapMib / 3 + "m",
                 "-XX:MaxRAMPercentage=" + Math.max(1, SHARED_HEAP_PERCENT / hostProcessCount),
                 // The first touch of a page would stall a loop, for long on a virtual machine.
                 "-Xms" + heapMib + "m",
                 "-XX:+AlwaysPreTouch",
-                // The collector would otherwise move on to untouched pages before it reuses any.
-                "-XX:SoftMaxHeapSize=" + heapMib + "m",
                 // One compiler thread for each loop finishes within the warm-up.
                 "-XX:CICompilerCount=" + (2 + process.loops().size()));
     }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventLoop implements LoopContext, AutoCloseable {
     private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final long MIN_BUSY_ITERATION_NS = 30_000;
     private static final int MAX_TASKS_PER_ITERATION = 64;
 
     private enum State {
@@ -46,6 +47,7 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     private volatile @Nullable Thread thread;
     private Runnable idleTask = () -> {};
     private long socketsDeferredUntilNs = Long.MIN_VALUE;
+    private long minPeriodNs;
     private boolean isStopped;
     private long iterationCount;
     private long busyTimeNs;
@@ -105,6 +107,11 @@ public final class EventLoop implements LoopContext, AutoCloseable {
         socketsDeferredUntilNs = timeNs;
     }
 
+    /** After an iteration with much work, starts the next one {@code periodNs} after it, or at a poller's earlier deadline. */
+    public void setMinPeriodNs(long periodNs) {
+        minPeriodNs = periodNs;
+    }
+
     /** Runs on the calling thread until {@link #stop}. An exception of a handler, a task or a poller propagates. */
     public void run() throws IOException {
         thread = Thread.currentThread();
@@ -124,6 +131,12 @@ public final class EventLoop implements LoopContext, AutoCloseable {
             timeoutNs = deadlineNs <= endNs || !tasks.isEmpty() ? 0 : deadlineNs - endNs;
             iterationCount++;
             busyTimeNs += endNs - startNs;
+            long pauseNs = Math.min(timeoutNs, startNs + minPeriodNs - endNs);
+            if (pauseNs > 0 && endNs - startNs >= MIN_BUSY_ITERATION_NS) {
+                // The state stays RUNNING, so input that arrives meanwhile costs its sender no wake-up.
+                LockSupport.parkNanos(pauseNs);
+                timeoutNs = Math.max(0, deadlineNs - nanoTime());
+            }
         }
     }
 
