@@ -21,10 +21,13 @@ import io.tidemark.systemtests.faults.TightExchange.Trader;
 import io.tidemark.verifier.Findings;
 import io.tidemark.verifier.Promise;
 import io.tidemark.verifier.Verifier;
+import io.tidemark.workload.history.HistoryReader;
+import io.tidemark.workload.history.HistoryRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -138,7 +141,7 @@ final class FaultRun implements AutoCloseable {
         }
     }
 
-    /** Checks the whole history so far with the verifier and the audit, and then that no credit has vanished. */
+    /** Checks the whole history so far with the verifier, the audit and the archive, and then that no credit has vanished. */
     Findings checkPromises() throws Exception {
         cluster.awaitAllReady();
         awaitProgress();
@@ -159,6 +162,7 @@ final class FaultRun implements AutoCloseable {
                 .as("promises without a check")
                 .isEqualTo(depositor.hasSentRequests() ? List.of() : List.of(Promise.DEPOSIT_USABLE));
         cluster.commands.runCommand("audit", "--history", historyFile).assertSuccess();
+        ArchiveCheck.verifyArchive(new RiskDesk(operator), readHistory());
 
         trading.cancelAllOrders();
         awaitDelivery();
@@ -168,6 +172,13 @@ final class FaultRun implements AutoCloseable {
         waitUntil("no margin is frozen", () -> listMembers().stream().allMatch(member -> member.frozen() == 0));
         checkLastCentIsWithdrawable();
         return findings;
+    }
+
+    List<HistoryRow> readHistory() {
+        client.flushHistory();
+        List<HistoryRow> rows = new ArrayList<>();
+        HistoryReader.read(historyFile, rows::add);
+        return rows;
     }
 
     @Override

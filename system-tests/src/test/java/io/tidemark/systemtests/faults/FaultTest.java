@@ -295,7 +295,7 @@ class FaultTest {
         Fault.KILL.injectFault(run, nodes);
         run.restoreDisks(nodes);
         run.cluster.commands.startMissingNodes();
-        run.client.reconnect();
+        run.client.reconnect(SessionOptions.TRADING);
 
         assertThat(run.cluster.commands.runCommand("members", "--json").assertSuccess())
                 .isEqualTo(figures);

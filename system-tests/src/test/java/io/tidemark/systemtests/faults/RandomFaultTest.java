@@ -56,7 +56,7 @@ class RandomFaultTest {
     }
 
     /** Either one replica of some groups fails, or any replicas of them for up to 14 s, which is enough for a fence. */
-    private static void runRandomFault(FaultRun run) throws Exception {
+    static void runRandomFault(FaultRun run) throws Exception {
         SplittableRandom random = run.random.split();
         Fault fault = List.of(Fault.values()).get(random.nextInt(Fault.values().length));
         boolean isOutage = fault.keepsDiskIntact() && random.nextBoolean();

@@ -68,17 +68,17 @@ final class RecordingClient implements CoreListener, AutoCloseable {
                 : operatorConfig;
         history = new PrintWriter(Files.newBufferedWriter(historyFile));
         history.println(HEADER);
-        core = connectCore();
+        core = connectCore(SessionOptions.TRADING);
     }
 
     /**
      * Replaces the sessions, as a client must after the cluster is restored from a backup. It waits for all of them,
      * because a new session omits the fills that an order at another gateway causes before it opens.
      */
-    void reconnect() throws Exception {
+    void reconnect(SessionOptions options) throws Exception {
         synchronized (this) {
             core.close();
-            core = connectCore();
+            core = connectCore(options);
         }
         TestCluster.waitUntil("the session with every gateway is open", this::areSessionsOpen);
     }
@@ -295,8 +295,8 @@ final class RecordingClient implements CoreListener, AutoCloseable {
         return directory.getLayout().listGroups(Role.GATEWAY).allMatch(core::isSessionOpen);
     }
 
-    private ClientCore connectCore() throws IOException {
-        var newCore = new ClientCore(configByGroup, SessionOptions.TRADING, directory, this);
+    private ClientCore connectCore(SessionOptions options) throws IOException {
+        var newCore = new ClientCore(configByGroup, options, directory, this);
         directory.getLayout().listGroups(Role.GATEWAY).forEach(newCore::openSession);
         return newCore;
     }
@@ -332,7 +332,7 @@ final class RecordingClient implements CoreListener, AutoCloseable {
                 .collect(Collectors.joining(",")));
     }
 
-    private long getTimeUs() {
+    long getTimeUs() {
         return clockOffsetUs + System.nanoTime() / 1_000;
     }
 
