@@ -86,8 +86,9 @@ class CancelFaultTest {
         run.client.reconnect(SessionOptions.CANCEL_ON_DISCONNECT);
         for (Fault fault : Fault.values()) {
             run.awaitProgress();
-            int gateway = fault.ordinal() % TightExchange.GATEWAY_COUNT;
-            List<NodeConfig> leader = run.cluster.awaitLeaderAndFollowers(gateway).subList(0, 1);
+            int gateway = run.random.nextInt(TightExchange.GATEWAY_COUNT);
+            List<NodeConfig> leader =
+                    run.cluster.awaitLeaderAndFollowers(gateway).subList(0, 1);
             fault.injectFault(run, leader);
             TimeUnit.MICROSECONDS.sleep(2 * LOSS_TIMEOUT_US);
             run.awaitProgress();
@@ -103,7 +104,7 @@ class CancelFaultTest {
         run.client.reconnect(SessionOptions.CANCEL_ON_DISCONNECT);
         for (Fault fault : List.of(Fault.PAUSE, Fault.KILL, Fault.ISOLATION, Fault.OUTBOUND_PARTITION)) {
             run.awaitProgress();
-            int gateway = fault.ordinal() % TightExchange.GATEWAY_COUNT;
+            int gateway = run.random.nextInt(TightExchange.GATEWAY_COUNT);
             List<NodeConfig> replicas = run.cluster.listReplicas(gateway);
             fault.injectFault(run, replicas);
             long lostUs = run.client.getTimeUs();
@@ -124,7 +125,7 @@ class CancelFaultTest {
         try (var operator = OperatorClient.connect(run.cluster.commands.createOperatorConfig())) {
             var desk = new RiskDesk(operator);
             for (int index = 0; !isDone.get(); index++) {
-                String member = Trader.values()[random.nextInt(Trader.values().length)].name();
+                String member = List.of(Trader.values()).get(random.nextInt(Trader.values().length)).name();
                 if (random.nextInt(4) == 0) {
                     blockMember(desk, member, index);
                 } else {

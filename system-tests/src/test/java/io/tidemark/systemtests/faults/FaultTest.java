@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIf;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -109,11 +110,15 @@ class FaultTest {
 
     @Test
     void tradingContinuesWithoutTheLinksBetweenAllLeaders() throws Exception {
-        List<Integer> leaders =
-                selectReplicas(group -> 0).stream().map(NodeConfig::id).toList();
+        // With shared processes, the link is that between the first gateway's leader and one of its followers.
+        List<NodeConfig> ends = run.cluster.hasSharedProcesses()
+                ? run.cluster.awaitLeaderAndFollowers(GATEWAY).subList(0, 2)
+                : selectReplicas(group -> 0);
+        List<Integer> endIds =
+                run.cluster.listAffectedNodes(ends).stream().map(NodeConfig::id).toList();
         long reclaimCount = run.countReclaims();
 
-        run.cluster.setPartition((source, target) -> leaders.contains(source) && leaders.contains(target));
+        run.cluster.setPartition((source, target) -> endIds.contains(source) && endIds.contains(target));
         // The first wait can be satisfied by events that were under way before the cut.
         run.awaitProgress();
         run.awaitProgress();
@@ -148,10 +153,15 @@ class FaultTest {
             run.tradeThroughFault(
                     Fault.PAUSE, run.cluster.awaitLeaderAndFollowers(gateway).subList(0, 1));
             leader = run.cluster.awaitLeaderAndFollowers(gateway).subList(0, 1);
-            long expectedCount = run.client.getFollowerEventCount(gateway) + 100;
-            TestCluster.waitUntil(
-                    "followers have delivered 100 events before the leader",
-                    () -> run.client.getFollowerEventCount(gateway) >= expectedCount);
+            if (run.cluster.hasSharedProcesses()) {
+                // The followers of a shared node never commit before their leader.
+                run.awaitProgress();
+            } else {
+                long expectedCount = run.client.getFollowerEventCount(gateway) + 100;
+                TestCluster.waitUntil(
+                        "followers have delivered 100 events before the leader",
+                        () -> run.client.getFollowerEventCount(gateway) >= expectedCount);
+            }
             Fault.DELETED_DISK.injectFault(run, leader);
         } finally {
             run.cluster.setDistantDelayMs(FaultyCluster.DISTANT_DELAY_MS);
@@ -193,6 +203,15 @@ class FaultTest {
             otherNodes.add(replicas.get(0));
         }
         run.tradeThroughFault(Fault.PAUSE, otherNodes);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OLD_DISK", "DAMAGED_DISK", "FULL_DISK", "DELETED_DISK"})
+    @DisabledIf("hasProcessForEachReplica")
+    void sharedProcessWithAFailedDiskIsRebuiltAndThenCompletesAMajority(Fault fault) throws Exception {
+        List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(GATEWAY);
+        run.tradeThroughFault(fault, replicas.subList(0, 1));
+        run.tradeThroughFault(Fault.PAUSE, replicas.subList(1, 2));
     }
 
     /** A and B acknowledge orders that C lacks. Both die, and B returns with an old disk. */

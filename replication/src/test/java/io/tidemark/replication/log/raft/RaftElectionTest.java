@@ -145,6 +145,23 @@ class RaftElectionTest {
         assertThat(group.commitCommand()).isLessThan(150);
     }
 
+    /** The followers never stall here, so only the gaps between the heartbeats can extend their timeout. */
+    @Test
+    void repeatedDelaysOfLeaderAloneExtendTimeoutTemporarily() {
+        for (int pauseMs : new int[] {80, 80, 80, 80, 80, 80, 220}) {
+            group.getNode(0).pauseProcess();
+            group.runForMs(pauseMs);
+            group.getNode(0).resumeProcess();
+            group.runLoad(50, 100);
+        }
+        assertThat(group.getTerm()).isEqualTo(initialTerm);
+
+        group.runForMs(10_000);
+        group.getNode(0).pauseProcess();
+
+        assertThat(group.commitCommand()).isLessThan(150);
+    }
+
     @Test
     void stallOfAllDisksCausesNoElection() {
         group.cluster.getNodes().forEach(node -> node.getDisk().setLatency(2_000_000_000, 2_000_000_000));
