@@ -125,3 +125,56 @@ history was lost, because JUnit deleted the class's directory after the failure.
 With `engine_entry_interval_us=60000`, five of six tests failed in the same way. Each time the check had read `available` while
 its own immediate-or-cancel order for the last lots was still frozen, and the engine cancelled that order before the withdrawal
 was acknowledged. So the funds existed. The check now first requires that nothing stays frozen, and all six pass at that interval.
+
+## The independent check of 0.2.0
+
+A reviewer who wrote none of the code listed the promises of the requirements and `docs/`, and ran `check-promises` at 845c3ec.
+The 32 cores were shared with other builds, at a load average of up to 217.
+
+| Run | Random faults | Scripted faults |
+|---|---|---|
+| `150 48211` | 24 faults, no violation in 560,000 checks | 20 of 20 passed |
+| `150 73019 nodes=3` | 16 faults, **one violation of `deposit_usable`**, no other in 810,000 checks | 15 passed, 3 skipped, 1 wrong test |
+
+### A deposit that was not usable at the second gateway
+
+A member deposited 200, and 1 s later sent an order for 100 to each of two gateways. One got `credit_unavailable`. All three
+processes had been restarted 6 s before, and a round trip to the ledger took about 250 ms. The logs show, in ms after the orders:
+
+| Time | Entry |
+|---|---|
+| 60 | The shard has gateway 1's request, and grants 150: the claim and a surplus |
+| 134 | It has gateway 0's request and only 50 left, so it trims gateway 1 |
+| 428 | The 50 return, and it grants 100 |
+| 569 | Gateway 0 logs the grant. Its order's timeout was 100 + 4 × 91 ms |
+
+`RefillTime` counts a round trip as at most 100 ms, so that an outage does not inflate the timeout. The two real round trips
+therefore outlasted the four counted ones. No money was at risk, but the order fitted. **This is not fixed.** A higher cap also
+moves the shard's sweep delay and needs a higher `Granter.REQUEST_TIMEOUT_NS`, and lengthens every wait under a partition. Granting no
+surplus that leaves the pool below one claim would have avoided this case. Neither has been measured.
+
+### Promises that the check did not cover
+
+| Promise | Now |
+|---|---|
+| The archive lists every fill and transfer once | Compared with the history after every test |
+| No trade after a cancel-all or a kill switch | `CancelFaultTest`: 393 commands during 24 random faults, 28,474 fills, no violation. With the cancel-all left out the test fails |
+| The loss of one replica cancels nothing on disconnect | 11 kinds of fault in both layouts, no such cancel |
+| A lost gateway's cancel-on-disconnect orders leave within 1 s | 4 kinds of fault, no later trade. With a plain session the test fails |
+| Settlement, FIX, TLS, power loss and failed syncs under random faults; a fence on shared nodes; a price move within 2 s | Still only in scripted tests, the simulator or benchmarks |
+
+### Tests that their authors changed
+
+| Change | Verdict |
+|---|---|
+| `LedgerPropertyTest`, `RecoveryCheck` | Stricter: equity is exact, and the last cent is also withdrawn before the marks |
+| `ChangeCheck` | Right: an order belongs to the epoch in which its entry began |
+| `LongFaultRun.mayCostMajority` | As old as that run. Two long faults of single nodes in one group are left to `RaftSimulationTest` |
+| `RaftElectionTest` | Two bounds are tighter. The third case stalled all nodes instead of the leader, so a case with the leader alone is back |
+| `ReplicaSpeculationTest`'s padding; the flood's divisor and the retention | Follow the omission of zero bytes. The flood still has 65,536 orders, and the log is trimmed sooner |
+| `ChannelTest`'s idle probes | The old bound holds under traffic, and the new one is the probe rate |
+| Cancel-alls in half of the simulator's runs | Right: a cancel-all would explain a wrong cancel |
+| `FaultTest` with `nodes=3` | The test of broken links cut nothing, and no disk failed. Both are restored. The wait for events from followers could not end, since shared nodes commit nothing early, and is left out there |
+| `AllocationPolicyTest` | Enabled again, but it allows one false reject in 30,000 orders where it allowed none. The old bound fails on today's tape, also with roomy limits |
+| The verifier's order ids | Follow the rule that an undecided order can be overtaken |
+| The verifier's `frozen` | A range only after a replace or with a close, since events show no marks. Each test also requires zero after its last cancel |

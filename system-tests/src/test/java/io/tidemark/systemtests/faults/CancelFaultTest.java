@@ -125,7 +125,9 @@ class CancelFaultTest {
         try (var operator = OperatorClient.connect(run.cluster.commands.createOperatorConfig())) {
             var desk = new RiskDesk(operator);
             for (int index = 0; !isDone.get(); index++) {
-                String member = List.of(Trader.values()).get(random.nextInt(Trader.values().length)).name();
+                String member = List.of(Trader.values())
+                        .get(random.nextInt(Trader.values().length))
+                        .name();
                 if (random.nextInt(4) == 0) {
                     blockMember(desk, member, index);
                 } else {
