@@ -136,6 +136,9 @@ The 32 cores were shared with other builds, at a load average of up to 217.
 | `150 48211` | 24 faults, no violation in 560,000 checks | 20 of 20 passed |
 | `150 73019 nodes=3` | 16 faults, **one violation of `deposit_usable`**, no other in 810,000 checks | 15 passed, 3 skipped, 1 wrong test |
 
+After the last fixes, at d03e0a1, `RandomFaultTest` found no violation in 24 faults of seed 66103 and 16 of seed 24989 with `nodes=3`.
+The load was lower by then, so that says nothing about the violation below.
+
 ### A deposit that was not usable at the second gateway
 
 A member deposited 200, and 1 s later sent an order for 100 to each of two gateways. One got `credit_unavailable`. All three
