@@ -95,6 +95,7 @@ $peer --client-host $CLIENT --exchange exchange --report peer.json
 | 204159 | The run paused a leader 0.1 s after another replica's restart, which is two faults in one group | It first waits for the recovery, and fails after 3 s |
 | 209456 | The check's 1 s timeout outlived a fault that ended and started again | Each change of the faults has its own timeout |
 
-With all fixes but the last, the same 10,000 seeds had only that last failure.
+With all fixes but the last, the same 10,000 seeds had only that last failure. At 1195f8c, the 16 seeds and 2,900 new ones
+from 210000 passed.
 
 `model/run --large` finished at 845c3ec, divided over four machines, in 23 minutes of their time in all. Every check gave its expected result.
