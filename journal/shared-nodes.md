@@ -60,6 +60,30 @@ events. The two changes were measured together. One gateway loop a host was satu
 
 These runs lasted 6 to 10 s, so the collector's pauses in a long run are not measured.
 
+## Beside 0.1.0 and Aeron Cluster
+
+Three alternating rounds on one undisturbed machine, on a tape of 10 s that 0.1.0 generated (seed 78), whose limits are roomy.
+The commands were `benchmarks/run load --exchange DIR [--nodes 3]` and `benchmarks/run peer --exchange DIR --warm-up 3`. Only the third
+round of the first two rows was audited, and both of those runs counted.
+
+| System | p50 | p99 | p99.9 | Worst second | Cancel p99 | Rejects | Elections | Cores | Start, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 4d09a33, 204 processes | 8.5 to 8.9 | 16.9, 16.0, 16.3 | 37 to 40 | 37 to 40 | 43 to 45 | 0 | 0 | 14.4 to 15.2 | 54 to 59 |
+| 9ba2970, 204 processes | 8.6 to 8.8 | 16.9, 18.5, 16.8 | 30 to 33 | 29 to 32 | 44 to 47 | 60, 126, 4 | 0, 2, 2 | 18.4 to 18.8 | 62 to 65 |
+| 9ba2970, `--nodes 3` | 3.5 | 9.1, 9.0, 9.2 | 12.3 to 12.7 | 10.1 to 10.7 | 16.4 to 16.6 | 0 | 0 | 14.2 to 14.5 | 20 to 21 |
+| Aeron Cluster | 1.2 | 3.6, 2.8, 5.9 | 13.5 to 17.8 | 13.5 to 17.9 | | 0 | | | |
+
+So one process a replica now takes a quarter more CPU time than in 0.1.0, and rejects a few orders. The cause is not isolated.
+
+The figure of 42 ms above is from the runs that chose the settings. Three new seeds of the default workload, with
+`benchmarks/run load --preset tidemark --nodes 3 --duration 10` at 9ba2970, all met a disturbed machine, and all failed:
+
+| Seed | The vCPUs waited, s (1 to 3 in the table above) | p50 / p99 | False rejects in 3,000,000 |
+|---|---|---|---|
+| 81 | 1,114 | not finished in 150 s | |
+| 82 | 492 | 55 / 360 | 407,764 |
+| 83 | 155 | 7.1 / 194 | 120,847 |
+
 ## Wrong guesses
 
 - *A concurrent collector is needed, because a pause stops 68 replicas.* Its barriers cost more. It also moved on to pages that had never been
