@@ -30,9 +30,9 @@ public final class TradingExample {
 
         try (MemberClient client = MemberClient.connect(config, TradingExample::printEvent)) {
             Order order = Order.createLimit(account, orderId, arguments[2], Side.BUY, 1, price);
-            OrderEvent answer = client.placeOrder(order).get();
-            if (answer.isRejection()) {
-                System.out.println("rejected: " + answer.reason());
+            OrderEvent response = client.placeOrder(order).get();
+            if (response.isRejection()) {
+                System.out.println("rejected: " + response.reason());
                 return;
             }
             client.replaceOrder(account, orderId, 2, price).get();

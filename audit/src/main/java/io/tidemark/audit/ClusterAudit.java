@@ -13,11 +13,11 @@ import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.PredecessorFactory;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.FileDisk;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -115,9 +115,9 @@ public final class ClusterAudit {
         List<ArchiveCoverage> shards = new ArrayList<>();
         for (int shard = 0; shard < layout.shardCount(); shard++) {
             Map<String, Disk> disksByNode = new TreeMap<>();
-            for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
-                int node = NodeIds.getNode(layout.getShardGroup(shard), replica);
-                disks.apply(node).ifPresent(disk -> disksByNode.put(NodeConfig.formatName(layout, node), disk));
+            for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
+                int node = ReplicaIds.getNode(layout.getShardGroup(shard), replica);
+                disks.apply(node).ifPresent(disk -> disksByNode.put(ReplicaDefinition.formatName(layout, node), disk));
             }
             try {
                 logs.getArchiveAudit(shard)

@@ -111,13 +111,13 @@ final class KillSwitchCommand implements Callable<Integer> {
         return token;
     }
 
-    /** Bids at the lower price limits, where the orders rest. Returns the answers. */
+    /** Bids at the lower price limits, where the orders rest. Returns the responses. */
     private Stream<OrderEvent> placeOrders(MemberClient client, JsonNode contracts) {
         List<Directory.Account> accounts = client.getDirectory().listAccounts();
-        List<CompletableFuture<OrderEvent>> answers = new ArrayList<>();
+        List<CompletableFuture<OrderEvent>> responses = new ArrayList<>();
         for (int index = 0; index < orderCount; index++) {
             JsonNode contract = contracts.get(index % contracts.size());
-            answers.add(client.placeOrder(Order.createLimit(
+            responses.add(client.placeOrder(Order.createLimit(
                     accounts.get(index % accounts.size()).name(),
                     ++lastOrderId,
                     contract.get("contract").asString(),
@@ -125,7 +125,7 @@ final class KillSwitchCommand implements Callable<Integer> {
                     1,
                     new BigDecimal(contract.get("lower_limit").asString()))));
         }
-        return answers.stream().map(CompletableFuture::join);
+        return responses.stream().map(CompletableFuture::join);
     }
 
     private void checkOutcome(MemberClient client, JsonNode contracts, int restingCount) throws InterruptedException {

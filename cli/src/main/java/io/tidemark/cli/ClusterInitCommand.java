@@ -5,7 +5,7 @@ import io.tidemark.cli.cluster.HostBundles;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.csv.ExchangeReader;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,9 +63,9 @@ final class ClusterInitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (hosts.size() < NodeIds.REPLICA_COUNT) {
-            throw new InvalidInputException("--hosts has " + hosts.size() + " entries, but the " + NodeIds.REPLICA_COUNT
-                    + " replicas of a group need a host each");
+        if (hosts.size() < ReplicaIds.REPLICA_COUNT) {
+            throw new InvalidInputException("--hosts has " + hosts.size() + " entries, but the "
+                    + ReplicaIds.REPLICA_COUNT + " replicas of a group need a host each");
         }
         var bundles = new HostBundles(installDirectory, stateDirectory, user);
         Exchange exchange = ExchangeReader.read(exchangeDirectory);

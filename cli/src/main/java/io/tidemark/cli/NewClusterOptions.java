@@ -5,7 +5,7 @@ import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.ReplicaPlacement;
 import io.tidemark.server.config.Setting;
@@ -71,7 +71,7 @@ public final class NewClusterOptions {
     /** Returns null for one process a replica. */
     @Nullable
     ReplicaPlacement placeReplicas(GroupLayout layout, int hostCount) {
-        int replicaCount = layout.getGroupCount() * NodeIds.REPLICA_COUNT;
+        int replicaCount = layout.getGroupCount() * ReplicaIds.REPLICA_COUNT;
         int processCount = Objects.requireNonNullElse(
                 nodeCount, hostCount == 1 ? replicaCount : Math.min(hostCount, replicaCount));
         int hostCoreCount =

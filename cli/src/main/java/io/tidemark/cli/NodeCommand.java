@@ -2,7 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.cli.warmup.WarmUp;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.Node;
@@ -78,10 +78,10 @@ final class NodeCommand implements Callable<Integer> {
             return lostReplicas;
         }
         for (int replicaId : topology.getProcess(lostNodeName).listReplicaIds()) {
-            lostReplicas.put(NodeIds.getGroup(replicaId), NodeIds.getReplica(replicaId));
+            lostReplicas.put(ReplicaIds.getGroup(replicaId), ReplicaIds.getReplica(replicaId));
         }
         if (lostNodeName.equals(nodeName)
-                || config.listReplicaIds().stream().map(NodeIds::getGroup).noneMatch(lostReplicas::containsKey)) {
+                || config.listReplicaIds().stream().map(ReplicaIds::getGroup).noneMatch(lostReplicas::containsKey)) {
             throw new InvalidInputException(
                     "--lost-node " + lostNodeName + " is not another node of the group of " + nodeName);
         }

@@ -26,7 +26,7 @@ public final class ReplaySchedule {
             names = "--timeout",
             paramLabel = "SECONDS",
             description = "How long to wait for a further answer after the last row.")
-    int timeoutSeconds = ReplayOptions.DEFAULT_ANSWER_TIMEOUT_SECONDS;
+    int timeoutSeconds = ReplayOptions.DEFAULT_RESPONSE_TIMEOUT_SECONDS;
 
     @Option(names = "--partitions", paramLabel = "N", description = "Divide the groups among N replay processes.")
     int partitionCount = 1;

@@ -34,7 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link ClientCore} on its own thread, and turns its answers into futures. Any thread may submit. */
+/** Runs a {@link ClientCore} on its own thread, and turns its responses into futures. Any thread may submit. */
 final class ClientAgent implements CoreListener, AdminCaller {
     private static final long POLL_TIMEOUT_MS = 50;
 
@@ -156,30 +156,30 @@ final class ClientAgent implements CoreListener, AdminCaller {
         OrderEvent event = OrderEvent.decode(gateway, message, directory);
         liveOrders.applyEvent(event);
         listener.onEvent(event);
-        orderRequests.removeRequest(requestId).ifPresent(answer -> answer.complete(event));
+        orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
     }
 
     @Override
     public void onRequestResult(int group, long requestId, Reason reason) {
-        commands.removeRequest(requestId).ifPresent(answer -> answer.complete(reason));
+        commands.removeRequest(requestId).ifPresent(response -> response.complete(reason));
         orderRequests
                 .removeRequest(requestId)
-                .ifPresent(answer -> answer.completeExceptionally(
+                .ifPresent(response -> response.completeExceptionally(
                         new InvalidInputException("the gateway refused the request: " + Codes.getCode(reason))));
     }
 
     @Override
     public void onTransferResult(long requestId, Reason reason) {
-        commands.removeRequest(requestId).ifPresent(answer -> answer.complete(reason));
+        commands.removeRequest(requestId).ifPresent(response -> response.complete(reason));
     }
 
     @Override
     public void onAdminReply(long requestId, AdminStatus status, byte[] body) {
-        adminCalls.removeRequest(requestId).ifPresent(answer -> {
+        adminCalls.removeRequest(requestId).ifPresent(response -> {
             if (status == AdminStatus.OK) {
-                answer.complete(body);
+                response.complete(body);
             } else {
-                answer.completeExceptionally(new InvalidInputException(new String(body, StandardCharsets.UTF_8)));
+                response.completeExceptionally(new InvalidInputException(new String(body, StandardCharsets.UTF_8)));
             }
         });
     }
@@ -236,13 +236,13 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     private <T> CompletableFuture<T> submitRequest(PendingRequests<T>.Request request) {
         if (!submissions.offer(request)) {
-            request.answer.completeExceptionally(new RequestNotSentException("the submission queue is full", null));
+            request.response.completeExceptionally(new RequestNotSentException("the submission queue is full", null));
         } else if (isClosed) {
             failSubmissions();
         } else {
             core.wakeUp();
         }
-        return request.answer;
+        return request.response;
     }
 
     private void runEventLoop() {
@@ -298,7 +298,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     private void failSubmissions() {
         for (var request = submissions.poll(); request != null; request = submissions.poll()) {
-            request.answer.completeExceptionally(new RequestNotSentException(describeClosure(), failure));
+            request.response.completeExceptionally(new RequestNotSentException(describeClosure(), failure));
         }
     }
 

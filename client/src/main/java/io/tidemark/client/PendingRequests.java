@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The futures of the requests that wait for an answer of type {@code T}. Only the I/O thread may call. */
+/** The futures of the requests that wait for a response of type {@code T}. Only the I/O thread may call. */
 final class PendingRequests<T> {
     /** Queues a request in the core and returns its id, or {@link ClientCore#QUEUE_FULL}. */
     @FunctionalInterface
@@ -25,9 +25,9 @@ final class PendingRequests<T> {
         String findCause(long elapsedNs);
     }
 
-    /** One request from its submission, on any thread, to its answer. */
+    /** One request from its submission, on any thread, to its response. */
     final class Request {
-        final CompletableFuture<T> answer = new CompletableFuture<>();
+        final CompletableFuture<T> response = new CompletableFuture<>();
         private final long submitTimeNs = System.nanoTime();
         private final int group;
         private final Expiry expiry;
@@ -43,13 +43,13 @@ final class PendingRequests<T> {
             try {
                 long requestId = sender.send(core);
                 if (requestId == ClientCore.QUEUE_FULL) {
-                    answer.completeExceptionally(
+                    response.completeExceptionally(
                             new RequestNotSentException("the queue is full for " + core.describeGroup(group), null));
                 } else {
                     requestsById.put(requestId, this);
                 }
             } catch (InvalidInputException error) {
-                answer.completeExceptionally(error);
+                response.completeExceptionally(error);
             }
         }
     }
@@ -69,7 +69,7 @@ final class PendingRequests<T> {
 
     /** Returns the future of the request, unless it has been answered or has timed out. */
     Optional<CompletableFuture<T>> removeRequest(long requestId) {
-        return Optional.ofNullable(requestsById.remove(requestId)).map(request -> request.answer);
+        return Optional.ofNullable(requestsById.remove(requestId)).map(request -> request.response);
     }
 
     void expireRequests(long nowNs, TimeoutListener listener) {
@@ -80,13 +80,13 @@ final class PendingRequests<T> {
             if (cause != null) {
                 listener.onTimeout(request.group, entry.getKey());
                 entries.remove();
-                request.answer.completeExceptionally(new OutcomeUnknownException(cause, null));
+                request.response.completeExceptionally(new OutcomeUnknownException(cause, null));
             }
         }
     }
 
     void failAll(IOException error) {
-        requestsById.values().forEach(request -> request.answer.completeExceptionally(error));
+        requestsById.values().forEach(request -> request.response.completeExceptionally(error));
         requestsById.clear();
     }
 }

@@ -88,7 +88,7 @@ class MemberClientTest {
     @Test
     void deposedLeaderThatLacksAppliedRequestsDoesNotCloseTheClient() throws Exception {
         connectClient(group.createConfig());
-        var answer = placeAndExpectOrder(1);
+        var response = placeAndExpectOrder(1);
         ScriptedNode successor = group.secondLeader;
         successor.becomeLeader(2);
         successor.expectMessage(new OpenSessionDecoder());
@@ -106,7 +106,7 @@ class MemberClientTest {
         thirdLeader.sendMessage(new SessionOpenedEncoder(), opened -> opened.nextRequestId(clientId + 1));
         thirdLeader.sendEvent(
                 FIRST_POSITION + 1, event -> event.requestId(clientId).sequence(1));
-        assertThat(answer.join().sequence()).isOne();
+        assertThat(response.join().sequence()).isOne();
     }
 
     @Test
@@ -148,9 +148,9 @@ class MemberClientTest {
     @Test
     void timeoutIsAnUnknownOutcomeAndTheLateEventStillArrives() throws Exception {
         connectClient(group.createConfig().withRequestTimeout(Duration.ofSeconds(2)));
-        var answer = placeAndExpectOrder(1);
+        var response = placeAndExpectOrder(1);
 
-        assertThatThrownBy(answer::join)
+        assertThatThrownBy(response::join)
                 .hasCauseInstanceOf(OutcomeUnknownException.class)
                 .hasMessageContaining("gateway-0");
 
@@ -210,13 +210,13 @@ class MemberClientTest {
         assertThatThrownBy(() -> client.cancelOrder("A2", 1)).hasMessage("unknown account 'A2'");
 
         group.accountNames.add("A2");
-        var answer = client.cancelOrder("A2", 1);
+        var response = client.cancelOrder("A2", 1);
         leader.expectMessage(new RequestBatchDecoder());
         group.accountNames.add("A3");
         leader.sendEvent(FIRST_POSITION + 1, event -> event.account(2));
         leader.sendEvent(FIRST_POSITION + 2, event -> event.account(1).requestId(clientId));
 
-        assertThat(answer.join().account()).isEqualTo("A2");
+        assertThat(response.join().account()).isEqualTo("A2");
         assertThat(events.take().account()).isEqualTo("A3");
     }
 
@@ -281,9 +281,9 @@ class MemberClientTest {
     }
 
     private CompletableFuture<OrderEvent> placeAndExpectOrder(long orderId) throws InterruptedException {
-        var answer = client.placeOrder(Order.createMarket("A1", orderId, "ESZ", Side.BUY, 1));
+        var response = client.placeOrder(Order.createMarket("A1", orderId, "ESZ", Side.BUY, 1));
         assertThat(leader.expectMessage(new RequestBatchDecoder()).firstRequestId())
                 .isEqualTo(clientId + orderId - 1);
-        return answer;
+        return response;
     }
 }

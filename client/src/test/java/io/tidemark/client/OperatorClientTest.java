@@ -33,7 +33,7 @@ class OperatorClientTest {
 
     @Test
     void transferIsSentAgainToTheNewLeader() throws Exception {
-        var answer = client.withdrawFunds("M1", 7, new BigDecimal("12.5"));
+        var response = client.withdrawFunds("M1", 7, new BigDecimal("12.5"));
         assertThat(openSessionAndExpectTransfer(group.firstLeader).amount()).isEqualTo(1_250);
 
         group.secondLeader.becomeLeader(2);
@@ -46,13 +46,13 @@ class OperatorClientTest {
                         .transferType(TransferType.WITHDRAW)
                         .reason(Reason.INSUFFICIENT_FUNDS));
 
-        assertThat(answer.join()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+        assertThat(response.join()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
     }
 
     @Test
     void adminCallNeedsNoSessionAndIsRetried() throws Exception {
         ScriptedNode leader = group.firstLeader;
-        var answer = client.call(0, new AdminRequest.GetIdleLots(List.of(1L)), Duration.ofSeconds(20));
+        var response = client.call(0, new AdminRequest.GetIdleLots(List.of(1L)), Duration.ofSeconds(20));
 
         long callId = leader.expectMessage(new AdminCallDecoder()).correlationId();
         leader.sendMessage(
@@ -63,7 +63,7 @@ class OperatorClientTest {
                 new AdminReplyEncoder(),
                 reply -> reply.correlationId(callId).status(AdminStatus.OK).putBody(body, 0, body.length));
 
-        assertThat(answer.join()).containsExactly(5L);
+        assertThat(response.join()).containsExactly(5L);
     }
 
     private static TransferDecoder openSessionAndExpectTransfer(ScriptedNode leader) throws InterruptedException {

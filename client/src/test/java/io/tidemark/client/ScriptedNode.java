@@ -38,7 +38,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * A replica on a loopback port that handles the logon, heartbeats and the directory. A test receives every other frame
- * and scripts the answers.
+ * and scripts the responses.
  */
 final class ScriptedNode implements AutoCloseable {
     static final long CLUSTER_ID = 77;

@@ -1,16 +1,16 @@
 package io.tidemark.engine;
 
-import static io.tidemark.engine.OrderPrefetcher.WINDOW_LENGTH;
+import static io.tidemark.engine.BookOrderPrefetcher.WINDOW_LENGTH;
 
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Side;
 
-/** The part of {@link OrderPrefetcher} that loads where new orders will rest or trade. */
+/** The part of {@link BookOrderPrefetcher} that loads where new orders will rest or trade. */
 final class BookPrefetcher {
-    private final OrderPool pool;
-    private final Order maker;
+    private final BookOrderPool pool;
+    private final BookOrder maker;
     private final Books books;
     private final ExchangeSettings settings;
 
@@ -21,9 +21,9 @@ final class BookPrefetcher {
     private final PriceLevel[] levels = new PriceLevel[WINDOW_LENGTH];
     private int orderCount;
 
-    BookPrefetcher(OrderPool pool, Books books, ExchangeSettings settings) {
+    BookPrefetcher(BookOrderPool pool, Books books, ExchangeSettings settings) {
         this.pool = pool;
-        maker = new Order(pool);
+        maker = new BookOrder(pool);
         this.books = books;
         this.settings = settings;
     }
@@ -49,7 +49,7 @@ final class BookPrefetcher {
                     + books.loadSide(contracts[index], !isBuyByOrder[index]);
         }
         for (int index = 0; index < orderCount; index++) {
-            sum += Order.loadLinks(pool, levels[index].lastSlot);
+            sum += BookOrder.loadLinks(pool, levels[index].lastSlot);
         }
         sum += loadTrades();
         orderCount = 0;
@@ -61,9 +61,9 @@ final class BookPrefetcher {
         long sum = 0;
         for (int index = 0; index < orderCount; index++) {
             int slot = books.findMakerSlot(contracts[index], isBuyByOrder[index], prices[index]);
-            if (slot != OrderPool.NO_SLOT) {
-                sum += Order.loadFields(pool, slot)
-                        + Order.loadLinks(pool, maker.moveTo(slot).getNext());
+            if (slot != BookOrderPool.NO_SLOT) {
+                sum += BookOrder.loadFields(pool, slot)
+                        + BookOrder.loadLinks(pool, maker.moveTo(slot).getNext());
                 sum += referenceData.getAccountMember(maker.getAccount())
                         + referenceData.getAccountMember(accounts[index]);
             }

@@ -46,11 +46,11 @@ final class BookSide {
 
     /** Returns the slot of the order with the highest priority, or {@code NO_SLOT} if no order has at least {@code minRank}. */
     int findBestSlot(long minRank) {
-        return bestRank >= minRank && levelCount > 0 ? levels[levelCount - 1].firstSlot : OrderPool.NO_SLOT;
+        return bestRank >= minRank && levelCount > 0 ? levels[levelCount - 1].firstSlot : BookOrderPool.NO_SLOT;
     }
 
     /** Returns the level at the price of {@code order}. If it is new, the caller must append the order. */
-    PriceLevel getOrAddLevel(Order order) {
+    PriceLevel getOrAddLevel(BookOrder order) {
         if (levelCount == MAX_ARRAY_LENGTH) {
             moveLevelsToTree();
         }
@@ -68,7 +68,7 @@ final class BookSide {
     }
 
     /** Removes the level at the price of {@code order}, which has left it empty. */
-    void removeLevel(Order order) {
+    void removeLevel(BookOrder order) {
         if (isDeep(order)) {
             deepLevels.remove(toRank(order));
             return;
@@ -90,7 +90,7 @@ final class BookSide {
                 .toList();
     }
 
-    private boolean isDeep(Order order) {
+    private boolean isDeep(BookOrder order) {
         return !deepLevels.isEmpty() && toRank(order) < ranks[0];
     }
 
@@ -113,11 +113,11 @@ final class BookSide {
         }
     }
 
-    private static long toRank(Order order) {
+    private static long toRank(BookOrder order) {
         return toRank(order.isBuy(), order.getPrice());
     }
 
-    private void insertLevel(int index, Order order) {
+    private void insertLevel(int index, BookOrder order) {
         if (levelCount == ranks.length) {
             ranks = Arrays.copyOf(ranks, 2 * levelCount);
             levels = Arrays.copyOf(levels, 2 * levelCount);
@@ -132,7 +132,7 @@ final class BookSide {
         bestRank = ranks[levelCount - 1];
     }
 
-    private int searchLevel(Order order) {
+    private int searchLevel(BookOrder order) {
         return Arrays.binarySearch(ranks, 0, levelCount, toRank(order));
     }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.engine;
 
-import static io.tidemark.engine.OrderPool.NO_SLOT;
+import static io.tidemark.engine.BookOrderPool.NO_SLOT;
 
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
@@ -18,22 +18,22 @@ final class Books {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     private final BookSide[] sides;
-    private final Order maker;
-    private final Order neighbour;
+    private final BookOrder maker;
+    private final BookOrder neighbour;
     private int orderCount;
 
     /** An element is valid only if it is not empty and has the expected side and price, because levels are reused. */
     private final PriceLevel[] cachedLevels = new PriceLevel[1 << LEVEL_CACHE_BITS];
 
-    Books(OrderPool pool, int contractCount) {
-        maker = new Order(pool);
-        neighbour = new Order(pool);
+    Books(BookOrderPool pool, int contractCount) {
+        maker = new BookOrder(pool);
+        neighbour = new BookOrder(pool);
         sides = new BookSide[2 * contractCount];
         Arrays.setAll(sides, BookSide::new);
         Arrays.fill(cachedLevels, new PriceLevel(/* sideIndex= */ -1));
     }
 
-    void addOrder(Order order) {
+    void addOrder(BookOrder order) {
         PriceLevel level = getOrAddLevel(order);
         order.setResting(true);
         order.setPrevious(level.lastSlot);
@@ -48,7 +48,7 @@ final class Books {
     }
 
     /** Reads the level only if the order is at one of its ends. */
-    void removeOrder(Order order) {
+    void removeOrder(BookOrder order) {
         int previous = order.getPrevious();
         int next = order.getNext();
         if (previous != NO_SLOT) {
@@ -74,7 +74,7 @@ final class Books {
      * moves the view.
      */
     @Nullable
-    Order findMaker(Order taker) {
+    BookOrder findMaker(BookOrder taker) {
         int slot = findMakerSlot(taker.getContract(), taker.isBuy(), taker.getPrice());
         return slot == NO_SLOT ? null : maker.moveTo(slot);
     }
@@ -104,11 +104,11 @@ final class Books {
         }
     }
 
-    void readSnapshot(DataInput input, OrderTable orders) throws IOException {
-        Snapshots.readEach(input, () -> addOrder(Order.readSnapshot(input, orders)));
+    void readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
+        Snapshots.readEach(input, () -> addOrder(BookOrder.readSnapshot(input, orders)));
     }
 
-    private PriceLevel getOrAddLevel(Order order) {
+    private PriceLevel getOrAddLevel(BookOrder order) {
         int sideIndex = toSideIndex(order.getContract(), order.isBuy());
         long price = order.getPrice();
         int cacheIndex = toCacheIndex(sideIndex, price);

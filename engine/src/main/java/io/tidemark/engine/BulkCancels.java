@@ -13,20 +13,20 @@ import java.util.function.Consumer;
 /** Ends the {@link SelectedOrders} in steps, and then releases the messages that have to follow the last cancel. */
 final class BulkCancels {
     private final SelectedOrders selected;
-    private final OrderTable orders;
+    private final BookOrderTable orders;
     private final Matcher matcher;
     private final StepPacer pacer;
     private final Consumer<Completion> completionHandler;
-    private final OrderPool pool;
-    private final Order candidate;
+    private final BookOrderPool pool;
+    private final BookOrder candidate;
 
     /** The selected orders that the current step has found. */
-    private final List<Order> batch = new ArrayList<>();
+    private final List<BookOrder> batch = new ArrayList<>();
 
     BulkCancels(
             SelectedOrders selected,
-            OrderPool pool,
-            OrderTable orders,
+            BookOrderPool pool,
+            BookOrderTable orders,
             Matcher matcher,
             StepPacer pacer,
             Consumer<Completion> completionHandler) {
@@ -36,7 +36,7 @@ final class BulkCancels {
         this.pacer = pacer;
         this.completionHandler = completionHandler;
         this.pool = pool;
-        candidate = new Order(pool);
+        candidate = new BookOrder(pool);
     }
 
     /** Cancels the orders of {@code selection} that have arrived so far. */
@@ -107,7 +107,7 @@ final class BulkCancels {
         }
         if (selected.findReason(candidate) != Reason.NONE) {
             pacer.spendOrder(candidate.getGateway());
-            batch.add(new Order(pool).moveTo(slot));
+            batch.add(new BookOrder(pool).moveTo(slot));
         } else if (pass.anticipatesTopUps) {
             matcher.anticipateTopUp(candidate);
         }
@@ -115,8 +115,8 @@ final class BulkCancels {
 
     /** Cancels the oldest first. One cancel may end later orders of the batch. */
     private void cancelBatch() {
-        batch.sort(Comparator.comparingInt(Order::getGateway).thenComparingLong(Order::getKey));
-        for (Order order : batch) {
+        batch.sort(Comparator.comparingInt(BookOrder::getGateway).thenComparingLong(BookOrder::getKey));
+        for (BookOrder order : batch) {
             if (order.isLive()) {
                 matcher.cancelIfSelected(order);
             }

@@ -44,7 +44,7 @@ final class DirectCancels {
     }
 
     /** Notes an order that arrives, and returns why it must end at once, or {@code NONE}. */
-    Reason checkOrder(Order order) {
+    Reason checkOrder(BookOrder order) {
         CancelBarriers gatewayBarriers = barriers[order.getGateway()];
         if (!gatewayBarriers.isEmpty()) {
             int member = settings.getReferenceData().getAccountMember(order.getAccount());

@@ -76,8 +76,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final ExchangeSettings settings;
     private final MessageWriter writer;
     private final Holder holder;
-    private final OrderTable orders;
-    private final OrderPrefetcher prefetcher;
+    private final BookOrderTable orders;
+    private final BookOrderPrefetcher prefetcher;
     private final Reporter reporter;
     private final MarkPublisher marks;
     private final EngineLots lots;
@@ -115,10 +115,10 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         int initialCapacity = Math.min(
                 INITIAL_ORDERS_PER_ACCOUNT * exchange.referenceData().getAccountCount() / layout.engineCount(),
                 MAX_INITIAL_ORDER_COUNT);
-        var pool = new OrderPool(initialCapacity);
-        orders = new OrderTable(pool, layout.gatewayCount(), initialCapacity);
+        var pool = new BookOrderPool(initialCapacity);
+        orders = new BookOrderTable(pool, layout.gatewayCount(), initialCapacity);
         var books = new Books(pool, exchange.referenceData().getContractCount());
-        prefetcher = new OrderPrefetcher(pool, orders, books, settings);
+        prefetcher = new BookOrderPrefetcher(pool, orders, books, settings);
         reporter = new Reporter(layout, outbox);
         marks = new MarkPublisher(index, layout, settings::getReferenceData, outbox, writer);
         this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
@@ -169,7 +169,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
 
     /** Returns what the opening orders hold of the limits. */
     public List<OrderLots> listOrderLots() {
-        return orders.selectOrders(Order::isOpening).stream()
+        return orders.selectOrders(BookOrder::isOpening).stream()
                 .map(lots::copyLots)
                 .toList();
     }
@@ -413,7 +413,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     }
 
     private void onPlace(int gateway, PlaceOrderDecoder message) {
-        Order order = orders.addOrder(gateway, message.orderKey());
+        BookOrder order = orders.addOrder(gateway, message.orderKey());
         order.setPrice(message.price());
         order.setLotMargin(message.lotMargin());
         order.setDeadlineNs(nowNs + holder.getParkTimeoutNs());
@@ -445,7 +445,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     }
 
     private void onRemove(int gateway, long orderKey) {
-        Order order = orders.findOrder(gateway, orderKey);
+        BookOrder order = orders.findOrder(gateway, orderKey);
         if (order != null && !matcher.cancelIfSelected(order)) {
             matcher.cancelOrder(order, Reason.NONE);
         }
@@ -458,7 +458,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     }
 
     private void onAmend(int gateway, AmendOrderDecoder message) {
-        Order order = orders.findOrder(gateway, message.orderKey());
+        BookOrder order = orders.findOrder(gateway, message.orderKey());
         if (order != null && !matcher.cancelIfSelected(order)) {
             boolean isFromFirstRelease = message.gatewayQuantity() == AmendOrderDecoder.gatewayQuantityNullValue();
             limitCheck.submitVersion(
@@ -471,7 +471,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         }
     }
 
-    /** A repeated fence needs no answer, because the first one sends a barrier to every shard. */
+    /** A repeated fence needs no response, because the first one sends a barrier to every shard. */
     private void onFence(FenceDecoder fence) {
         int gateway = fence.gateway();
         int epoch = fence.epoch();

@@ -2,7 +2,7 @@ package io.tidemark.engine;
 
 import io.tidemark.protocol.wire.Reason;
 
-/** Receives an engine's answers to its clients. It is called on every replica. */
+/** Receives an engine's responses to its clients. It is called on every replica. */
 @FunctionalInterface
 public interface EngineListener {
     void onRequestResult(long clientId, long requestId, Reason reason);

@@ -29,7 +29,7 @@ final class EngineLots {
     static final int GROUP_LIMIT = 1;
 
     private final ExchangeSettings settings;
-    private final OrderPool pool;
+    private final BookOrderPool pool;
     private final Holder holder;
     private final DemandReporter reporter;
     private final Int2ObjectHashMap<LotWait> waitsBySlot = new Int2ObjectHashMap<>();
@@ -37,7 +37,7 @@ final class EngineLots {
     private long lastClaimId;
     private long nowNs;
 
-    EngineLots(ExchangeSettings settings, OrderPool pool, Holder holder, DemandReporter reporter) {
+    EngineLots(ExchangeSettings settings, BookOrderPool pool, Holder holder, DemandReporter reporter) {
         this.settings = settings;
         this.pool = pool;
         this.holder = holder;
@@ -53,7 +53,7 @@ final class EngineLots {
     }
 
     /** Takes {@code lots} for the order if every slice has them idle. */
-    boolean tryTakeLots(Order order, int lots) {
+    boolean tryTakeLots(BookOrder order, int lots) {
         long weightedLots = toWeightedLots(order, lots);
         LimitDemand member = getDemand(order, MEMBER_LIMIT);
         LimitDemand group = countLimits(order) > GROUP_LIMIT ? getDemand(order, GROUP_LIMIT) : null;
@@ -70,7 +70,7 @@ final class EngineLots {
 
     /** Takes {@code lots} for the waiting order, counting what it has reserved. Returns false after claiming the rest. */
     boolean takeOrClaimLots(LotWait wait, int lots) {
-        Order order = wait.order;
+        BookOrder order = wait.order;
         long weightedLots = toWeightedLots(order, lots);
         for (int limit = 0; limit < countLimits(order); limit++) {
             Slice slice = getDemand(order, limit).getSlice();
@@ -96,17 +96,17 @@ final class EngineLots {
         return true;
     }
 
-    void releaseLots(Order order, int lots) {
+    void releaseLots(BookOrder order, int lots) {
         endLots(order, lots, /* isFilled= */ false);
     }
 
     /** Follows a fill of {@code quantity}, which the order's filled quantity includes. */
-    void spendLots(Order order, int quantity) {
+    void spendLots(BookOrder order, int quantity) {
         endLots(order, order.countFilledEngineLots(quantity), /* isFilled= */ true);
     }
 
     /** Releases all that an ending order holds, and drops its waiting replaces. */
-    void releaseOrder(Order order) {
+    void releaseOrder(BookOrder order) {
         releaseLots(order, order.getEngineLots());
         LotWait wait = findWait(order);
         if (wait != null) {
@@ -120,12 +120,12 @@ final class EngineLots {
     }
 
     @Nullable
-    LotWait findWait(Order order) {
+    LotWait findWait(BookOrder order) {
         return waitsBySlot.isEmpty() ? null : waitsBySlot.get(order.getSlot());
     }
 
-    LotWait startWait(Order order) {
-        LotWait wait = new LotWait(new Order(pool).moveTo(order.getSlot()));
+    LotWait startWait(BookOrder order) {
+        LotWait wait = new LotWait(new BookOrder(pool).moveTo(order.getSlot()));
         waitsBySlot.put(order.getSlot(), wait);
         return wait;
     }
@@ -145,7 +145,7 @@ final class EngineLots {
         return wait;
     }
 
-    OrderLots copyLots(Order order) {
+    OrderLots copyLots(BookOrder order) {
         LotWait wait = findWait(order);
         List<OrderLots.Version> versions = new ArrayList<>();
         if (!order.isUndecided()) {
@@ -188,13 +188,13 @@ final class EngineLots {
         });
     }
 
-    void readSnapshot(DataInput input, OrderTable orders) throws IOException {
+    void readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
         lastClaimId = input.readLong();
         reporter.readSnapshot(input);
         Snapshots.readEach(input, () -> {
             boolean isUndecided = input.readBoolean();
-            Order order = isUndecided
-                    ? Order.readSnapshot(input, orders)
+            BookOrder order = isUndecided
+                    ? BookOrder.readSnapshot(input, orders)
                     : Objects.requireNonNull(orders.findOrder(input.readInt(), input.readLong()));
             order.setUndecided(isUndecided);
             LotWait wait = startWait(order);
@@ -203,7 +203,7 @@ final class EngineLots {
         });
     }
 
-    private void endLots(Order order, int lots, boolean isFilled) {
+    private void endLots(BookOrder order, int lots, boolean isFilled) {
         for (int limit = 0; lots > 0 && limit < countLimits(order); limit++) {
             LimitDemand demand = getDemand(order, limit);
             reporter.recordEnd(demand, toWeightedLots(order, lots));
@@ -220,16 +220,16 @@ final class EngineLots {
         }
     }
 
-    private int countLimits(Order order) {
+    private int countLimits(BookOrder order) {
         return settings.getReferenceData().getAccountGroup(order.getAccount()) == ReferenceData.NO_GROUP ? 1 : 2;
     }
 
-    private long toWeightedLots(Order order, int lots) {
+    private long toWeightedLots(BookOrder order, int lots) {
         return (long) lots
                 * settings.getReferenceData().getContract(order.getContract()).weight();
     }
 
-    private LimitDemand getDemand(Order order, int limit) {
+    private LimitDemand getDemand(BookOrder order, int limit) {
         ReferenceData referenceData = settings.getReferenceData();
         int product = referenceData.getContract(order.getContract()).product();
         return reporter.getDemand(

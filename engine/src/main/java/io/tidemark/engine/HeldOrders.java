@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * the others wait behind it. The contracts take turns.
  */
 final class HeldOrders {
-    private final OrderPool pool;
+    private final BookOrderPool pool;
 
     /** Each queue holds slots by sequence number. */
     private final Map<Integer, NavigableMap<Long, Integer>> queuesByContract = new TreeMap<>();
@@ -26,7 +26,7 @@ final class HeldOrders {
 
     private int nextContract;
 
-    HeldOrders(OrderPool pool) {
+    HeldOrders(BookOrderPool pool) {
         this.pool = pool;
     }
 
@@ -34,24 +34,24 @@ final class HeldOrders {
         return contracts.isEmpty();
     }
 
-    boolean hasEarlierOrder(Order order) {
+    boolean hasEarlierOrder(BookOrder order) {
         return contracts.get(order.getContract())
                 && getQueue(order.getContract()).firstKey() < order.getSequence();
     }
 
-    boolean containsOrder(Order order) {
+    boolean containsOrder(BookOrder order) {
         return contracts.get(order.getContract())
                 && getQueue(order.getContract()).containsKey(order.getSequence());
     }
 
-    void addOrder(Order order) {
+    void addOrder(BookOrder order) {
         contracts.set(order.getContract());
         queuesByContract
                 .computeIfAbsent(order.getContract(), contract -> new TreeMap<>())
                 .put(order.getSequence(), order.getSlot());
     }
 
-    void removeOrder(Order order) {
+    void removeOrder(BookOrder order) {
         NavigableMap<Long, Integer> queue = getQueue(order.getContract());
         queue.remove(order.getSequence());
         if (queue.isEmpty()) {
@@ -61,10 +61,11 @@ final class HeldOrders {
     }
 
     /** Removes the first order of the contract whose turn it is, and returns a new view of it. */
-    Order removeNextOrder() {
+    BookOrder removeNextOrder() {
         int contract = contracts.nextSetBit(contracts.length() > nextContract ? nextContract : 0);
         nextContract = contract + 1;
-        Order order = new Order(pool).moveTo(getQueue(contract).firstEntry().getValue());
+        BookOrder order =
+                new BookOrder(pool).moveTo(getQueue(contract).firstEntry().getValue());
         removeOrder(order);
         return order;
     }
@@ -74,13 +75,13 @@ final class HeldOrders {
         List<Integer> slots = queuesByContract.values().stream()
                 .flatMap(queue -> queue.values().stream())
                 .toList();
-        Order order = new Order(pool);
+        BookOrder order = new BookOrder(pool);
         Snapshots.writeEach(output, slots, slot -> order.moveTo(slot).writeSnapshot(output));
     }
 
-    void readSnapshot(DataInput input, OrderTable orders) throws IOException {
+    void readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
         nextContract = input.readInt();
-        Snapshots.readEach(input, () -> addOrder(Order.readSnapshot(input, orders)));
+        Snapshots.readEach(input, () -> addOrder(BookOrder.readSnapshot(input, orders)));
     }
 
     private NavigableMap<Long, Integer> getQueue(int contract) {

@@ -24,7 +24,7 @@ final class LimitCheck {
         this.reporter = reporter;
     }
 
-    void placeOrder(Order order, Reason refusal) {
+    void placeOrder(BookOrder order, Reason refusal) {
         if (order.isUndecided()) {
             submitVersion(
                     order,
@@ -39,7 +39,7 @@ final class LimitCheck {
     }
 
     /** Decides an undecided order, or a replace, at once unless it has to wait. */
-    void submitVersion(Order order, int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {
+    void submitVersion(BookOrder order, int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {
         LotWait wait = lots.findWait(order);
         int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
         if (wait == null && (extraLots <= 0 || lots.tryTakeLots(order, extraLots))) {
@@ -96,7 +96,7 @@ final class LimitCheck {
 
     /** The caller has taken the extra lots, if the version needs any. */
     private void decideVersion(
-            Order order, int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {
+            BookOrder order, int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {
         int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
         if (refusal != Reason.NONE || quantity <= order.getFilledQuantity()) {
             lots.releaseLots(order, Math.max(0, extraLots));
@@ -113,7 +113,7 @@ final class LimitCheck {
         }
     }
 
-    private void refuseVersion(Order order, Reason reason) {
+    private void refuseVersion(BookOrder order, Reason reason) {
         if (order.isUndecided()) {
             matcher.endOrder(order, reason);
         } else {
@@ -121,7 +121,7 @@ final class LimitCheck {
         }
     }
 
-    private static int computeExtraLots(Order order, int quantity, int gatewayQuantity) {
+    private static int computeExtraLots(BookOrder order, int quantity, int gatewayQuantity) {
         int coveredQuantity = Math.max(gatewayQuantity, order.getFilledQuantity());
         return (quantity <= coveredQuantity ? 0 : quantity - coveredQuantity) - order.getEngineLots();
     }

@@ -13,7 +13,7 @@ final class LotWait {
     /** The terms of a new order or of a replace. Unless {@code refusal} is {@code NONE}, they are only checked. */
     record Version(int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {}
 
-    final Order order;
+    final BookOrder order;
 
     /** The first waits for the lots, and the order's later replaces wait behind it. */
     final Queue<Version> versions = new ArrayDeque<>(2);
@@ -26,7 +26,7 @@ final class LotWait {
     long claimedLots;
     long deadlineNs;
 
-    LotWait(Order order) {
+    LotWait(BookOrder order) {
         this.order = order;
     }
 

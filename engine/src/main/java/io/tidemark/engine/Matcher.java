@@ -35,7 +35,7 @@ final class Matcher {
 
     private final int engine;
     private final int engineCount;
-    private final OrderTable orders;
+    private final BookOrderTable orders;
     private final Holder holder;
     private final EngineLots lots;
     private final Reporter reporter;
@@ -50,16 +50,16 @@ final class Matcher {
     private long tradeCount;
 
     /** The granted top-up that the order being matched has not spent yet. It is 0 between calls. */
-    private long pinnedCredit;
+    private long reservedCredit;
 
     // The same for the resting orders of one member.
-    private long pinnedMakerCredit;
-    private int pinnedMakerMember;
+    private long reservedMakerCredit;
+    private int reservedMakerMember;
 
     Matcher(
             int engine,
             ReferenceData referenceData,
-            OrderTable orders,
+            BookOrderTable orders,
             Books books,
             WaitingOrders waitingOrders,
             HeldOrders heldOrders,
@@ -97,14 +97,14 @@ final class Matcher {
         return tradeCount;
     }
 
-    void placeOrder(Order order) {
+    void placeOrder(BookOrder order) {
         if (waitingOrders.hasQueue(order.getAccount()) || !tryCompleteOrder(order)) {
             waitingOrders.appendOrder(order);
         }
     }
 
     /** {@code quantity} exceeds the filled lots. */
-    void amendOrder(Order order, int quantity, long price, long lotMargin, long deadlineNs) {
+    void amendOrder(BookOrder order, int quantity, long price, long lotMargin, long deadlineNs) {
 
         reporter.reportAmendment(order, Reason.NONE);
         boolean losesPriority = (order.isResting() || heldOrders.containsOrder(order))
@@ -126,7 +126,7 @@ final class Matcher {
         }
     }
 
-    void cancelOrder(Order order, Reason reason) {
+    void cancelOrder(BookOrder order, Reason reason) {
         int account = order.getAccount();
         boolean heldClaim = holdsClaim(order);
         dequeueOrder(order);
@@ -137,7 +137,7 @@ final class Matcher {
     }
 
     /** Ends the order if it is one of the {@link SelectedOrders}, and returns whether it did. */
-    boolean cancelIfSelected(Order order) {
+    boolean cancelIfSelected(BookOrder order) {
         Reason reason = selected.findReason(order);
         if (reason != Reason.NONE) {
             cancelOrder(order, reason);
@@ -145,7 +145,7 @@ final class Matcher {
         return reason != Reason.NONE;
     }
 
-    void anticipateTopUp(Order order) {
+    void anticipateTopUp(BookOrder order) {
         long amount = computeRestingTopUp(order);
         if (amount > 0) {
             holder.addExpectedDemand(getFundsSlice(order), amount);
@@ -158,7 +158,7 @@ final class Matcher {
 
     void resumeHeldOrders() {
         while (hasHeldOrders() && pacer.hasBudget()) {
-            Order order = heldOrders.removeNextOrder();
+            BookOrder order = heldOrders.removeNextOrder();
             pacer.spendOrder(order.getGateway());
             order.setDeadlineNs(holder.getParkDeadlineNs());
             placeOrder(order);
@@ -166,13 +166,13 @@ final class Matcher {
     }
 
     void onClaimResolved(int account, ClaimResult result) {
-        Order order = waitingOrders.getFirstOrder(account);
+        BookOrder order = waitingOrders.getFirstOrder(account);
         int makerMember = waitingOrders.removeMakerMember(account);
         if (makerMember != WaitingOrders.NO_MEMBER) {
             onMakerClaimResolved(order, makerMember, result);
             resumeQueue(account);
         } else if (result == ClaimResult.GRANTED) {
-            pinnedCredit = order.getClaimedTopUp();
+            reservedCredit = order.getClaimedTopUp();
             resumeQueue(account);
         } else {
             cancelOrder(order, getReason(result));
@@ -196,17 +196,17 @@ final class Matcher {
     }
 
     /** The book may have changed during the wait, so a failure counts only against a maker that needs as much. */
-    private void onMakerClaimResolved(Order taker, int makerMember, ClaimResult result) {
+    private void onMakerClaimResolved(BookOrder taker, int makerMember, ClaimResult result) {
         if (result != ClaimResult.UNAVAILABLE) {
             // A sweep of many short orders may need a round trip for each, but waits for a silent ledger only once.
             taker.setDeadlineNs(holder.getParkDeadlineNs());
         }
         if (result == ClaimResult.GRANTED) {
-            pinnedMakerCredit = taker.getClaimedTopUp();
-            pinnedMakerMember = makerMember;
+            reservedMakerCredit = taker.getClaimedTopUp();
+            reservedMakerMember = makerMember;
             return;
         }
-        Order maker = books.findMaker(taker);
+        BookOrder maker = books.findMaker(taker);
         if (maker != null
                 && getMember(maker) == makerMember
                 && computeRestingTopUp(maker, Math.min(taker.getOpenQuantity(), maker.getOpenQuantity()))
@@ -216,13 +216,13 @@ final class Matcher {
     }
 
     /** Trades, then rests, holds or ends the order. Returns false if it must wait for a top-up instead. */
-    private boolean tryCompleteOrder(Order taker) {
+    private boolean tryCompleteOrder(BookOrder taker) {
         Reason outcome = matchOrder(taker);
-        releasePinnedMakerCredit();
+        releaseReservedMakerCredit();
         if (outcome == WAITING) {
             return false;
         }
-        releasePinnedCredit(taker);
+        releaseReservedCredit(taker);
         if (taker.getOpenQuantity() == 0) {
             retireOrder(taker);
         } else if (outcome == HELD) {
@@ -240,7 +240,7 @@ final class Matcher {
     }
 
     /** Trades while {@code taker} crosses the book, and returns what stopped it, or {@code NONE}. */
-    private Reason matchOrder(Order taker) {
+    private Reason matchOrder(BookOrder taker) {
         Reason endReason = selected.findReason(taker);
         if (endReason != Reason.NONE) {
             return endReason;
@@ -248,7 +248,7 @@ final class Matcher {
             return HELD;
         }
         int makerCount = 0;
-        for (Order maker = books.findMaker(taker);
+        for (BookOrder maker = books.findMaker(taker);
                 maker != null && taker.getOpenQuantity() > 0;
                 maker = books.findMaker(taker)) {
             if (++makerCount > guaranteedMakerCount && !pacer.hasBudget()) {
@@ -268,8 +268,8 @@ final class Matcher {
             int quantity = Math.min(taker.getOpenQuantity(), maker.getOpenQuantity());
             long lotMargin = referenceData.computeLotMargin(maker.getContract(), maker.getPrice());
             long takerTopUp = computeTopUp(taker, quantity, lotMargin);
-            if (takerTopUp > pinnedCredit) {
-                ClaimResult result = pinTopUp(taker, takerTopUp);
+            if (takerTopUp > reservedCredit) {
+                ClaimResult result = reserveTopUp(taker, takerTopUp);
                 if (result != ClaimResult.GRANTED) {
                     return result == ClaimResult.PENDING ? WAITING : getReason(result);
                 }
@@ -279,10 +279,10 @@ final class Matcher {
             ClaimResult makerResult =
                     makerTopUp == 0 ? ClaimResult.GRANTED : takeMakerTopUp(taker, takerTopUp, maker, makerTopUp);
             if (makerResult == ClaimResult.GRANTED) {
-                pinnedCredit -= takerTopUp;
+                reservedCredit -= takerTopUp;
                 executeTrade(taker, maker, quantity, lotMargin);
             } else if (makerResult == ClaimResult.PENDING) {
-                releasePinnedCredit(taker);
+                releaseReservedCredit(taker);
                 return WAITING;
             } else {
                 cancelOrder(maker, getReason(makerResult));
@@ -291,40 +291,40 @@ final class Matcher {
         return Reason.NONE;
     }
 
-    private ClaimResult pinTopUp(Order order, long amount) {
+    private ClaimResult reserveTopUp(BookOrder order, long amount) {
         Slice slice = getFundsSlice(order);
-        if (holder.tryTake(slice, amount - pinnedCredit)) {
-            pinnedCredit = amount;
+        if (holder.tryTake(slice, amount - reservedCredit)) {
+            reservedCredit = amount;
             return ClaimResult.GRANTED;
         }
         // The slice and the pinned credit together are too little, so this claim is never granted at once.
-        releasePinnedCredit(order);
+        releaseReservedCredit(order);
         // A maker of the same member shares the slice. Separate claims would pass one grant back and forth for ever.
         long claimedAmount = amount;
-        if (pinnedMakerMember == getMember(order)) {
-            claimedAmount += pinnedMakerCredit;
-            releasePinnedMakerCredit();
+        if (reservedMakerMember == getMember(order)) {
+            claimedAmount += reservedMakerCredit;
+            releaseReservedMakerCredit();
         }
         order.setClaimedTopUp(claimedAmount);
         return holder.claimCredit(slice, claimedAmount, order.getAccount(), order.getDeadlineNs());
     }
 
-    private ClaimResult takeMakerTopUp(Order taker, long takerTopUp, Order maker, long amount) {
-        if (pinnedMakerMember != getMember(maker)) {
-            releasePinnedMakerCredit();
+    private ClaimResult takeMakerTopUp(BookOrder taker, long takerTopUp, BookOrder maker, long amount) {
+        if (reservedMakerMember != getMember(maker)) {
+            releaseReservedMakerCredit();
         }
         if (getMember(maker) == getMember(taker)) {
-            pinnedMakerMember = getMember(maker);
-            pinnedMakerCredit += pinnedCredit - takerTopUp;
-            pinnedCredit = takerTopUp;
+            reservedMakerMember = getMember(maker);
+            reservedMakerCredit += reservedCredit - takerTopUp;
+            reservedCredit = takerTopUp;
         }
-        long pinnedPart = Math.min(amount, pinnedMakerCredit);
+        long reservedPart = Math.min(amount, reservedMakerCredit);
         Slice slice = getFundsSlice(maker);
-        if (holder.tryTake(slice, amount - pinnedPart)) {
-            pinnedMakerCredit -= pinnedPart;
+        if (holder.tryTake(slice, amount - reservedPart)) {
+            reservedMakerCredit -= reservedPart;
             return ClaimResult.GRANTED;
         }
-        releasePinnedMakerCredit();
+        releaseReservedMakerCredit();
         taker.setClaimedTopUp(amount);
         ClaimResult result = holder.claimCredit(slice, amount, taker.getAccount(), taker.getDeadlineNs());
         if (result == ClaimResult.PENDING) {
@@ -333,22 +333,22 @@ final class Matcher {
         return result;
     }
 
-    private void releasePinnedMakerCredit() {
-        if (pinnedMakerCredit > 0) {
+    private void releaseReservedMakerCredit() {
+        if (reservedMakerCredit > 0) {
             holder.releaseCredit(
-                    holder.getSlice(ResourceIds.getFunds(pinnedMakerMember)), pinnedMakerCredit, holder.getEpoch());
-            pinnedMakerCredit = 0;
+                    holder.getSlice(ResourceIds.getFunds(reservedMakerMember)), reservedMakerCredit, holder.getEpoch());
+            reservedMakerCredit = 0;
         }
     }
 
-    private void releasePinnedCredit(Order order) {
-        if (pinnedCredit > 0) {
-            holder.releaseCredit(getFundsSlice(order), pinnedCredit, holder.getEpoch());
-            pinnedCredit = 0;
+    private void releaseReservedCredit(BookOrder order) {
+        if (reservedCredit > 0) {
+            holder.releaseCredit(getFundsSlice(order), reservedCredit, holder.getEpoch());
+            reservedCredit = 0;
         }
     }
 
-    private void executeTrade(Order taker, Order maker, int quantity, long lotMargin) {
+    private void executeTrade(BookOrder taker, BookOrder maker, int quantity, long lotMargin) {
         long tradeId = tradeCount++ * engineCount + engine + 1;
         maker.setFilledQuantity(maker.getFilledQuantity() + quantity);
         taker.setFilledQuantity(taker.getFilledQuantity() + quantity);
@@ -367,7 +367,7 @@ final class Matcher {
 
     private void resumeQueue(int account) {
         while (waitingOrders.hasQueue(account)) {
-            Order order = waitingOrders.getFirstOrder(account);
+            BookOrder order = waitingOrders.getFirstOrder(account);
             if (!tryCompleteOrder(order)) {
                 return;
             }
@@ -381,13 +381,13 @@ final class Matcher {
         resumeQueue(account);
     }
 
-    private boolean holdsClaim(Order order) {
+    private boolean holdsClaim(BookOrder order) {
         return !order.isResting()
                 && waitingOrders.hasQueue(order.getAccount())
                 && waitingOrders.getFirstOrder(order.getAccount()).getSlot() == order.getSlot();
     }
 
-    private void dequeueOrder(Order order) {
+    private void dequeueOrder(BookOrder order) {
         if (order.isResting()) {
             books.removeOrder(order);
         } else if (heldOrders.containsOrder(order)) {
@@ -398,33 +398,33 @@ final class Matcher {
     }
 
     /** Ends an order that neither rests nor waits. */
-    void endOrder(Order order, Reason reason) {
+    void endOrder(BookOrder order, Reason reason) {
         reporter.reportRemoval(order, reason);
         retireOrder(order);
     }
 
-    private void retireOrder(Order order) {
+    private void retireOrder(BookOrder order) {
         lots.releaseOrder(order);
         orders.removeOrder(order);
     }
 
-    private Slice getFundsSlice(Order order) {
+    private Slice getFundsSlice(BookOrder order) {
         return holder.getSlice(ResourceIds.getFunds(getMember(order)));
     }
 
-    private int getMember(Order order) {
+    private int getMember(BookOrder order) {
         return referenceData.getAccountMember(order.getAccount());
     }
 
-    private long computeRestingTopUp(Order order) {
+    private long computeRestingTopUp(BookOrder order) {
         return computeRestingTopUp(order, order.getOpenQuantity());
     }
 
-    private long computeRestingTopUp(Order order, int quantity) {
+    private long computeRestingTopUp(BookOrder order, int quantity) {
         return computeTopUp(order, quantity, referenceData.computeLotMargin(order.getContract(), order.getPrice()));
     }
 
-    private static long computeTopUp(Order order, int quantity, long lotMargin) {
+    private static long computeTopUp(BookOrder order, int quantity, long lotMargin) {
         boolean isCovered = !order.isOpening() || lotMargin <= order.getLotMargin();
         return isCovered ? 0 : MarginMath.multiplySaturated(quantity, lotMargin - order.getLotMargin());
     }

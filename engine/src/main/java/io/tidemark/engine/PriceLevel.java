@@ -1,6 +1,6 @@
 package io.tidemark.engine;
 
-import static io.tidemark.engine.OrderPool.NO_SLOT;
+import static io.tidemark.engine.BookOrderPool.NO_SLOT;
 
 /** The resting orders at one price, oldest first, as a list that {@link Books} links through their records. */
 final class PriceLevel {

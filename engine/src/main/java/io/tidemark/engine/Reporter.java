@@ -52,7 +52,7 @@ final class Reporter {
     }
 
     /** Returns whether every channel that carries the fills of {@code order} has room for one more. */
-    boolean canReportFill(ReferenceData referenceData, Order order) {
+    boolean canReportFill(ReferenceData referenceData, BookOrder order) {
         int accountGroup = referenceData.getAccountGroup(order.getAccount());
         return !sink.isFull(order.getGateway())
                 && !isShardFull(referenceData.getAccountMember(order.getAccount()))
@@ -64,7 +64,8 @@ final class Reporter {
     }
 
     /** Reports one side of a trade. {@code lotMargin} is the margin of one lot at {@code price}. */
-    void reportFill(ReferenceData referenceData, Order order, long tradeId, long price, int quantity, long lotMargin) {
+    void reportFill(
+            ReferenceData referenceData, BookOrder order, long tradeId, long price, int quantity, long lotMargin) {
         long collected = order.isOpening() ? Math.multiplyExact(lotMargin, quantity) : 0;
         long frozenAmount = Math.min(collected, Math.multiplyExact(order.getLotMargin(), quantity));
         filled.getEncoder()
@@ -98,17 +99,17 @@ final class Reporter {
         }
     }
 
-    void reportAdmission(Order order) {
+    void reportAdmission(BookOrder order) {
         admitted.getEncoder().orderKey(order.getKey());
         admitted.sendTo(order.getGateway());
     }
 
-    void reportRemoval(Order order, Reason reason) {
+    void reportRemoval(BookOrder order, Reason reason) {
         removed.getEncoder().orderKey(order.getKey()).reason(reason);
         removed.sendTo(order.getGateway());
     }
 
-    void reportAmendment(Order order, Reason reason) {
+    void reportAmendment(BookOrder order, Reason reason) {
         amended.getEncoder().orderKey(order.getKey()).reason(reason);
         amended.sendTo(order.getGateway());
     }

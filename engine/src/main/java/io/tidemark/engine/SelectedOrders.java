@@ -84,11 +84,11 @@ final class SelectedOrders {
     }
 
     /** Returns why the order must end, or {@code NONE}. */
-    Reason findReason(Order order) {
+    Reason findReason(BookOrder order) {
         return scan.isActive() ? searchPasses(order) : Reason.NONE;
     }
 
-    private Reason searchPasses(Order order) {
+    private Reason searchPasses(BookOrder order) {
         if (order.getEpoch() < firstUnfencedEpochs[order.getGateway()]) {
             return Reason.GATEWAY_FENCED;
         }

@@ -17,7 +17,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class WaitingOrders {
     static final int NO_MEMBER = -1;
 
-    private final OrderPool pool;
+    private final BookOrderPool pool;
 
     /** Each queue holds slots. Every new order looks its account up, which must not allocate. */
     private final Int2ObjectHashMap<Set<Integer>> queuesByAccount = new Int2ObjectHashMap<>();
@@ -25,7 +25,7 @@ final class WaitingOrders {
     /** By account, the member of the resting order whose top-up the first order waits for, if not for its own. */
     private final Map<Integer, Integer> makerMembersByAccount = new TreeMap<>();
 
-    WaitingOrders(OrderPool pool) {
+    WaitingOrders(BookOrderPool pool) {
         this.pool = pool;
     }
 
@@ -33,15 +33,15 @@ final class WaitingOrders {
         return !queuesByAccount.isEmpty() && queuesByAccount.containsKey(account);
     }
 
-    void appendOrder(Order order) {
+    void appendOrder(BookOrder order) {
         queuesByAccount
                 .computeIfAbsent(order.getAccount(), account -> new LinkedHashSet<>())
                 .add(order.getSlot());
     }
 
     /** Returns a new view of the order that holds the account's claim. The account must have a queue. */
-    Order getFirstOrder(int account) {
-        return new Order(pool)
+    BookOrder getFirstOrder(int account) {
+        return new BookOrder(pool)
                 .moveTo(queuesByAccount
                         .getOrDefault(account, Set.of())
                         .iterator()
@@ -57,7 +57,7 @@ final class WaitingOrders {
         return Objects.requireNonNullElse(makerMembersByAccount.remove(account), NO_MEMBER);
     }
 
-    void removeOrder(Order order) {
+    void removeOrder(BookOrder order) {
         Set<Integer> queue = queuesByAccount.get(order.getAccount());
         if (queue != null && queue.remove(order.getSlot()) && queue.isEmpty()) {
             queuesByAccount.remove(order.getAccount());
@@ -67,7 +67,7 @@ final class WaitingOrders {
     void writeSnapshot(DataOutput output) throws IOException {
         List<Integer> slots = new TreeMap<>(queuesByAccount)
                 .values().stream().flatMap(Collection::stream).toList();
-        Order order = new Order(pool);
+        BookOrder order = new BookOrder(pool);
         Snapshots.writeEach(output, slots, slot -> order.moveTo(slot).writeSnapshot(output));
         Snapshots.writeEach(output, makerMembersByAccount.entrySet(), entry -> {
             output.writeInt(entry.getKey());
@@ -75,8 +75,8 @@ final class WaitingOrders {
         });
     }
 
-    void readSnapshot(DataInput input, OrderTable orders) throws IOException {
-        Snapshots.readEach(input, () -> appendOrder(Order.readSnapshot(input, orders)));
+    void readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
+        Snapshots.readEach(input, () -> appendOrder(BookOrder.readSnapshot(input, orders)));
         if (Snapshots.getVersion(input) >= 2) {
             Snapshots.readEach(input, () -> setMakerMember(input.readInt(), input.readInt()));
         }

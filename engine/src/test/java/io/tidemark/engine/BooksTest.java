@@ -13,14 +13,14 @@ class BooksTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void bookWithMoreLevelsThanTheArrayKeepsPriceTimePriority(boolean isBuy) {
-        var pool = new OrderPool(0);
+        var pool = new BookOrderPool(0);
         var books = new Books(pool, 1);
         var random = new SplittableRandom(1);
-        NavigableSet<Order> expected =
-                new TreeSet<>(Comparator.<Order>comparingLong(order -> isBuy ? -order.getPrice() : order.getPrice())
-                        .thenComparingInt(Order::getSlot));
+        NavigableSet<BookOrder> expected =
+                new TreeSet<>(Comparator.<BookOrder>comparingLong(order -> isBuy ? -order.getPrice() : order.getPrice())
+                        .thenComparingInt(BookOrder::getSlot));
         for (int step = 0; step < 60_000; step++) {
-            Order order = new Order(pool).moveTo(pool.takeSlot());
+            BookOrder order = new BookOrder(pool).moveTo(pool.takeSlot());
             order.setBuy(isBuy);
             order.setPrice(random.nextInt(8 * BookSide.MAX_ARRAY_LENGTH));
             boolean isGrowing = step / 10_000 % 2 == 0;
@@ -28,15 +28,15 @@ class BooksTest {
                 expected.add(order);
                 books.addOrder(order);
             } else {
-                Order other = expected.ceiling(order);
-                Order removed = other != null && random.nextBoolean() ? other : expected.first();
+                BookOrder other = expected.ceiling(order);
+                BookOrder removed = other != null && random.nextBoolean() ? other : expected.first();
                 expected.remove(removed);
                 books.removeOrder(removed);
             }
             assertThat(books.findMakerSlot(0, !isBuy, isBuy ? 0 : Integer.MAX_VALUE))
                     .isEqualTo(
                             expected.isEmpty()
-                                    ? OrderPool.NO_SLOT
+                                    ? BookOrderPool.NO_SLOT
                                     : expected.first().getSlot());
         }
     }

@@ -12,7 +12,7 @@ final class Granter {
     /** After this time the claims behind a request have expired, so it no longer keeps the pool swept. */
     static final long REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A holder that still lacks credit asks again within one round trip of the answer. */
+    /** A holder that still lacks credit asks again within one round trip of the response. */
     private static final int BACK_ORDER_ROUND_TRIPS = 2;
 
     /** For this long the pool accumulates credit for a blocked claim. After it the claim may depend on a lost holder. */
@@ -106,7 +106,7 @@ final class Granter {
     private void sendGrant(Pool pool, WaitingRequest request, boolean isExact, long nowNs) {
         if (request.isBlocked()) {
             if (nowNs - request.arrivalTimeNs >= REQUEST_TIMEOUT_NS) {
-                holders.sendAnswer(pool, request, 0, request.loan.allowance);
+                holders.sendResponse(pool, request, 0, request.loan.allowance);
             }
             return;
         }
@@ -118,7 +118,7 @@ final class Granter {
         }
         if (!request.isAnswered) {
             request.loan.markBusy(nowNs);
-            holders.sendAnswer(pool, request, amount, allowance);
+            holders.sendResponse(pool, request, amount, allowance);
         } else if (amount > 0) {
             holders.sendAllocation(pool, request.loan, amount, allowance);
         }

@@ -245,8 +245,8 @@ public final class Holder {
     }
 
     /**
-     * Learns the refill time from the answer to another message that was sent to the ledger at {@code sendTimeNs}, so
-     * that it is known before the first miss. An answer that an outage has delayed is ignored.
+     * Learns the refill time from the response to another message that was sent to the ledger at {@code sendTimeNs}, so
+     * that it is known before the first miss. A response that an outage has delayed is ignored.
      */
     public void recordLedgerRoundTrip(long sendTimeNs) {
         if (nowNs - sendTimeNs < AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS) {
@@ -357,9 +357,9 @@ public final class Holder {
         markDirty(slice);
     }
 
-    private void updateShortage(Slice slice, AllocationDecoder answer) {
-        long localAmount = slice.idle + slice.returning + slice.returnedTotal - answer.returnedTotal();
-        long budget = SaturatingMath.add(answer.availableElsewhere(), localAmount);
+    private void updateShortage(Slice slice, AllocationDecoder response) {
+        long localAmount = slice.idle + slice.returning + slice.returnedTotal - response.returnedTotal();
+        long budget = SaturatingMath.add(response.availableElsewhere(), localAmount);
         long oldestArrivalNs = parkedClaims.getOldestArrivalNs(slice);
         if (!ResourceIds.isFunds(slice.resource)
                 || oldestArrivalNs == Long.MAX_VALUE
@@ -378,7 +378,7 @@ public final class Holder {
         Slice slice = getSlice(denial.resource());
         long unseenReturns = slice.returnedTotal - denial.returnedTotal() + slice.returning;
         slice.denialThreshold = SaturatingMath.add(denial.threshold(), unseenReturns);
-        // The answer to an early request would revoke the denial, and the next claim would ask again.
+        // The response to an early request would revoke the denial, and the next claim would ask again.
         slice.refillCeiling = 0;
         slice.requestTimeNs = Slice.NO_REQUEST;
         grantParkedClaims(slice);

@@ -28,7 +28,7 @@ final class HolderChannels {
         writer.send(loan.holder, allocationEncoder);
     }
 
-    void sendAnswer(Pool pool, WaitingRequest request, long amount, long allowance) {
+    void sendResponse(Pool pool, WaitingRequest request, long amount, long allowance) {
         beginAllocation(pool, request.loan, amount, allowance, /* isTrim= */ false)
                 .requestNumber(request.requestNumber)
                 .requestAgeNs(nowNs - request.arrivalTimeNs)

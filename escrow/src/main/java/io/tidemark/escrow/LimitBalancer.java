@@ -85,7 +85,7 @@ final class LimitBalancer {
         if (request.smallestClaim <= ownLots + pool.getFree()) {
             long amount = Math.min(pool.getFree(), Math.max(0, request.requiredAmount - ownLots));
             raiseReserve(pool, request);
-            holders.sendAnswer(pool, request, amount, pool.getDeficit() == 0 ? UNBOUNDED : 0);
+            holders.sendResponse(pool, request, amount, pool.getDeficit() == 0 ? UNBOUNDED : 0);
             return true;
         }
         long otherLots = pool.getFree() - pool.getDeficit();
@@ -97,7 +97,7 @@ final class LimitBalancer {
             return true;
         }
         if (nowNs - request.arrivalTimeNs >= Granter.REQUEST_TIMEOUT_NS) {
-            holders.sendAnswer(pool, request, 0, loan.allowance);
+            holders.sendResponse(pool, request, 0, loan.allowance);
             return true;
         }
         return false;

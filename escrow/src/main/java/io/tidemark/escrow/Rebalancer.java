@@ -17,7 +17,7 @@ final class Rebalancer {
     /** One trim lowers the mean allowance by at most this factor. */
     private static final int TRIM_FACTOR = 4;
 
-    /** How long a sweep waits for the answers to a trim, or for the next release. */
+    /** How long a sweep waits for the responses to a trim, or for the next release. */
     static final int SWEEP_DELAY_ROUND_TRIPS = 2;
 
     /** How long slices stay empty after a sweep that ended in a denial, which limits the rate of sweeps. */

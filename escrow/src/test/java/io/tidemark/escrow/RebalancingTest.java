@@ -86,7 +86,7 @@ class RebalancingTest {
         escrow.completeClaim(2, CAPACITY - getIdle(3));
         escrow.advanceTime(SECOND_NS);
 
-        // Either large claim fits in the unreachable slice. The small ones get an answer that states a budget.
+        // Either large claim fits in the unreachable slice. The small ones get a response that states a budget.
         List<Long> claimIds =
                 Stream.of(0, 1).map(holder -> escrow.startClaim(holder, 10_000)).toList();
         Stream.of(0, 1).forEach(holder -> escrow.startClaim(holder, 1));

@@ -4,7 +4,7 @@ import static io.tidemark.gateway.Prefetcher.WINDOW_LENGTH;
 
 /** The part of {@link Prefetcher} that loads accounts, contracts, slices and positions. Any index may be invalid. */
 final class AccountPrefetcher {
-    private final AccountTable accounts;
+    private final AccountStates accounts;
     private final Contracts contracts;
     private final Positions positions;
     private final LimitSlices limits;
@@ -25,7 +25,7 @@ final class AccountPrefetcher {
     private final int[] positionAccounts = new int[WINDOW_LENGTH];
     private int positionCount;
 
-    AccountPrefetcher(AccountTable accounts, Contracts contracts, Positions positions) {
+    AccountPrefetcher(AccountStates accounts, Contracts contracts, Positions positions) {
         this.accounts = accounts;
         this.contracts = contracts;
         this.positions = positions;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** An account whose home is this gateway. */
 final class AccountState {
     final int index;
-    final MemberState member;
+    final GatewayMember member;
 
     /** The index of its account group, or {@link ReferenceData#NO_GROUP}. */
     final int group;
@@ -49,9 +49,9 @@ final class AccountState {
 
     /** Null unless a request of the account waits for credit or a lease. */
     @Nullable
-    RequestQueue queue;
+    ParkedQueue queue;
 
-    AccountState(int index, MemberState member, int group, int groupShard, int groupLimitRow) {
+    AccountState(int index, GatewayMember member, int group, int groupShard, int groupLimitRow) {
         this.index = index;
         this.member = member;
         this.group = group;

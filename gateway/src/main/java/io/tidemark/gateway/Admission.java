@@ -18,7 +18,7 @@ final class Admission {
     private final Contracts contracts;
     private final Positions positions;
     private final OrderTable orders;
-    private final PendingRequests pendingRequests;
+    private final UnconfirmedRequests pendingRequests;
     private final CreditCheck credit;
     private final CloseReserves reserves;
     private final EngineChannels engines;
@@ -30,7 +30,7 @@ final class Admission {
             Contracts contracts,
             Positions positions,
             OrderTable orders,
-            PendingRequests pendingRequests,
+            UnconfirmedRequests pendingRequests,
             CreditCheck credit,
             CloseReserves reserves,
             EngineChannels engines,
@@ -284,7 +284,11 @@ final class Admission {
         }
         if (order.isBeingCancelled() || order.isImmediateOrCancel) {
             pendingRequests.appendRequest(
-                    order, PendingRequest.Kind.LATE_REPLACE, request.requestId, (int) request.quantity, request.price);
+                    order,
+                    UnconfirmedRequest.Kind.LATE_REPLACE,
+                    request.requestId,
+                    (int) request.quantity,
+                    request.price);
             return Reason.NONE;
         }
         int extraLots = exposure.computeFigures(order).computeLotsWith((int) request.quantity) - order.heldLots;

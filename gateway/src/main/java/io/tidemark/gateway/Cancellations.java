@@ -9,7 +9,7 @@ final class Cancellations {
 
     private final CancelScan scan;
     private final OrderTable orders;
-    private final PendingRequests pendingRequests;
+    private final UnconfirmedRequests pendingRequests;
     private final ParkedRequests parkedRequests;
     private final OrderLifecycle lifecycle;
     private final EventWriter events;
@@ -17,7 +17,7 @@ final class Cancellations {
     Cancellations(
             CancelScan scan,
             OrderTable orders,
-            PendingRequests pendingRequests,
+            UnconfirmedRequests pendingRequests,
             ParkedRequests parkedRequests,
             OrderLifecycle lifecycle,
             EventWriter events) {
@@ -38,7 +38,7 @@ final class Cancellations {
             order.cancelRequestId = requestId;
             lifecycle.requestRemoval(order, Reason.CANCEL_REQUESTED);
         } else if (pendingRequests.hasLateCapacity(order)) {
-            pendingRequests.appendRequest(order, PendingRequest.Kind.LATE_CANCEL, requestId, 0, Messages.NO_PRICE);
+            pendingRequests.appendRequest(order, UnconfirmedRequest.Kind.LATE_CANCEL, requestId, 0, Messages.NO_PRICE);
         } else {
             events.emitCancelRejected(account, orderId, order, requestId, Reason.CANCEL_REQUESTED);
         }

@@ -22,13 +22,13 @@ final class CloseReserves {
     /** The id of a reserve's claim is this plus the account. Smaller ids are of parked requests. */
     static final long FIRST_CLAIM_ID = 1L << Integer.SIZE;
 
-    private final AccountTable accounts;
+    private final AccountStates accounts;
     private final Contracts contracts;
     private final Positions positions;
     private final Holder holder;
     private final SpreadExits exits;
 
-    CloseReserves(AccountTable accounts, Contracts contracts, Positions positions, Holder holder) {
+    CloseReserves(AccountStates accounts, Contracts contracts, Positions positions, Holder holder) {
         this.accounts = accounts;
         this.contracts = contracts;
         this.positions = positions;
@@ -47,7 +47,7 @@ final class CloseReserves {
 
     /** Returns the reserves of the member's accounts in the current epoch. */
     long sumReserves(int member) {
-        MemberState state = accounts.findMember(member);
+        GatewayMember state = accounts.findMember(member);
         return state == null
                 ? 0
                 : state.accounts.stream()

@@ -24,11 +24,11 @@ final class CreditCheck {
 
     private final Holder holder;
     private final LimitSlices limits;
-    private final Leases leases;
+    private final HeldLeases leases;
     private final GatewayCounters counters;
     private final BitSet membersInMarginCall = new BitSet();
 
-    CreditCheck(Holder holder, LimitSlices limits, Leases leases, GatewayCounters counters) {
+    CreditCheck(Holder holder, LimitSlices limits, HeldLeases leases, GatewayCounters counters) {
         this.holder = holder;
         this.limits = limits;
         this.leases = leases;

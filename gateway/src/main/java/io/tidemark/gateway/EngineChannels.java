@@ -59,7 +59,7 @@ final class EngineChannels {
         place.sendTo(contracts.getEngineGroup(order.contract));
     }
 
-    void sendAmend(Order order, PendingRequest version, Reason refusal) {
+    void sendAmend(Order order, UnconfirmedRequest version, Reason refusal) {
         amend.getEncoder()
                 .orderKey(order.key)
                 .price(version.price)

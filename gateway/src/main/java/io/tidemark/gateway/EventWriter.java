@@ -88,8 +88,8 @@ final class EventWriter {
         emitEvent(account, EventType.CANCEL_REJECTED, requestId, reason);
     }
 
-    void emitPendingRejected(AccountState account, Order order, PendingRequest pending, Reason reason) {
-        boolean isCancel = pending.kind == PendingRequest.Kind.LATE_CANCEL;
+    void emitPendingRejected(AccountState account, Order order, UnconfirmedRequest pending, Reason reason) {
+        boolean isCancel = pending.kind == UnconfirmedRequest.Kind.LATE_CANCEL;
         putOrder(order.orderId, order);
         boolean isTooLate = reason == Reason.UNKNOWN_ORDER || reason == Reason.INVALID_QUANTITY;
         putValues(pending.quantity, pending.price, 0, isTooLate ? Messages.NO_PRICE : pending.freezePrice);

@@ -32,8 +32,8 @@ final class Exposure {
         lots = 0;
         gatewayQuantity = order.gatewayQuantity;
         addVersion(order.quantity, order.price, order.lotMargin, order.freezePrice);
-        for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
-            if (pending.kind == PendingRequest.Kind.AMENDMENT) {
+        for (UnconfirmedRequest pending = order.firstPending; pending != null; pending = pending.next) {
+            if (pending.kind == UnconfirmedRequest.Kind.AMENDMENT) {
                 gatewayQuantity = Math.max(gatewayQuantity, pending.gatewayQuantity);
                 addVersion(pending.quantity, pending.price, pending.lotMargin, pending.freezePrice);
             }

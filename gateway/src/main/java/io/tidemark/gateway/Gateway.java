@@ -79,8 +79,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final MessageWriter writer;
     private final ExchangeSettings settings;
     private final Holder holder;
-    private final Leases leases;
-    private final AccountTable accounts;
+    private final HeldLeases leases;
+    private final AccountStates accounts;
     private final Contracts contracts;
     private final Positions positions;
     private final OrderTable orders;
@@ -100,7 +100,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final RequestDispatcher dispatcher;
     private final FixAcceptor fixAcceptor;
     private final GatewayReader reader;
-    private final PendingRequests pendingRequests = new PendingRequests();
+    private final UnconfirmedRequests pendingRequests = new UnconfirmedRequests();
     private final GatewayCounters counters = new GatewayCounters();
     private final RequestDeduplicator deduplicator = new RequestDeduplicator();
 
@@ -124,8 +124,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         writer = new MessageWriter(outbox);
         settings = new ExchangeSettings(exchange.referenceData());
         holder = new Holder(index, layout, opening, policy, outbox, this::onClaimResolved);
-        leases = new Leases(layout, outbox, writer);
-        accounts = new AccountTable(index, layout, settings, holder);
+        leases = new HeldLeases(layout, outbox, writer);
+        accounts = new AccountStates(index, layout, settings, holder);
         int expectedSliceCount = Math.max(
                 BASE_RESERVED_SLICE_COUNT,
                 RESERVED_SLICES_PER_ACCOUNT * accounts.getAccounts().size());
@@ -178,7 +178,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     }
 
     public boolean isExemptFromCloseFunding(int member) {
-        MemberState state = accounts.findMember(member);
+        GatewayMember state = accounts.findMember(member);
         return state != null && reserves.getExits().isExempt(state);
     }
 

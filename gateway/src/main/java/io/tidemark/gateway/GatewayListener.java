@@ -14,7 +14,7 @@ public interface GatewayListener {
      */
     void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length);
 
-    /** Receives the answer to a {@code MassCancel}, or to a request for an account of another gateway. */
+    /** Receives the response to a {@code MassCancel}, or to a request for an account of another gateway. */
     default void onRequestResult(long clientId, long requestId, Reason reason) {}
 
     /** Returns the listener of a FIX connection that this node holds. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a gateway's state between entries, without changing it. */
 public final class GatewayReader implements GroupView.GatewayView {
     private final ExchangeSettings settings;
-    private final AccountTable accounts;
+    private final AccountStates accounts;
     private final Contracts contracts;
     private final Positions positions;
     private final OrderTable orders;
@@ -38,7 +38,7 @@ public final class GatewayReader implements GroupView.GatewayView {
 
     GatewayReader(
             ExchangeSettings settings,
-            AccountTable accounts,
+            AccountStates accounts,
             Contracts contracts,
             Positions positions,
             OrderTable orders,
@@ -67,7 +67,7 @@ public final class GatewayReader implements GroupView.GatewayView {
 
     /** Returns the cents that the member's live orders freeze, those of a fenced epoch included. */
     public long getFrozenFunds(int member) {
-        MemberState state = accounts.findMember(member);
+        GatewayMember state = accounts.findMember(member);
         return state == null ? 0 : state.frozen;
     }
 
@@ -95,7 +95,7 @@ public final class GatewayReader implements GroupView.GatewayView {
 
     /** Returns the indexes of the member's accounts on this gateway, in ascending order. */
     public int[] listAccounts(int member) {
-        MemberState state = accounts.findMember(member);
+        GatewayMember state = accounts.findMember(member);
         return state == null
                 ? new int[0]
                 : state.accounts.stream().mapToInt(account -> account.index).toArray();
@@ -131,7 +131,7 @@ public final class GatewayReader implements GroupView.GatewayView {
     private OrderLots copyLots(Order order) {
         List<OrderLots.Version> versions =
                 new ArrayList<>(List.of(new OrderLots.Version(order.quantity, order.gatewayQuantity)));
-        for (PendingRequest pending = order.firstPending;
+        for (UnconfirmedRequest pending = order.firstPending;
                 pending != null && pending.isAtEngine();
                 pending = pending.next) {
             versions.add(new OrderLots.Version(pending.quantity, pending.gatewayQuantity));
@@ -192,7 +192,7 @@ public final class GatewayReader implements GroupView.GatewayView {
             }
         }
         List<CreditChecks> rows = new ArrayList<>();
-        for (MemberState member : accounts.getMembers()) {
+        for (GatewayMember member : accounts.getMembers()) {
             rows.add(new CreditChecks(member.index, member.checkCount, member.missCount, requestCounts[member.index]));
         }
         return rows;
@@ -263,7 +263,7 @@ public final class GatewayReader implements GroupView.GatewayView {
     }
 
     private Stream<AccountState> streamAccounts(int member) {
-        MemberState state = accounts.findMember(member);
+        GatewayMember state = accounts.findMember(member);
         return state == null ? Stream.empty() : state.accounts.stream();
     }
 

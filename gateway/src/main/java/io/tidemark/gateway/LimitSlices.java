@@ -71,7 +71,7 @@ final class LimitSlices {
     }
 
     Slice getMemberSlice(AccountState account, int product, boolean isLong) {
-        MemberState member = account.member;
+        GatewayMember member = account.member;
         return getSlice(
                 toIndex(member.limitRow, product, isLong), ResourceIds.getMemberLimit(member.index, product, isLong));
     }

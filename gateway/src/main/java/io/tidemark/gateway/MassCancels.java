@@ -22,7 +22,7 @@ final class MassCancels {
     static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ExchangeSettings settings;
-    private final AccountTable accounts;
+    private final AccountStates accounts;
     private final Contracts contracts;
     private final OrderTable orders;
     private final OrderLifecycle lifecycle;
@@ -34,7 +34,7 @@ final class MassCancels {
 
     MassCancels(
             ExchangeSettings settings,
-            AccountTable accounts,
+            AccountStates accounts,
             Contracts contracts,
             OrderTable orders,
             OrderLifecycle lifecycle,
@@ -59,7 +59,7 @@ final class MassCancels {
 
     /** The contract is that of {@link OrderEntry#cancelOrders}. */
     Reason cancelOrders(int memberIndex, int selectedAccount, int selectedContract, Side selectedSide) {
-        MemberState member = accounts.findMember(memberIndex);
+        GatewayMember member = accounts.findMember(memberIndex);
         AccountState account = accounts.findAccount(selectedAccount);
         if (selectedAccount != OrderEntry.ALL && (account == null || account.member != member)) {
             return Reason.UNKNOWN_ACCOUNT;
@@ -118,7 +118,7 @@ final class MassCancels {
         }
     }
 
-    private boolean tryCharge(MemberState member) {
+    private boolean tryCharge(GatewayMember member) {
         if (member.massCancelChargeEndNs > nowNs + BURST_NS) {
             return false;
         }

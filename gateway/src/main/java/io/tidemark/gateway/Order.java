@@ -65,7 +65,7 @@ final class Order implements OrderEntry.OrderState {
 
     /** The requests that wait for the engine, oldest first. */
     @Nullable
-    PendingRequest firstPending;
+    UnconfirmedRequest firstPending;
 
     /** A slot, owned by {@link OrderTable}. */
     int nextInBucket;

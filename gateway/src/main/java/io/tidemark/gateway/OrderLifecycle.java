@@ -14,11 +14,11 @@ import java.util.Comparator;
 
 /** Every change to a live order, from its departure for the engine to its end, with the credit and the lots that move with it. */
 final class OrderLifecycle {
-    private final AccountTable accounts;
+    private final AccountStates accounts;
     private final Contracts contracts;
     private final Positions positions;
     private final OrderTable orders;
-    private final PendingRequests pendingRequests;
+    private final UnconfirmedRequests pendingRequests;
     private final Holder holder;
     private final LimitSlices limits;
     private final CloseReserves reserves;
@@ -27,11 +27,11 @@ final class OrderLifecycle {
     private final Exposure exposure = new Exposure();
 
     OrderLifecycle(
-            AccountTable accounts,
+            AccountStates accounts,
             Contracts contracts,
             Positions positions,
             OrderTable orders,
-            PendingRequests pendingRequests,
+            UnconfirmedRequests pendingRequests,
             Holder holder,
             CloseReserves reserves,
             EngineChannels engines,
@@ -89,8 +89,8 @@ final class OrderLifecycle {
     /** Adds an unconfirmed version. The caller has taken the extra credit. */
     void amendOrder(
             Request request, AccountState account, Order order, long lotMargin, int extraLots, long extraCents) {
-        PendingRequest version = pendingRequests.appendRequest(
-                order, PendingRequest.Kind.AMENDMENT, request.requestId, (int) request.quantity, request.price);
+        UnconfirmedRequest version = pendingRequests.appendRequest(
+                order, UnconfirmedRequest.Kind.AMENDMENT, request.requestId, (int) request.quantity, request.price);
         version.freezePrice = request.freezePrice;
         version.lotMargin = lotMargin;
         order.securesLoss |= request.lotLoss > 0;
@@ -107,9 +107,9 @@ final class OrderLifecycle {
     /** Has the engine reject a replace in its turn: for a limit if {@code checkedQuantity} exceeds one, else for {@code reason}. */
     void refuseReplace(Request request, Order order, Reason reason, int checkedQuantity) {
         boolean isLate = order.isBeingCancelled() || order.isImmediateOrCancel;
-        PendingRequest replace = pendingRequests.appendRequest(
+        UnconfirmedRequest replace = pendingRequests.appendRequest(
                 order,
-                isLate ? PendingRequest.Kind.LATE_REPLACE : PendingRequest.Kind.REFUSED_REPLACE,
+                isLate ? UnconfirmedRequest.Kind.LATE_REPLACE : UnconfirmedRequest.Kind.REFUSED_REPLACE,
                 request.requestId,
                 (int) request.quantity,
                 request.price);
@@ -163,7 +163,7 @@ final class OrderLifecycle {
     void onAmended(OrderAmendedDecoder report) {
         Order order = orders.getByKey(report.orderKey());
         AccountState account = accounts.getAccount(order.account);
-        PendingRequest version = pendingRequests.removeFirst(order);
+        UnconfirmedRequest version = pendingRequests.removeFirst(order);
         Invariant.check(version.isAtEngine(), "an engine answers an amendment", order.key);
         addProvisional(order, account, -version.provisionalCents);
         if (report.reason() == Reason.NONE) {

@@ -44,7 +44,7 @@ final class OrderTable {
     private static final int INITIAL_ORDERS_PER_ACCOUNT = 16;
     private static final int MAX_INITIAL_ORDER_COUNT = (1 << 17) - 1;
 
-    private final AccountTable accounts;
+    private final AccountStates accounts;
     /** By slot. */
     private Order[] orders = {};
 
@@ -60,7 +60,7 @@ final class OrderTable {
     private int orderCount;
     private long lastOrderNumber;
 
-    OrderTable(AccountTable accounts) {
+    OrderTable(AccountStates accounts) {
 
         this.accounts = accounts;
         int accountCount = accounts.getAccounts().size();
@@ -88,7 +88,7 @@ final class OrderTable {
     }
 
     /** A member's limit shrinks with the free slots, so that no member can leave the others without any. */
-    boolean hasCapacity(MemberState member) {
+    boolean hasCapacity(GatewayMember member) {
         return member.orderCount < MAX_ORDERS_PER_FREE_SLOT * (MAX_ORDER_COUNT - orderCount);
     }
 

@@ -80,7 +80,7 @@ final class ParkedRequests {
     }
 
     void onClaimResolved(AccountState account, ClaimResult result) {
-        RequestQueue queue = getQueue(account);
+        ParkedQueue queue = getQueue(account);
         if (result != ClaimResult.UNAVAILABLE) {
             queue.progressTimeNs = nowNs;
         }
@@ -150,7 +150,7 @@ final class ParkedRequests {
         });
     }
 
-    void readSnapshot(DataInput input, AccountTable accounts) throws IOException {
+    void readSnapshot(DataInput input, AccountStates accounts) throws IOException {
         leaseDeadlineNs = input.readLong();
         Snapshots.readEach(input, () -> {
             AccountState account = accounts.getAccount(input.readInt());
@@ -174,7 +174,7 @@ final class ParkedRequests {
 
     private void enqueueRequest(Request request, AccountState account) {
         if (account.queue == null) {
-            account.queue = new RequestQueue();
+            account.queue = new ParkedQueue();
             parkedAccounts.add(account);
         }
         account.queue.add(request);
@@ -206,7 +206,7 @@ final class ParkedRequests {
 
     /** Decides the account's requests until one has to wait. The first must have no pending claim. */
     private void resumeQueue(AccountState account) {
-        RequestQueue queue = getQueue(account);
+        ParkedQueue queue = getQueue(account);
         while (queue.getLength() > 0) {
             Request request = queue.getFirst();
             admission.endAnnouncement(request, account);
@@ -222,10 +222,10 @@ final class ParkedRequests {
     }
 
     /**
-     * The timeout starts again with each answer of the ledger, so a burst whose orders each need a round trip is not
+     * The timeout starts again with each response of the ledger, so a burst whose orders each need a round trip is not
      * rejected for its length. Without answers it runs from the arrival, so a whole queue fails within one timeout.
      */
-    private long computeCreditDeadlineNs(Request request, RequestQueue queue) {
+    private long computeCreditDeadlineNs(Request request, ParkedQueue queue) {
         return Math.min(
                 Math.max(request.arrivalNs, queue.progressTimeNs) + parkTimeoutNs,
                 request.arrivalNs + MAX_WAIT_FACTOR * parkTimeoutNs);
@@ -242,7 +242,7 @@ final class ParkedRequests {
         return getQueue(account).getFirst().claimedCents == 0;
     }
 
-    private static RequestQueue getQueue(AccountState parkedAccount) {
+    private static ParkedQueue getQueue(AccountState parkedAccount) {
         return requireNonNull(parkedAccount.queue);
     }
 }

@@ -27,14 +27,14 @@ final class PositionTable {
     private static final int MIN_CAPACITY = 16;
     private static final int SPARE_ROWS_PER_ACCOUNT = 4;
 
-    private final AccountTable accounts;
+    private final AccountStates accounts;
 
     /** A row is identified by the index of its first element. */
     private long[] rows;
 
     private int rowCount;
 
-    PositionTable(AccountTable accounts, int initialRowCount) {
+    PositionTable(AccountStates accounts, int initialRowCount) {
         this.accounts = accounts;
         rows = allocateRows(initialRowCount
                 + SPARE_ROWS_PER_ACCOUNT * accounts.getAccounts().size());
@@ -102,7 +102,7 @@ final class PositionTable {
     }
 
     /** Returns a table in which all lots are unreserved. */
-    static PositionTable readSnapshot(DataInput input, AccountTable accounts) throws IOException {
+    static PositionTable readSnapshot(DataInput input, AccountStates accounts) throws IOException {
         int rowCount = input.readInt();
         PositionTable table = new PositionTable(accounts, rowCount);
         for (int index = 0; index < rowCount; index++) {

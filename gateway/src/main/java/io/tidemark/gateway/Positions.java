@@ -11,14 +11,14 @@ final class Positions {
     /** An account allocates only when it holds or closes this many more contracts than ever before. */
     private static final int SPARE_ENTRY_COUNT = 4;
 
-    private final AccountTable accounts;
+    private final AccountStates accounts;
     private final PositionStore closingLots = new PositionStore();
     private PositionTable table;
 
     /** The held lots again, with each account's in one array: {@link CloseReserves} reads all of them for a close. */
     private PositionStore heldLots;
 
-    Positions(Exchange exchange, AccountTable accounts) {
+    Positions(Exchange exchange, AccountStates accounts) {
         this.accounts = accounts;
         heldLots = exchange.createPositionStore(account -> accounts.findAccount(account) != null);
         table = createTable(accounts, heldLots);
@@ -106,7 +106,7 @@ final class Positions {
         }
     }
 
-    private static PositionTable createTable(AccountTable accounts, PositionStore held) {
+    private static PositionTable createTable(AccountStates accounts, PositionStore held) {
         int entryCount = accounts.getAccounts().stream()
                 .mapToInt(account -> held.getEntryCount(account.index))
                 .sum();

@@ -42,7 +42,7 @@ final class Prefetcher extends WindowPrefetcher {
     private int requestOffset;
     private int batchEndOffset;
 
-    Prefetcher(AccountTable accounts, Contracts contracts, Positions positions, OrderTable orders) {
+    Prefetcher(AccountStates accounts, Contracts contracts, Positions positions, OrderTable orders) {
         this.orders = orders;
         orderPrefetcher = new OrderPrefetcher(orders);
         accountPrefetcher = new AccountPrefetcher(accounts, contracts, positions);

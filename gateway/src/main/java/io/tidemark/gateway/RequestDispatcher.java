@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the requests of clients and passes each on once, however often it is sent. */
 final class RequestDispatcher {
-    private final AccountTable accounts;
+    private final AccountStates accounts;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
     private final MassCancels massCancels;
@@ -37,7 +37,7 @@ final class RequestDispatcher {
     RequestDispatcher(
             RequestDeduplicator deduplicator,
             Prefetcher prefetcher,
-            AccountTable accounts,
+            AccountStates accounts,
             ParkedRequests parkedRequests,
             Cancellations cancellations,
             MassCancels massCancels,

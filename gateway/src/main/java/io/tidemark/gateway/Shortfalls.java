@@ -16,18 +16,18 @@ import java.util.TreeMap;
  * funds. A member with more orders than one entry allows takes several passes of the {@link CancelScan}.
  */
 final class Shortfalls {
-    private final AccountTable accounts;
+    private final AccountStates accounts;
     private final OrderTable orders;
     private final OrderLifecycle lifecycle;
     private final StepPacer pacer;
 
     /** By member. */
-    private final Map<Integer, Shortfall> running = new TreeMap<>();
+    private final Map<Integer, ShortfallCancels> running = new TreeMap<>();
 
     /** The latest cap of each member that has not started. It does not restart a running one, which might then never end. */
-    private final Map<Integer, Shortfall> queued = new TreeMap<>();
+    private final Map<Integer, ShortfallCancels> queued = new TreeMap<>();
 
-    Shortfalls(AccountTable accounts, OrderTable orders, OrderLifecycle lifecycle, StepPacer pacer) {
+    Shortfalls(AccountStates accounts, OrderTable orders, OrderLifecycle lifecycle, StepPacer pacer) {
         this.accounts = accounts;
         this.orders = orders;
         this.lifecycle = lifecycle;
@@ -35,12 +35,12 @@ final class Shortfalls {
     }
 
     void reduceFrozen(int memberIndex, long maxFrozen, int epoch) {
-        MemberState member = accounts.findMember(memberIndex);
+        GatewayMember member = accounts.findMember(memberIndex);
         queued.remove(memberIndex);
         if (member == null || member.frozen <= maxFrozen) {
             return;
         }
-        var shortfall = new Shortfall(maxFrozen, epoch, orders.getNumberBound());
+        var shortfall = new ShortfallCancels(maxFrozen, epoch, orders.getNumberBound());
         if (!pacer.trySpend(member.orderCount, member.accounts.size())) {
             queued.put(memberIndex, shortfall);
             return;
@@ -66,12 +66,13 @@ final class Shortfalls {
 
     /** Returns whether to cancel the order. */
     boolean visitOrder(Order order) {
-        Shortfall shortfall = running.isEmpty() ? null : running.get(accounts.getAccount(order.account).member.index);
+        ShortfallCancels shortfall =
+                running.isEmpty() ? null : running.get(accounts.getAccount(order.account).member.index);
         return shortfall != null && shortfall.visitOrder(order);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        for (Map<Integer, Shortfall> shortfalls : List.of(running, queued)) {
+        for (Map<Integer, ShortfallCancels> shortfalls : List.of(running, queued)) {
             Snapshots.writeEach(output, shortfalls.entrySet(), entry -> {
                 output.writeInt(entry.getKey());
                 entry.getValue().writeSnapshot(output);
@@ -80,13 +81,13 @@ final class Shortfalls {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        for (Map<Integer, Shortfall> shortfalls : List.of(running, queued)) {
-            Snapshots.readEach(input, () -> shortfalls.put(input.readInt(), Shortfall.readSnapshot(input)));
+        for (Map<Integer, ShortfallCancels> shortfalls : List.of(running, queued)) {
+            Snapshots.readEach(input, () -> shortfalls.put(input.readInt(), ShortfallCancels.readSnapshot(input)));
         }
     }
 
     /** Returns whether another pass is needed. */
-    private boolean endPass(Shortfall shortfall) {
+    private boolean endPass(ShortfallCancels shortfall) {
         List<AccountState> holders = shortfall.getClosingAccounts().stream()
                 .map(accounts::getAccount)
                 .filter(account -> account.closeReserve > 0)

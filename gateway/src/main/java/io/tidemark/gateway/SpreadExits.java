@@ -49,7 +49,7 @@ final class SpreadExits {
         this.positions = positions;
     }
 
-    boolean isExempt(MemberState member) {
+    boolean isExempt(GatewayMember member) {
         return exemptMembers.get(member.index);
     }
 
@@ -110,7 +110,7 @@ final class SpreadExits {
     }
 
     /** Ends the exemptions, and the exits of the members whose equity covers their requirement again. */
-    void onDayClosed(AccountTable accounts, IntPredicate isInMarginCall) {
+    void onDayClosed(AccountStates accounts, IntPredicate isInMarginCall) {
         exemptMembers.clear();
         exitsByAccount.keySet().removeIf(index -> {
             AccountState account = accounts.getAccount(index);
@@ -130,7 +130,7 @@ final class SpreadExits {
         });
     }
 
-    void readSnapshot(DataInput input, AccountTable accounts) throws IOException {
+    void readSnapshot(DataInput input, AccountStates accounts) throws IOException {
         Snapshots.readBits(input, exemptMembers);
         Snapshots.readEach(input, () -> {
             Exit exit = new Exit();

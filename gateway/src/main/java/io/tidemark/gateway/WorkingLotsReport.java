@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Sums the lots of the live opening orders by position limit. It changes no state. */
-record WorkingLotsReport(OrderTable orders, AccountTable accounts, Contracts contracts) {
+record WorkingLotsReport(OrderTable orders, AccountStates accounts, Contracts contracts) {
     /** Bounds the time for which a page occupies the event loop. */
     static final int SCANNED_SLOTS_PER_PAGE = 2_048;
 

@@ -423,7 +423,7 @@ abstract class GatewayFixture {
         for (Event event : output.events()) {
             assertThat(event.sequence()).as("sequence").isEqualTo(lastSequences.merge(event.account(), 1L, Long::sum));
             if (event.requestId() > 0) {
-                recordAnswer(event.requestId());
+                recordResponse(event.requestId());
             }
             if (event.type() == EventType.ACCEPTED) {
                 engineOrdersById.put(
@@ -432,12 +432,12 @@ abstract class GatewayFixture {
             }
         }
         assertThat(placedOrders).as("orders placed without an accepted event").isExhausted();
-        output.results().keySet().forEach(this::recordAnswer);
+        output.results().keySet().forEach(this::recordResponse);
         events.addAll(output.events());
         results.putAll(output.results());
     }
 
-    private void recordAnswer(long requestId) {
+    private void recordResponse(long requestId) {
         assertThat(unansweredRequestIds.remove(requestId))
                 .as("request %d is answered once", requestId)
                 .isTrue();

@@ -19,7 +19,7 @@ class OrderTableTest {
 
     @Test
     void findsExactlyTheLiveOrdersWhileThePoolAndTheHashTableGrow() {
-        AccountTable accounts = createAccounts();
+        AccountStates accounts = createAccounts();
         OrderTable orders = new OrderTable(accounts);
         SplittableRandom random = new SplittableRandom(1);
         List<Entry> expected = new ArrayList<>();
@@ -44,7 +44,7 @@ class OrderTableTest {
 
     @Test
     void streamsAnAccountsOrdersByUnsignedIdFromAnyIdOn() {
-        AccountTable accounts = createAccounts();
+        AccountStates accounts = createAccounts();
         OrderTable orders = new OrderTable(accounts);
         AccountState account = accounts.getAccount(GatewayFixture.ACCOUNT);
         SplittableRandom random = new SplittableRandom(2);
@@ -71,7 +71,7 @@ class OrderTableTest {
 
     @Test
     void oneMemberCannotTakeEverySlot() {
-        AccountTable accounts = createAccounts();
+        AccountStates accounts = createAccounts();
         OrderTable orders = new OrderTable(accounts);
         AccountState account = accounts.getAccount(GatewayFixture.ACCOUNT);
         while (orders.hasCapacity(account.member)) {
@@ -96,8 +96,8 @@ class OrderTableTest {
         assertThat(chainLengths.values()).allMatch(length -> length <= 32);
     }
 
-    private static AccountTable createAccounts() {
+    private static AccountStates createAccounts() {
         var settings = new ExchangeSettings(GatewayFixture.createExchange().referenceData());
-        return new AccountTable(0, GatewayFixture.LAYOUT, settings, /* holder= */ null);
+        return new AccountStates(0, GatewayFixture.LAYOUT, settings, /* holder= */ null);
     }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class PositionTableTest {
     private static final int CONTRACT_COUNT = 500;
 
-    private final AccountTable accounts = new AccountTable(
+    private final AccountStates accounts = new AccountStates(
             0,
             GatewayFixture.LAYOUT,
             new ExchangeSettings(GatewayFixture.createExchange().referenceData()),

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Interleaves random requests with delayed reports, grants, timers and faults under tight credit. The fixture checks
- * the sequences, the answers, the conservation of credit and a restore from a snapshot at every entry.
+ * the sequences, the responses, the conservation of credit and a restore from a snapshot at every entry.
  */
 class RandomInterleavingTest extends GatewayFixture {
     private static final int STEP_COUNT = 1_000;

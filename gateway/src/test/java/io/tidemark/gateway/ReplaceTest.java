@@ -146,7 +146,7 @@ class ReplaceTest extends GatewayFixture {
                 new ReplaceOrderEncoder(),
                 request -> request.account(ACCOUNT).orderId(1).quantity(1).price(0));
 
-        sendRequests(Collections.nCopies(PendingRequests.MAX_COUNT_PER_ORDER + 1, replace));
+        sendRequests(Collections.nCopies(UnconfirmedRequests.MAX_COUNT_PER_ORDER + 1, replace));
         expectEvents("replace_rejected 1 overloaded");
         sendCancel(ACCOUNT, 1);
 

@@ -24,19 +24,19 @@ class RiskReductionTest extends GatewayFixture {
         placeOrder(ACCOUNT, 1, 1, 100);
         byte[] cancel = Messages.encode(
                 new CancelOrderEncoder(), request -> request.account(ACCOUNT).orderId(1));
-        sendRequests(Collections.nCopies(2 * PendingRequests.MAX_COUNT_PER_ORDER, cancel));
+        sendRequests(Collections.nCopies(2 * UnconfirmedRequests.MAX_COUNT_PER_ORDER, cancel));
         assertThat(getLastEvent().toSummary()).isEqualTo("cancel_rejected 1 cancel_requested");
         int eventCount = events.size();
 
         runEngine();
 
-        assertThat(events).hasSize(eventCount + 1 + PendingRequests.MAX_LATE_COUNT_PER_ORDER);
+        assertThat(events).hasSize(eventCount + 1 + UnconfirmedRequests.MAX_LATE_COUNT_PER_ORDER);
     }
 
     @Test
     void reductionPassesBeyondTheLimitOfUnconfirmedReplaces() {
         placeOrder(ACCOUNT, 1, 2, 100);
-        sendRequests(Collections.nCopies(PendingRequests.MAX_COUNT_PER_ORDER, encodeReplace(1, 2, 100)));
+        sendRequests(Collections.nCopies(UnconfirmedRequests.MAX_COUNT_PER_ORDER, encodeReplace(1, 2, 100)));
 
         sendReplace(ACCOUNT, 1, 1, 100);
         runEngine();
@@ -46,7 +46,7 @@ class RiskReductionTest extends GatewayFixture {
 
     @Test
     void reductionBeyondTwiceTheLimitCancelsItsOrder() {
-        int replaceCount = 2 * PendingRequests.MAX_COUNT_PER_ORDER + 1;
+        int replaceCount = 2 * UnconfirmedRequests.MAX_COUNT_PER_ORDER + 1;
         setMark(0);
         placeOrder(ACCOUNT, 1, replaceCount + 1, 0);
 

@@ -48,7 +48,7 @@ final class ArchiveRecorder {
         }
         var settled = new Valuation(0, shard.getReferenceData(), Marks.listSettlementPrices(shard.getReferenceData()));
         boolean isWhole = settlement.getRequestedDay() == settlement.getTradingDay();
-        for (MemberState member : members.listMembers()) {
+        for (LedgerMember member : members.listMembers()) {
             isWhole &= isUnchangedSince(settled, member);
             member.accounts.forEachInt(account -> setCost(account, computeSettledValue(account)));
         }
@@ -91,7 +91,7 @@ final class ArchiveRecorder {
             return;
         }
         archive.beginStatements();
-        for (MemberState member : members.listMembers()) {
+        for (LedgerMember member : members.listMembers()) {
             String name = shard.getReferenceData().getMember(member.index).name();
             addStatement(member.index, settlement.getStatement(name, day.tradingDay()));
             member.accounts.forEachInt(account -> settleAccount(member.index, account, day.isWhole()));
@@ -101,7 +101,7 @@ final class ArchiveRecorder {
 
     void writeSnapshot(DataOutput output) throws IOException {
         archive.writeSnapshot(output);
-        for (MemberState member : members.listMembers()) {
+        for (LedgerMember member : members.listMembers()) {
             for (int index = 0; index < member.accounts.size(); index++) {
                 output.writeLong(getCost(member.accounts.getInt(index)));
             }
@@ -113,7 +113,7 @@ final class ArchiveRecorder {
             return;
         }
         archive.readSnapshot(input);
-        for (MemberState member : members.listMembers()) {
+        for (LedgerMember member : members.listMembers()) {
             for (int index = 0; index < member.accounts.size(); index++) {
                 setCost(member.accounts.getInt(index), input.readLong());
             }
@@ -121,7 +121,7 @@ final class ArchiveRecorder {
     }
 
     /** Returns whether the member has had no fill or transfer today, and has no profit at the {@code settled} prices. */
-    private boolean isUnchangedSince(Valuation settled, MemberState member) {
+    private boolean isUnchangedSince(Valuation settled, LedgerMember member) {
         var profit = new WideSum();
         profit.copyFrom(member.profit);
         members.addGain(member, member.valuation, settled, profit);

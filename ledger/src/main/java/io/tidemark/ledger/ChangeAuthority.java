@@ -37,7 +37,7 @@ final class ChangeAuthority {
     private final SettlementReview review;
     private final ChangeReceiver receiver;
     private final ChangeLog changeLog;
-    private final Leases leases;
+    private final GrantedLeases leases;
     private final Map<Long, Rollout> rolloutsByNumber = new TreeMap<>();
     private long changeCount;
     private @Nullable ProbedSettlement probedSettlement;
@@ -48,7 +48,7 @@ final class ChangeAuthority {
             SettlementReview review,
             ChangeReceiver receiver,
             ChangeLog changeLog,
-            Leases leases) {
+            GrantedLeases leases) {
         this.shard = shard;
         this.planner = planner;
         this.review = review;

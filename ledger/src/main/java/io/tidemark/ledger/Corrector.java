@@ -56,7 +56,7 @@ final class Corrector {
     private final Shard shard;
     private final Marks marks;
     private final Members members;
-    private final Deque<MemberState> queue = new ArrayDeque<>();
+    private final Deque<LedgerMember> queue = new ArrayDeque<>();
     private final BitSet queuedMembers = new BitSet();
 
     /** Between entries, a revaluation that has accounts left. */
@@ -125,7 +125,7 @@ final class Corrector {
         hasOperatorChange = true;
     }
 
-    void applyFill(MemberState member, FillReportDecoder fill) {
+    void applyFill(LedgerMember member, FillReportDecoder fill) {
         if (revaluation != null && revaluation.member == member) {
             revaluation.applyFill(fill);
         } else {
@@ -134,7 +134,7 @@ final class Corrector {
     }
 
     /** Returns whether the member's figures reflect {@code version} of the marks. If not, it is revalued next. */
-    boolean requireVersion(MemberState member, long version) {
+    boolean requireVersion(LedgerMember member, long version) {
         if (member.valuation.version >= version) {
             return true;
         }
@@ -148,14 +148,14 @@ final class Corrector {
     /** Returns the version of the marks that all members' figures reflect. */
     long computeCorrectedVersion() {
         long version = marks.getVersion();
-        for (MemberState member : members.listMembers()) {
+        for (LedgerMember member : members.listMembers()) {
             version = Math.min(version, member.valuation.version);
         }
         return version;
     }
 
     /** Does one slice of work, and passes each member whose figures it replaces to {@code listener}. */
-    void runSlice(Consumer<MemberState> listener) {
+    void runSlice(Consumer<LedgerMember> listener) {
         adaptSliceCost();
         if (shard.getNowNs() >= getNextPassNs()) {
             startPass();
@@ -294,13 +294,13 @@ final class Corrector {
         }
     }
 
-    private void enqueueMemberFirst(MemberState member) {
+    private void enqueueMemberFirst(LedgerMember member) {
         queue.remove(member);
         queue.addFirst(member);
         queuedMembers.set(member.index);
     }
 
-    private void enqueueMember(MemberState member) {
+    private void enqueueMember(LedgerMember member) {
         if (!queuedMembers.get(member.index)) {
             queuedMembers.set(member.index);
             queue.addLast(member);

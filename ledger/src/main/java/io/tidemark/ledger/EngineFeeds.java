@@ -58,7 +58,7 @@ final class EngineFeeds {
         shard.getCounter(LedgerCounter.FILL_REPORTS_TOTAL).increment();
         limits.applyFill(engineGroup, fill);
         ReferenceData referenceData = shard.getReferenceData();
-        MemberState member = members.findMember(referenceData.getAccountMember(fill.account()));
+        LedgerMember member = members.findMember(referenceData.getAccountMember(fill.account()));
         if (member != null) {
             Pool pool = shard.getFundsPool(member);
             shard.lender.settleFill(

@@ -21,7 +21,7 @@ final class FundsMonitor {
     private final Marks marks;
     private final Members members;
     private final Corrector corrector;
-    private final Leases leases;
+    private final GrantedLeases leases;
     private final FeedMonitor feeds;
 
     /** The members whose figures changed in this entry, and those in one of the two maps. */
@@ -34,7 +34,8 @@ final class FundsMonitor {
 
     private final Map<Integer, Shortfall> shortfalls = new TreeMap<>();
 
-    FundsMonitor(Shard shard, Marks marks, Members members, Corrector corrector, Leases leases, FeedMonitor feeds) {
+    FundsMonitor(
+            Shard shard, Marks marks, Members members, Corrector corrector, GrantedLeases leases, FeedMonitor feeds) {
         this.shard = shard;
         this.marks = marks;
         this.members = members;
@@ -44,13 +45,13 @@ final class FundsMonitor {
     }
 
     /** Must follow every change of the member's cash, profit or requirement. */
-    void onFiguresChanged(MemberState member) {
+    void onFiguresChanged(LedgerMember member) {
         shard.lender.setTargets(shard.getFundsPool(member), member.getTargetEquity(), member.getRequirement());
         updateHold(member);
         membersToReview.set(member.index);
     }
 
-    void setWithdrawalHold(MemberState member, long amount) {
+    void setWithdrawalHold(LedgerMember member, long amount) {
         member.withdrawalHold = amount;
         updateHold(member);
     }
@@ -62,12 +63,12 @@ final class FundsMonitor {
         }
     }
 
-    boolean hasStaleFeed(MemberState member) {
+    boolean hasStaleFeed(LedgerMember member) {
         return feeds.getStaleCount() > 0 && selectEngines(member).stream().anyMatch(feeds::isStale);
     }
 
     /** Returns whether the engines that affect the member are current as of {@code timeNs}, and probes the others. */
-    boolean requireCurrentFeeds(MemberState member, long timeNs) {
+    boolean requireCurrentFeeds(LedgerMember member, long timeNs) {
         boolean areCurrent = true;
         for (int engine : selectEngines(member).stream().toArray()) {
             areCurrent &= feeds.requireCurrent(engine, timeNs);
@@ -77,7 +78,7 @@ final class FundsMonitor {
 
     void reviewMembers() {
         for (int index = membersToReview.nextSetBit(0); index >= 0; index = membersToReview.nextSetBit(index + 1)) {
-            MemberState member = members.getMember(index);
+            LedgerMember member = members.getMember(index);
             reviewMarginCall(member);
             reviewShortfall(member);
             membersToReview.set(index, unconfirmedMarginCalls.containsKey(index) || shortfalls.containsKey(index));
@@ -119,7 +120,7 @@ final class FundsMonitor {
     }
 
     /** A hold limits new credit and changes none of the member's figures, so it causes no margin call. */
-    private void updateHold(MemberState member) {
+    private void updateHold(LedgerMember member) {
         long staleHold = feeds.getStaleCount() == 0
                 ? 0
                 : member.getTargetEquity() - member.getTargetEquityAfter(computeStaleLoss(member));
@@ -127,7 +128,7 @@ final class FundsMonitor {
     }
 
     /** Returns what the member would lose with each contract of a stale engine at its adverse daily limit. */
-    private long computeStaleLoss(MemberState member) {
+    private long computeStaleLoss(LedgerMember member) {
         ReferenceData referenceData = shard.getReferenceData();
         PositionStore positions = members.getMemberPositions();
         var gain = new WideSum();
@@ -151,7 +152,7 @@ final class FundsMonitor {
      * Returns the engines of the products that the member holds. A shard sees no orders, so credit that is still lent out
      * selects all engines.
      */
-    private BitSet selectEngines(MemberState member) {
+    private BitSet selectEngines(LedgerMember member) {
         BitSet engines = new BitSet();
         if (shard.getFundsPool(member).getOutstanding() > 0) {
             engines.set(0, shard.layout.engineCount());
@@ -171,7 +172,7 @@ final class FundsMonitor {
     }
 
     /** A fill looks like a loss at marks that are older than it, so a margin call starts only at the latest marks. */
-    private void reviewMarginCall(MemberState member) {
+    private void reviewMarginCall(LedgerMember member) {
         boolean isInMarginCall = member.getMarginCall() > 0;
         if (isInMarginCall && !membersInMarginCall.get(member.index)) {
             long version = unconfirmedMarginCalls.computeIfAbsent(member.index, index -> marks.getVersion());
@@ -193,7 +194,7 @@ final class FundsMonitor {
         }
     }
 
-    private void reviewShortfall(MemberState member) {
+    private void reviewShortfall(LedgerMember member) {
         Pool pool = shard.getFundsPool(member);
         long outstanding = pool.getCapacity() - pool.getFree() - pool.getSettled();
         if (outstanding > 0 && member.getRequirement() + outstanding > member.getMarkedEquity()) {
@@ -203,7 +204,7 @@ final class FundsMonitor {
         }
     }
 
-    private Shortfall getOrAddShortfall(MemberState member) {
+    private Shortfall getOrAddShortfall(LedgerMember member) {
         return shortfalls.computeIfAbsent(member.index, index -> new Shortfall(shard, leases, member));
     }
 }

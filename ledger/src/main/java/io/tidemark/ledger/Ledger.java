@@ -74,7 +74,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final Marks marks;
     private final Members members;
     private final Corrector corrector;
-    private final Leases leases;
+    private final GrantedLeases leases;
     private final FeedMonitor feedMonitor;
     private final FundsMonitor monitor;
     private final PositionLimits limits;
@@ -101,7 +101,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         marks = new Marks(shard);
         members = new Members(shard, marks, exchange);
         corrector = new Corrector(shard, marks, members);
-        leases = new Leases(shard);
+        leases = new GrantedLeases(shard);
         feedMonitor = new FeedMonitor(shard);
         monitor = new FundsMonitor(shard, marks, members, corrector, leases, feedMonitor);
         limits = new PositionLimits(shard);

@@ -36,9 +36,9 @@ final class LedgerReports {
     private final Shard shard;
     private final Marks marks;
     private final Members members;
-    private final Leases leases;
+    private final GrantedLeases leases;
 
-    LedgerReports(Shard shard, Marks marks, Members members, Leases leases) {
+    LedgerReports(Shard shard, Marks marks, Members members, GrantedLeases leases) {
         this.shard = shard;
         this.marks = marks;
         this.members = members;
@@ -133,7 +133,7 @@ final class LedgerReports {
         return metrics;
     }
 
-    private LedgerFunds describeFunds(MemberState member) {
+    private LedgerFunds describeFunds(LedgerMember member) {
         Pool pool = peekPool(member);
         List<LedgerFunds.Loan> loans = listHolders()
                 .mapToObj(holder -> new LedgerFunds.Loan(
@@ -180,7 +180,7 @@ final class LedgerReports {
         };
     }
 
-    private Pool peekPool(MemberState member) {
+    private Pool peekPool(LedgerMember member) {
         return shard.lender.peekPool(ResourceIds.getFunds(member.index));
     }
 

@@ -28,8 +28,8 @@ final class Members {
 
     private final Shard shard;
     private final Marks marks;
-    private final List<MemberState> members = new ArrayList<>();
-    private final Int2ObjectHashMap<MemberState> membersByIndex = new Int2ObjectHashMap<>();
+    private final List<LedgerMember> members = new ArrayList<>();
+    private final Int2ObjectHashMap<LedgerMember> membersByIndex = new Int2ObjectHashMap<>();
     private PositionStore accountPositions;
 
     /** The sums over each member's accounts, stored under the member's index. */
@@ -54,7 +54,7 @@ final class Members {
         accountPositions = exchange.createPositionStore(
                 account -> shard.isOwnerOf(exchange.referenceData().getAccountMember(account)));
         adoptReferenceData();
-        for (MemberState member : members) {
+        for (LedgerMember member : members) {
             member.accounts.forEachInt(account -> addCarriedPositions(member, account));
         }
     }
@@ -65,7 +65,7 @@ final class Members {
         for (; knownMemberCount < referenceData.getMemberCount(); knownMemberCount++) {
             if (shard.isOwnerOf(knownMemberCount)) {
                 long equity = referenceData.getMember(knownMemberCount).equityCents();
-                MemberState member = new MemberState(knownMemberCount, equity, marks.getValuation());
+                LedgerMember member = new LedgerMember(knownMemberCount, equity, marks.getValuation());
                 members.add(member);
                 membersByIndex.put(member.index, member);
             }
@@ -73,7 +73,7 @@ final class Members {
         for (; knownAccountCount < referenceData.getAccountCount(); knownAccountCount++) {
             requirements.addLong(0);
             requirementVersions.addLong(NO_VERSION);
-            MemberState member = findMember(referenceData.getAccountMember(knownAccountCount));
+            LedgerMember member = findMember(referenceData.getAccountMember(knownAccountCount));
             if (member != null) {
                 member.accounts.addInt(knownAccountCount);
             }
@@ -82,16 +82,16 @@ final class Members {
 
     /** Returns null for an unknown member and for one of another shard. */
     @Nullable
-    MemberState findMember(int index) {
+    LedgerMember findMember(int index) {
         return membersByIndex.get(index);
     }
 
-    MemberState getMember(int index) {
+    LedgerMember getMember(int index) {
         return Objects.requireNonNull(findMember(index));
     }
 
     /** Returns the members in index order. */
-    List<MemberState> listMembers() {
+    List<LedgerMember> listMembers() {
         return Collections.unmodifiableList(members);
     }
 
@@ -104,7 +104,7 @@ final class Members {
     }
 
     /** Updates the positions and the member's profit. Its requirement follows in {@link #recomputeFilledAccounts}. */
-    void applyFill(MemberState member, FillReportDecoder fill) {
+    void applyFill(LedgerMember member, FillReportDecoder fill) {
         int account = fill.account();
         int contract = fill.contract();
         boolean isLong = isLongSide(fill);
@@ -137,7 +137,7 @@ final class Members {
     void recomputeFilledAccounts() {
         for (int i = 0; i < filledAccounts.size(); i++) {
             int account = filledAccounts.getInt(i);
-            MemberState member = getMember(shard.getReferenceData().getAccountMember(account));
+            LedgerMember member = getMember(shard.getReferenceData().getAccountMember(account));
             member.requirement.addProduct(-1, requirements.getLong(account));
             cacheRequirement(member, account);
             member.requirement.addProduct(1, requirements.getLong(account));
@@ -147,12 +147,12 @@ final class Members {
     }
 
     /** Adds to {@code sum} what the member's positions gain when the marks move from {@code from} to {@code to}. */
-    void addGain(MemberState member, Valuation from, Valuation to, WideSum sum) {
+    void addGain(LedgerMember member, Valuation from, Valuation to, WideSum sum) {
         addGain(member, contract -> to.getLotValue(contract) - from.getLotValue(contract), sum);
     }
 
     /** Adds to {@code sum} the member's net lots in each contract that it holds, times that contract's gain per long lot. */
-    void addGain(MemberState member, IntToLongFunction gainPerLot, WideSum sum) {
+    void addGain(LedgerMember member, IntToLongFunction gainPerLot, WideSum sum) {
         for (int entry = 0; entry < memberPositions.getEntryCount(member.index); entry++) {
             long netLots = memberPositions.getEntryLongLots(member.index, entry)
                     - memberPositions.getEntryShortLots(member.index, entry);
@@ -161,12 +161,12 @@ final class Members {
     }
 
     /** Precedes the member's move to {@code target}. */
-    void updateUnconfirmedGains(MemberState member, Valuation target) {
+    void updateUnconfirmedGains(LedgerMember member, Valuation target) {
         member.unconfirmedGains.applyValuation(member, target, memberPositions, marks);
     }
 
     /** Returns whether {@code target} changes the lot margin of a contract that the member holds. */
-    boolean isRequirementAffected(MemberState member, Valuation target) {
+    boolean isRequirementAffected(LedgerMember member, Valuation target) {
         for (int entry = 0; entry < memberPositions.getEntryCount(member.index); entry++) {
             int contract = memberPositions.getEntryContract(member.index, entry);
             if (target.getLotMargin(contract) != member.valuation.getLotMargin(contract)) {
@@ -189,7 +189,7 @@ final class Members {
     void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
         accountPositions.writeTo(output);
         memberPositions.writeTo(output);
-        for (MemberState member : members) {
+        for (LedgerMember member : members) {
             member.writeSnapshot(output, writtenVersions);
         }
     }
@@ -198,17 +198,17 @@ final class Members {
         adoptReferenceData();
         accountPositions = PositionStore.readFrom(input);
         memberPositions = PositionStore.readFrom(input);
-        for (MemberState member : members) {
+        for (LedgerMember member : members) {
             member.readSnapshot(input, shard.getReferenceData(), readVersions);
         }
     }
 
-    private void cacheRequirement(MemberState member, int account) {
+    private void cacheRequirement(LedgerMember member, int account) {
         requirements.setLong(account, member.valuation.computeRequirement(accountPositions, account));
         requirementVersions.setLong(account, member.valuation.version);
     }
 
-    private void addCarriedPositions(MemberState member, int account) {
+    private void addCarriedPositions(LedgerMember member, int account) {
         member.requirement.addProduct(1, member.valuation.computeRequirement(accountPositions, account));
         for (int entry = 0; entry < accountPositions.getEntryCount(account); entry++) {
             int contract = accountPositions.getEntryContract(account, entry);

@@ -15,7 +15,7 @@ import org.agrona.collections.MutableLong;
  * side and published together with the new profit, so the member's figures never mix two sets of marks.
  */
 final class Revaluation {
-    final MemberState member;
+    final LedgerMember member;
     final Valuation target;
     private final Members members;
 
@@ -24,7 +24,7 @@ final class Revaluation {
 
     private int summedAccountCount;
 
-    Revaluation(Members members, MemberState member, Valuation target) {
+    Revaluation(Members members, LedgerMember member, Valuation target) {
         this.members = members;
         this.member = member;
         this.target = target;
@@ -85,7 +85,7 @@ final class Revaluation {
     static Revaluation readSnapshot(
             DataInput input, Members members, ReferenceData referenceData, Map<Long, Valuation> readVersions)
             throws IOException {
-        MemberState member = members.getMember(input.readInt());
+        LedgerMember member = members.getMember(input.readInt());
         Revaluation revaluation =
                 new Revaluation(members, member, Valuation.readSnapshot(input, referenceData, readVersions));
         revaluation.requirement.readSnapshot(input);

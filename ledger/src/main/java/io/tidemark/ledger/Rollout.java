@@ -83,7 +83,7 @@ final class Rollout {
     }
 
     /** A lost gateway is not awaited: the change waits in its channel, and the outcome says so. */
-    boolean isComplete(GroupLayout layout, Leases leases) {
+    boolean isComplete(GroupLayout layout, GrantedLeases leases) {
         return areAllStagesStarted()
                 && incompleteGroups.stream()
                         .allMatch(group -> layout.getRole(group) == Role.GATEWAY && leases.isLost(group));

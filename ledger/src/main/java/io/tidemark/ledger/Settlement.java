@@ -86,7 +86,7 @@ final class Settlement {
         // An operator's mark may have followed the close, so profit is taken at the settlement prices themselves.
         ReferenceData referenceData = shard.getReferenceData();
         Valuation closing = new Valuation(closingVersion, referenceData, Marks.listSettlementPrices(referenceData));
-        for (MemberState member : members.listMembers()) {
+        for (LedgerMember member : members.listMembers()) {
             settleMember(member, closing);
         }
         statements.remove(tradingDay - RETAINED_DAY_COUNT);
@@ -147,7 +147,7 @@ final class Settlement {
     }
 
     /** Release 0.1.0 computed the profit with lot values that were not rounded to cents. */
-    private void roundLotValues(MemberState member) {
+    private void roundLotValues(LedgerMember member) {
         members.addGain(
                 member,
                 contract -> member.valuation.getLotValue(contract)
@@ -157,7 +157,7 @@ final class Settlement {
                 member.profit);
     }
 
-    private void settleMember(MemberState member, Valuation closing) {
+    private void settleMember(LedgerMember member, Valuation closing) {
         members.addGain(member, member.valuation, closing, member.profit);
         // Fills since the review can exceed the range of cash. The excess then stays profit, so that no money is lost.
         long closingCash = WideSum.clampResult(
@@ -184,7 +184,7 @@ final class Settlement {
         monitor.onFiguresChanged(member);
     }
 
-    private List<Statement.Line> listPositions(MemberState member) {
+    private List<Statement.Line> listPositions(LedgerMember member) {
         PositionStore positions = members.getMemberPositions();
         return IntStream.range(0, positions.getEntryCount(member.index))
                 .mapToObj(entry -> {

@@ -138,7 +138,7 @@ final class SettlementReview {
                 .toList();
     }
 
-    private SettlementEffect computeEffect(MemberState member, long[] prices) {
+    private SettlementEffect computeEffect(LedgerMember member, long[] prices) {
         ReferenceData referenceData = shard.getReferenceData();
         WideSum sum = new WideSum();
         sum.copyFrom(member.profit);

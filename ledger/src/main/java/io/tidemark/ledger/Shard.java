@@ -84,7 +84,7 @@ final class Shard {
         return IntStream.range(0, ownerCount).filter(this::isOwnerOf);
     }
 
-    Pool getFundsPool(MemberState member) {
+    Pool getFundsPool(LedgerMember member) {
         return lender.getPool(ResourceIds.getFunds(member.index));
     }
 

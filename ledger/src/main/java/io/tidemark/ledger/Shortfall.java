@@ -27,8 +27,8 @@ final class Shortfall {
     private static final long NO_VERSION = -1;
 
     private final Shard shard;
-    private final Leases leases;
-    private final MemberState member;
+    private final GrantedLeases leases;
+    private final LedgerMember member;
 
     /** The caps sent, by gateway. They count as met, because the cancels are already on their way. */
     private final long[] caps;
@@ -38,7 +38,7 @@ final class Shortfall {
     /** The version of the marks at {@link #confirmationTimeNs}, once that has passed. */
     private long confirmationVersion = NO_VERSION;
 
-    Shortfall(Shard shard, Leases leases, MemberState member) {
+    Shortfall(Shard shard, GrantedLeases leases, LedgerMember member) {
         this.shard = shard;
         this.leases = leases;
         this.member = member;
@@ -50,7 +50,7 @@ final class Shortfall {
         Pool pool = shard.getFundsPool(member);
         long[] frozen = new long[caps.length];
         long frozenTotal = 0;
-        boolean isAnswerDue = false;
+        boolean isResponseDue = false;
         for (int gateway = 0; gateway < caps.length; gateway++) {
             int epoch = leases.getLiveEpoch(gateway);
             if (pool.isSwept(gateway, epoch)) {
@@ -59,13 +59,13 @@ final class Shortfall {
             } else {
                 // An unreachable gateway's credit may all be idle, so it proves no excess. Its fence cancels its
                 // orders.
-                isAnswerDue |= shard.outbox.isResponsive(gateway);
+                isResponseDue |= shard.outbox.isResponsive(gateway);
             }
         }
         long excess = Math.min(frozenTotal, member.getRequirement() + frozenTotal - member.getMarkedEquity());
         if (excess <= 0) {
             resetConfirmation();
-        } else if (confirmExcess(marks, corrector) && !isAnswerDue) {
+        } else if (confirmExcess(marks, corrector) && !isResponseDue) {
             lowerCaps(frozen, excess);
             resetConfirmation();
         }

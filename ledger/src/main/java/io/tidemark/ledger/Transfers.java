@@ -61,7 +61,7 @@ final class Transfers {
     void onTransfer(LoggedTransferDecoder transfer) {
         var request = new TransferRequest(
                 transfer.member(), transfer.transferId(), transfer.transferType(), transfer.amount());
-        MemberState member = members.findMember(request.member());
+        LedgerMember member = members.findMember(request.member());
         if (member == null) {
             sendResult(request, Reason.UNKNOWN_MEMBER);
         } else if (request.transferId() <= 0 || request.type() == TransferType.NULL_VAL) {
@@ -138,7 +138,7 @@ final class Transfers {
         return true;
     }
 
-    private void startTransfer(MemberState member, TransferRequest request, String actor) {
+    private void startTransfer(LedgerMember member, TransferRequest request, String actor) {
         if (request.type() == TransferType.DEPOSIT) {
             boolean isInRange = Math.max(member.getCash(), member.deposits) + request.amount() <= Money.MAX_CENTS;
             finishTransfer(member, request, actor, isInRange ? Reason.NONE : Reason.INVALID_AMOUNT);
@@ -152,7 +152,7 @@ final class Transfers {
     }
 
     private boolean tryFinishWithdrawal(Withdrawal withdrawal) {
-        MemberState member = members.getMember(withdrawal.request.member());
+        LedgerMember member = members.getMember(withdrawal.request.member());
         Reason outcome = withdrawal.decideOutcome(shard, marks, corrector, monitor, member);
         if (outcome != null) {
             finishTransfer(member, withdrawal.request, withdrawal.actor, outcome);
@@ -160,7 +160,7 @@ final class Transfers {
         return outcome != null;
     }
 
-    private void finishTransfer(MemberState member, TransferRequest request, String actor, Reason reason) {
+    private void finishTransfer(LedgerMember member, TransferRequest request, String actor, Reason reason) {
         boolean isDeposit = request.type() == TransferType.DEPOSIT;
         if (reason != Reason.NONE) {
             shard.getCounter(LedgerCounter.REJECTED_TRANSFERS_TOTAL).increment();

@@ -66,7 +66,7 @@ final class UnconfirmedGains {
     }
 
     /** Moves from the valuation of {@code member} to {@code target}. {@code positions} has its sums over all accounts. */
-    void applyValuation(MemberState member, Valuation target, PositionStore positions, Marks marks) {
+    void applyValuation(LedgerMember member, Valuation target, PositionStore positions, Marks marks) {
         gains.forEach(entry -> entry.beginChange(NO_TRADE));
         for (int index = 0; index < positions.getEntryCount(member.index); index++) {
             int contract = positions.getEntryContract(member.index, index);

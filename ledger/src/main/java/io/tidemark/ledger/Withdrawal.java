@@ -48,7 +48,7 @@ final class Withdrawal {
      * Precedes a deposit of the member. What the pool lacks for this withdrawal is at holders that may be unreachable, and
      * the deposit must not wait for them.
      */
-    void exemptDeposit(Shard shard, MemberState member) {
+    void exemptDeposit(Shard shard, LedgerMember member) {
         Pool pool = shard.getFundsPool(member);
         if (phase != Phase.QUEUED && pool.getFree() < member.withdrawalHold) {
             holdLimit = pool.getFree();
@@ -60,7 +60,7 @@ final class Withdrawal {
 
     /** Advances the member's oldest withdrawal. Returns its outcome, with the hold released, or null to keep waiting. */
     @Nullable
-    Reason decideOutcome(Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, MemberState member) {
+    Reason decideOutcome(Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, LedgerMember member) {
         HoldStatus status = advancePhase(shard, marks, corrector, monitor, member);
         Reason outcome = switch (status) {
             case COVERED -> Reason.NONE;
@@ -99,7 +99,7 @@ final class Withdrawal {
 
     /** Returns {@code COVERED} only in the last phase. */
     private HoldStatus advancePhase(
-            Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, MemberState member) {
+            Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, LedgerMember member) {
         if (!corrector.requireVersion(member, requiredVersion)) {
             return HoldStatus.WAITING;
         }

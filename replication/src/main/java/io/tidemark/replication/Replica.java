@@ -277,7 +277,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     }
 
     private Network.Listener getListener(int node) {
-        return NodeIds.getGroup(node) == NodeIds.getGroup(config.node()) ? log : channels;
+        return ReplicaIds.getGroup(node) == ReplicaIds.getGroup(config.node()) ? log : channels;
     }
 
     private @Nullable EntryAppender getEstablishedAppender() {
@@ -292,7 +292,8 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         addReadBarrier(isCurrent -> {
             if (isCurrent) {
                 throw new IllegalStateException(
-                        "group " + NodeIds.getGroup(config.node()) + " has lost committed entries: group " + peerGroup
+                        "group " + ReplicaIds.getGroup(config.node()) + " has lost committed entries: group "
+                                + peerGroup
                                 + " has received messages that its log lacks. Restore its latest disks, or every group from one backup");
             }
         });
@@ -347,7 +348,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 term = newTerm;
                 leaderChangeCount++;
             }
-            if (leaderReplica == NodeIds.getReplica(config.node())) {
+            if (leaderReplica == ReplicaIds.getReplica(config.node())) {
                 appender = new EntryAppender(log, environment, config.minEntryIntervalNs());
             }
         }

@@ -5,7 +5,7 @@ import io.tidemark.replication.channel.ChannelConfig;
 /**
  * The settings of one {@link Replica}.
  *
- * @param node this node's number, see {@link NodeIds}
+ * @param node this node's number, see {@link ReplicaIds}
  * @param minEntryIntervalNs the minimum time between two partly filled entries. A positive value trades
  *     latency for fewer syncs, so it is 0 unless many nodes share a disk (journal/channels.md)
  * @param maxPendingCommandBytes the size of the commands waiting for an entry at which back pressure starts

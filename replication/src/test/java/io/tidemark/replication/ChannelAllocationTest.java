@@ -48,7 +48,7 @@ class ChannelAllocationTest {
             this.group = group;
             command = SequenceMachine.createSendCommand(1 - group, 1, 48);
             transport = new ChannelTransport(
-                    NodeIds.getNode(group, 0), 2, ChannelConfig.DEFAULT, this, () -> 0, peerGroup -> {});
+                    ReplicaIds.getNode(group, 0), 2, ChannelConfig.DEFAULT, this, () -> 0, peerGroup -> {});
             transport.startLeading(1, state.getChannels(), records, peerGroup -> null);
         }
 
@@ -61,8 +61,8 @@ class ChannelAllocationTest {
 
         @Override
         public boolean send(int node, DirectBuffer buffer, int offset, int length) {
-            if (NodeIds.getReplica(node) == 0) {
-                leaders[1 - group].transport.onMessage(NodeIds.getNode(group, 0), buffer, offset, length);
+            if (ReplicaIds.getReplica(node) == 0) {
+                leaders[1 - group].transport.onMessage(ReplicaIds.getNode(group, 0), buffer, offset, length);
             }
             return true;
         }

@@ -66,7 +66,7 @@ class ChannelTest {
         var peerLeader = cluster.waitForLeader(1);
         cluster.simulation.getNetwork().blockLink(cluster.waitForLeader(0).getId(), peerLeader.getId());
         exchangeMessages(1000);
-        int replica = (NodeIds.getReplica(peerLeader.getId()) + followerOffset) % NodeIds.REPLICA_COUNT;
+        int replica = (ReplicaIds.getReplica(peerLeader.getId()) + followerOffset) % ReplicaIds.REPLICA_COUNT;
         var follower = cluster.simulation.getGroupNodes(1).get(replica);
         if (fault.equals("crash")) {
             follower.crashProcess();

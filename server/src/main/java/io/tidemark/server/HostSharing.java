@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.log.InlineSyncs;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import java.io.File;
 
 /** The defaults that depend on how many nodes share the cores and the disk of a host ({@code journal/shared-disk.md}). */
-record HostSharing(Topology topology, NodeConfig node) {
+record HostSharing(Topology topology, ReplicaDefinition node) {
     private static final long GATEWAY_INTERVAL_US_PER_NODE = 54;
     private static final long ENGINE_INTERVAL_US_PER_NODE = 66;
     private static final long LEDGER_INTERVAL_US_PER_NODE = 35;
@@ -84,7 +84,7 @@ record HostSharing(Topology topology, NodeConfig node) {
     }
 
     /** Returns the relative growth of the node's log at full size. */
-    private int getLogWeight(NodeConfig anyNode) {
+    private int getLogWeight(ReplicaDefinition anyNode) {
         return switch (getRole(anyNode)) {
             case GATEWAY -> 2;
             case ENGINE -> 5;
@@ -96,7 +96,7 @@ record HostSharing(Topology topology, NodeConfig node) {
         return topology.countProcessesOnHost(node) == topology.processes().size();
     }
 
-    private Role getRole(NodeConfig anyNode) {
+    private Role getRole(ReplicaDefinition anyNode) {
         return topology.layout().getRole(anyNode.getGroup());
     }
 

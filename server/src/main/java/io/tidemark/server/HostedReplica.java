@@ -2,8 +2,8 @@ package io.tidemark.server;
 
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.NodeEnvironment;
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
@@ -11,7 +11,7 @@ import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
 import io.tidemark.server.api.UserSessions;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.fix.FixListener;
 import io.tidemark.server.http.HttpListener;
 import io.tidemark.server.http.LoopCaller;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class HostedReplica {
 
     private final NodeSettings settings;
-    private final NodeConfig config;
+    private final ReplicaDefinition config;
     private final ProcessContext process;
     private final ReplicaLoop loop;
     private final Resources resources;
@@ -77,7 +77,7 @@ final class HostedReplica {
 
     boolean followsAnotherLeader() {
         int leader = service.getReplica().getLeaderReplica();
-        return leader != ReplicatedLog.NO_LEADER && leader != NodeIds.getReplica(config.id());
+        return leader != ReplicatedLog.NO_LEADER && leader != ReplicaIds.getReplica(config.id());
     }
 
     private RoleService openService(Network network) throws IOException {

@@ -5,9 +5,9 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.log.store.ZeroFiles;
-import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.peer.MessageRouter;
 import io.tidemark.server.peer.PeerIdentity;
@@ -48,10 +48,10 @@ public final class Node implements AutoCloseable {
     public Node(Topology topology, ProcessConfig config, IntUnaryOperator lostReplicas) throws IOException {
         this.topology = topology;
         this.config = config;
-        List<NodeConfig> replicas = topology.listReplicas(config);
+        List<ReplicaDefinition> replicas = topology.listReplicas(config);
         tlsContext = topology.createNodeTlsContext(replicas.get(0));
         try {
-            for (NodeConfig replica : replicas) {
+            for (ReplicaDefinition replica : replicas) {
                 resources.add(lockDataDirectory(topology, replica));
                 SharedLog.checkOwner(config, replica);
                 AdminJson.warmUp(topology.layout().getRole(replica.getGroup()));
@@ -82,7 +82,7 @@ public final class Node implements AutoCloseable {
         if (process.isShared() && Files.isDirectory(process.dataDirectory())) {
             try (var locks = new Resources()) {
                 locks.add(lockProcessDirectory(topology, process));
-                for (NodeConfig replica : topology.listReplicas(process)) {
+                for (ReplicaDefinition replica : topology.listReplicas(process)) {
                     locks.add(lockDataDirectory(topology, replica));
                     SharedLog.checkOwner(process, replica);
                 }
@@ -93,7 +93,7 @@ public final class Node implements AutoCloseable {
 
     /** Runs the event loops until a requested stop is complete. After any exception the process must end. */
     public void run() throws IOException {
-        for (NodeConfig replica : topology.listReplicas(config)) {
+        for (ReplicaDefinition replica : topology.listReplicas(config)) {
             LOG.info(
                     "{} listens on {}, TLS {}",
                     replica.name(),
@@ -122,7 +122,8 @@ public final class Node implements AutoCloseable {
         resources.close();
     }
 
-    private static DataDirectoryLock lockDataDirectory(Topology topology, NodeConfig replica) throws IOException {
+    private static DataDirectoryLock lockDataDirectory(Topology topology, ReplicaDefinition replica)
+            throws IOException {
         var settings = new NodeSettings(topology, replica);
         return new DataDirectoryLock(
                 replica.dataDirectory(),
@@ -135,7 +136,7 @@ public final class Node implements AutoCloseable {
         return new DataDirectoryLock(process.dataDirectory(), owner, owner);
     }
 
-    private ProcessContext createContext(List<NodeConfig> replicas) throws IOException {
+    private ProcessContext createContext(List<ReplicaDefinition> replicas) throws IOException {
         SharedLog sharedLog = null;
         if (config.isShared()) {
             resources.add(lockProcessDirectory(topology, config));

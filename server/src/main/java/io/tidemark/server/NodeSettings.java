@@ -13,7 +13,7 @@ import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.log.LogConfig;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.Topology;
@@ -33,7 +33,7 @@ import java.util.List;
  *
  * @param lostReplica the replica of its group that an operator has declared lost, or {@link LogConfig#NO_REPLICA}
  */
-public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) {
+public record NodeSettings(Topology topology, ReplicaDefinition node, int lostReplica) {
 
     /** Raised when a log or a snapshot changes its meaning, so that a node refuses it instead of misreading it. */
     static final int STATE_MACHINE_VERSION = 3;
@@ -47,7 +47,7 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
      */
     private static final int SHARED_PIPELINE_DEPTH = 3;
 
-    public NodeSettings(Topology topology, NodeConfig node) {
+    public NodeSettings(Topology topology, ReplicaDefinition node) {
         this(topology, node, LogConfig.NO_REPLICA);
     }
 
@@ -106,7 +106,7 @@ public record NodeSettings(Topology topology, NodeConfig node, int lostReplica) 
 
     Access getMetricsAccess() {
         boolean isOpen = topology.tuning().getText(Setting.METRICS_ACCESS).equals("open_on_loopback")
-                && NodeConfig.isLoopbackHost(node.bindHost());
+                && ReplicaDefinition.isLoopbackHost(node.bindHost());
         return isOpen ? Access.PUBLIC : Access.READ_ONLY;
     }
 

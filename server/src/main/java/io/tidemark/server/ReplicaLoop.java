@@ -4,7 +4,7 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.FramedConnection;
 import io.tidemark.replication.io.StorageException;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.loop.Poller;
@@ -65,7 +65,7 @@ final class ReplicaLoop {
                 replicaSettings.stream().map(settings -> settings.node().id()).toList());
         connections = new TcpNetwork(
                 identity,
-                topology.nodes().stream().map(NodeConfig::address).toList(),
+                topology.nodes().stream().map(ReplicaDefinition::address).toList(),
                 routes::isPartner,
                 process.tlsContext(),
                 loop);
@@ -130,7 +130,7 @@ final class ReplicaLoop {
      * Ends one replica of a shared process, and closes its {@code resources}. Without a shared process, it throws {@code
      * cause}. The failure of one entry or one directory must not stop the other groups.
      */
-    void stopReplica(NodeConfig replica, Resources resources, Throwable cause) {
+    void stopReplica(ReplicaDefinition replica, Resources resources, Throwable cause) {
         SharedLog sharedLog = process.sharedLog();
         if (sharedLog == null) {
             LangUtil.rethrowUnchecked(cause);

@@ -11,8 +11,8 @@ import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.wal.WalRecovery;
 import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.replication.log.wal.WriteAheadLog;
-import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.loop.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -52,13 +52,14 @@ final class SharedLog implements AutoCloseable {
     private volatile boolean hasFailed;
 
     /** Recovers the log of an earlier process. The caller holds the locks of all directories, and has opened no replica. */
-    SharedLog(ProcessConfig process, List<NodeConfig> replicas, Consumer<Throwable> failureHandler) throws IOException {
+    SharedLog(ProcessConfig process, List<ReplicaDefinition> replicas, Consumer<Throwable> failureHandler)
+            throws IOException {
         this.failureHandler = failureHandler;
         disk = new FileDisk(process.dataDirectory(), () -> {});
         replicaDisks = openDisks(replicas);
         retirements.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         WalRecovery.emptyLog(disk, replicaDisks);
-        for (NodeConfig replica : replicas) {
+        for (ReplicaDefinition replica : replicas) {
             writeOwner(new FileDisk(replica.dataDirectory(), () -> {}), process.name());
         }
         log = new WriteAheadLog(disk, Math.min(MAX_CAPACITY, BYTES_PER_REPLICA * replicas.size()), new SecureRandom());
@@ -66,7 +67,7 @@ final class SharedLog implements AutoCloseable {
     }
 
     /** Refuses a replica that has been moved to another process without the last entries of its log. */
-    static void checkOwner(ProcessConfig process, NodeConfig replica) throws IOException {
+    static void checkOwner(ProcessConfig process, ReplicaDefinition replica) throws IOException {
         Path file = replica.dataDirectory().resolve(OWNER_FILE);
         String owner = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
         // Any other content is damage, which must not prevent the replica's recovery.
@@ -93,7 +94,7 @@ final class SharedLog implements AutoCloseable {
      *
      * @param replicaResources is closed first, because a running task could rename the file that receives the entries
      */
-    void retireReplica(NodeConfig replica, Resources replicaResources) {
+    void retireReplica(ReplicaDefinition replica, Resources replicaResources) {
         if (retiredCount.incrementAndGet() == replicaDisks.size()) {
             failureHandler.accept(
                     new StorageException(disk, new IOException("all replicas of the process have stopped")));
@@ -105,7 +106,7 @@ final class SharedLog implements AutoCloseable {
     }
 
     /** Completes the directories of a process that is not running, so that other processes may use them. Blocks. */
-    static void releaseReplicas(ProcessConfig process, List<NodeConfig> replicas) throws IOException {
+    static void releaseReplicas(ProcessConfig process, List<ReplicaDefinition> replicas) throws IOException {
         try (var disk = new FileDisk(process.dataDirectory(), () -> {})) {
             releaseReplicas(disk, openDisks(replicas));
         }
@@ -127,9 +128,10 @@ final class SharedLog implements AutoCloseable {
         }
     }
 
-    private static Map<Integer, Disk> openDisks(List<NodeConfig> replicas) {
+    private static Map<Integer, Disk> openDisks(List<ReplicaDefinition> replicas) {
         return replicas.stream()
-                .collect(Collectors.toMap(NodeConfig::id, replica -> new FileDisk(replica.dataDirectory(), () -> {})));
+                .collect(Collectors.toMap(
+                        ReplicaDefinition::id, replica -> new FileDisk(replica.dataDirectory(), () -> {})));
     }
 
     private static void releaseReplicas(Disk disk, Map<Integer, Disk> replicaDisks) throws IOException {
@@ -140,7 +142,7 @@ final class SharedLog implements AutoCloseable {
         }
     }
 
-    private void saveFrames(NodeConfig replica) {
+    private void saveFrames(ReplicaDefinition replica) {
         WalWriter writer = writers.get(replica.id());
         try {
             if (writer != null) {

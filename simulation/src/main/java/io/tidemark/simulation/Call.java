@@ -4,19 +4,19 @@ import io.tidemark.protocol.wire.Reason;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A sent request and, once it has arrived, its answer. */
+/** A sent request and, once it has arrived, its response. */
 public final class Call {
-    private final Request request;
+    private final SimulatedRequest request;
     private final long sendTimeNs;
     private @Nullable Reason reason;
-    private long answerTimeNs;
+    private long responseTimeNs;
 
-    Call(Request request, long sendTimeNs) {
+    Call(SimulatedRequest request, long sendTimeNs) {
         this.request = request;
         this.sendTimeNs = sendTimeNs;
     }
 
-    public Request getRequest() {
+    public SimulatedRequest getRequest() {
         return request;
     }
 
@@ -31,12 +31,12 @@ public final class Call {
 
     /** Returns the simulated time that the answered request took. */
     public long getLatencyNs() {
-        return answerTimeNs - sendTimeNs;
+        return responseTimeNs - sendTimeNs;
     }
 
-    void setAnswer(Reason answer, long timeNs) {
-        reason = answer;
-        answerTimeNs = timeNs;
+    void setResponse(Reason response, long timeNs) {
+        reason = response;
+        responseTimeNs = timeNs;
     }
 
     @Override

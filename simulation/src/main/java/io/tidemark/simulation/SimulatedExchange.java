@@ -2,7 +2,7 @@ package io.tidemark.simulation;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.engine.Engine;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
@@ -21,11 +21,11 @@ import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.ObservedOutbox;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaConfig;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.SpeculationListener;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.ChannelState;
@@ -64,7 +64,7 @@ public final class SimulatedExchange {
     private final List<SimulatedSession> sessions = new ArrayList<>();
     private final List<GroupMonitor> monitors = new ArrayList<>();
     private final List<CommitListener> commitListeners = new ArrayList<>();
-    private final List<OrderEvent> events = new ArrayList<>();
+    private final List<AuditedEvent> events = new ArrayList<>();
     private final Map<Integer, Archiver> archiversByNode = new HashMap<>();
     private ArchiveConfig archiveConfig = ArchiveConfig.DEFAULT;
     private long discardedSpeculationCount;
@@ -110,7 +110,7 @@ public final class SimulatedExchange {
         commitListeners.add(listener);
     }
 
-    public Call sendRequest(Request request) {
+    public Call sendRequest(SimulatedRequest request) {
         return sessions.get(request.getGroup(getReferenceData(), layout)).sendRequest(request);
     }
 
@@ -138,7 +138,7 @@ public final class SimulatedExchange {
     }
 
     /** Sends {@code request}, runs until it is answered, and returns {@link Call#getReason}. */
-    public Reason executeRequest(Request request) {
+    public Reason executeRequest(SimulatedRequest request) {
         Call call = sendRequest(request);
         waitUntil(request + " is answered", call::isAnswered);
         return call.getReason();
@@ -187,7 +187,7 @@ public final class SimulatedExchange {
     }
 
     /** Returns all received events in order of arrival. The list grows as the exchange runs. */
-    public List<OrderEvent> getEvents() {
+    public List<AuditedEvent> getEvents() {
         return Collections.unmodifiableList(events);
     }
 
@@ -274,16 +274,16 @@ public final class SimulatedExchange {
     private void onCommit(int group, DirectBuffer buffer, int offset, int length) {
         commitListeners.forEach(listener -> listener.onCommit(group, buffer, offset, length));
         if (group == layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD)) {
-            answerOperatorCommands(sessions.get(group));
+            respondToOperatorCommands(sessions.get(group));
         }
     }
 
-    private void answerOperatorCommands(SimulatedSession session) {
+    private void respondToOperatorCommands(SimulatedSession session) {
         for (Call call : session.listUnansweredCalls()) {
-            if (call.getRequest() instanceof Request.OperatorCommand command) {
+            if (call.getRequest() instanceof SimulatedRequest.OperatorCommand command) {
                 Change change = getLedger(LedgerRequest.AUTHORITY_SHARD).findChange(command.key());
                 if (change != null && change.status() != Change.Status.IN_PROGRESS) {
-                    session.answerCall(
+                    session.respondToCall(
                             call, change.status() == Change.Status.COMPLETED ? Reason.NONE : Reason.INVALID_FIELD);
                 }
             }
@@ -297,7 +297,7 @@ public final class SimulatedExchange {
     }
 
     private Replica<StateMachine> createReplica(int node, NodeEnvironment environment) {
-        int group = NodeIds.getGroup(node);
+        int group = ReplicaIds.getGroup(node);
         var output = new OutputDigest(null);
         LogFactory monitoredLog = (logNode, logEnvironment, host) -> config.logFactory()
                 .openLog(logNode, logEnvironment, monitors.get(group).monitorHost(host, output));

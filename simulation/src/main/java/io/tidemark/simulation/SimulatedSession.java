@@ -2,7 +2,7 @@ package io.tidemark.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Invariant;
@@ -28,7 +28,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class SimulatedSession implements OutputListener {
     private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(10);
-    /** This many answered requests are sent again too, as if their answers had been lost. */
+    /** This many answered requests are sent again too, as if their responses had been lost. */
     private static final int REDUNDANT_RETRANSMISSION_COUNT = 8;
 
     private final int group;
@@ -36,7 +36,7 @@ final class SimulatedSession implements OutputListener {
     private final long clientId;
     private final SimulatedCluster<StateMachine> cluster;
     private final long latencyNs;
-    private final Consumer<OrderEvent> eventListener;
+    private final Consumer<AuditedEvent> eventListener;
     private final List<Call> calls = new ArrayList<>();
     private int arrivedCount;
     private int submittedCount;
@@ -51,7 +51,7 @@ final class SimulatedSession implements OutputListener {
             Role role,
             SimulatedCluster<StateMachine> cluster,
             long latencyNs,
-            Consumer<OrderEvent> eventListener) {
+            Consumer<AuditedEvent> eventListener) {
         this.group = group;
         this.cluster = cluster;
         this.latencyNs = latencyNs;
@@ -60,7 +60,7 @@ final class SimulatedSession implements OutputListener {
         clientId = (group + 1L) << 32;
     }
 
-    Call sendRequest(Request request) {
+    Call sendRequest(SimulatedRequest request) {
         var call = new Call(request, cluster.getScheduler().nanoTime());
         calls.add(call);
         cluster.getScheduler().schedule(latencyNs, () -> {
@@ -100,11 +100,11 @@ final class SimulatedSession implements OutputListener {
         }
     }
 
-    void answerCall(Call call, Reason reason) {
+    void respondToCall(Call call, Reason reason) {
         if (call.isAnswered()) {
             throw Invariant.createViolation("a request is answered once: " + call + ", then " + reason);
         }
-        call.setAnswer(reason, cluster.getScheduler().nanoTime());
+        call.setResponse(reason, cluster.getScheduler().nanoTime());
         while (!isIdle() && calls.get(firstUnansweredIndex).isAnswered()) {
             firstUnansweredIndex++;
         }
@@ -113,7 +113,7 @@ final class SimulatedSession implements OutputListener {
     @Override
     public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
         AccountEventDecoder decoder = Messages.wrapDecoder(new AccountEventDecoder(), buffer, offset);
-        OrderEvent event = OrderEvent.fromMessage(decoder);
+        AuditedEvent event = AuditedEvent.fromMessage(decoder);
         cluster.getScheduler().schedule(latencyNs, () -> eventListener.accept(event));
         if (decoder.requestId() != 0) {
             onRequestResult(
@@ -126,21 +126,21 @@ final class SimulatedSession implements OutputListener {
     @Override
     public void onRequestResult(long clientId, long requestId, Reason reason) {
         Call call = calls.get(Math.toIntExact(requestId - clientId));
-        cluster.getScheduler().schedule(latencyNs, () -> answerCall(call, reason));
+        cluster.getScheduler().schedule(latencyNs, () -> respondToCall(call, reason));
     }
 
     @Override
     public void onTransferResult(DirectBuffer buffer, int offset, int length) {
         TransferResultDecoder result = Messages.wrapDecoder(new TransferResultDecoder(), buffer, offset);
-        var transfer =
-                new Request.Transfer(result.transferType(), result.member(), result.transferId(), result.amount());
+        var transfer = new SimulatedRequest.Transfer(
+                result.transferType(), result.member(), result.transferId(), result.amount());
         Reason reason = result.reason();
         cluster.getScheduler()
                 .schedule(
                         latencyNs,
                         () -> listUnansweredCalls().stream()
                                 .filter(call -> call.getRequest().equals(transfer))
-                                .forEach(call -> answerCall(call, reason)));
+                                .forEach(call -> respondToCall(call, reason)));
     }
 
     private void submitRequests() {

@@ -8,10 +8,10 @@ import io.tidemark.workload.tape.Tape;
 public final class TapeRequests {
     private TapeRequests() {}
 
-    public static Request createRequest(Tape tape, int row, ReferenceData data) {
+    public static SimulatedRequest createRequest(Tape tape, int row, ReferenceData data) {
         return switch (tape.getAction(row)) {
             case NEW ->
-                new Request.NewOrder(
+                new SimulatedRequest.NewOrder(
                         getAccount(tape, row, data),
                         tape.getOrderId(row),
                         getContract(tape, row, data),
@@ -20,19 +20,19 @@ public final class TapeRequests {
                         tape.getQuantity(row),
                         tape.getPrice(row),
                         tape.getTimeInForce(row));
-            case CANCEL -> new Request.Cancel(getAccount(tape, row, data), tape.getOrderId(row));
+            case CANCEL -> new SimulatedRequest.Cancel(getAccount(tape, row, data), tape.getOrderId(row));
             case REPLACE ->
-                new Request.Replace(
+                new SimulatedRequest.Replace(
                         getAccount(tape, row, data), tape.getOrderId(row), tape.getQuantity(row), tape.getPrice(row));
             case DEPOSIT -> createTransfer(TransferType.DEPOSIT, tape, row, data);
             case WITHDRAW -> createTransfer(TransferType.WITHDRAW, tape, row, data);
-            case MARK -> new Request.SetMark(getContract(tape, row, data), tape.getPrice(row));
+            case MARK -> new SimulatedRequest.SetMark(getContract(tape, row, data), tape.getPrice(row));
         };
     }
 
-    private static Request createTransfer(TransferType type, Tape tape, int row, ReferenceData data) {
+    private static SimulatedRequest createTransfer(TransferType type, Tape tape, int row, ReferenceData data) {
         int member = data.requireMember(tape.getMemberNames().getName(tape.getMember(row)));
-        return new Request.Transfer(type, member, tape.getOrderId(row), tape.getAmountCents(row));
+        return new SimulatedRequest.Transfer(type, member, tape.getOrderId(row), tape.getAmountCents(row));
     }
 
     private static int getAccount(Tape tape, int row, ReferenceData data) {

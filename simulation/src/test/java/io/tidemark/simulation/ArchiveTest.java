@@ -178,11 +178,11 @@ class ArchiveTest {
         List<Statement> statements = new ArrayList<>();
         for (int day = 1; day <= 32; day++) {
             tradeLots(1);
-            var deposit = new Request.Transfer(TransferType.DEPOSIT, 0, day, 100 + day);
+            var deposit = new SimulatedRequest.Transfer(TransferType.DEPOSIT, 0, day, 100 + day);
             assertThat(exchange.executeRequest(deposit)).isEqualTo(Reason.NONE);
             assertThat(exchange.executeRequest(deposit)).isEqualTo(Reason.NONE);
             assertThat(exchange.executeRequest(
-                            new Request.Transfer(TransferType.WITHDRAW, 0, 100 + day, Money.MAX_CENTS)))
+                            new SimulatedRequest.Transfer(TransferType.WITHDRAW, 0, 100 + day, Money.MAX_CENTS)))
                     .isEqualTo(Reason.INSUFFICIENT_FUNDS);
             settleDay("100.0" + day % 10);
             statements.add(exchange.getLedger(0).getStatement(new LedgerRequest.GetStatement("FUND", day)));
@@ -271,7 +271,7 @@ class ArchiveTest {
         startExchange(8 << 10);
         tradeLots(1);
         exchange.getLedger(0).getArchive().addRecord(RecordType.TRANSFER, 0, 1, 500, 0);
-        exchange.sendRequest(new Request.OperatorCommand("settle", Command.Settle.createAtMarks()));
+        exchange.sendRequest(new SimulatedRequest.OperatorCommand("settle", Command.Settle.createAtMarks()));
         exchange.waitUntil("the day is settled", () -> exchange.getLedger(0).getTradingDay() == 2);
 
         assertThatThrownBy(() -> new ArchiveAudit(OPENING, exchange.getLedger(0)).checkArchive(Map.of(), note -> {}))
@@ -291,8 +291,9 @@ class ArchiveTest {
         exchange.start();
     }
 
-    private Request createOrder(int account, Side side, Effect effect, long quantity, String price) {
-        return new Request.NewOrder(account, ++lastId, 0, side, effect, quantity, Prices.parse(price), TimeInForce.DAY);
+    private SimulatedRequest createOrder(int account, Side side, Effect effect, long quantity, String price) {
+        return new SimulatedRequest.NewOrder(
+                account, ++lastId, 0, side, effect, quantity, Prices.parse(price), TimeInForce.DAY);
     }
 
     private void trade(int account, Side side, Effect effect, long quantity, String price) {
@@ -310,8 +311,8 @@ class ArchiveTest {
 
     private void settleDay(String price) {
         var prices = new Command.ContractPrices("C", Prices.parse(price), Prices.parse("50"), Prices.parse("150"));
-        assertThat(exchange.executeRequest(
-                        new Request.OperatorCommand("settle-" + ++lastId, new Command.Settle(List.of(prices)))))
+        assertThat(exchange.executeRequest(new SimulatedRequest.OperatorCommand(
+                        "settle-" + ++lastId, new Command.Settle(List.of(prices)))))
                 .isEqualTo(Reason.NONE);
         exchange.runFor(Duration.ofSeconds(1));
     }

@@ -2,7 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
@@ -70,7 +70,7 @@ class BoundaryValueTest {
         exchange.runFor(Duration.ofSeconds(1));
         exchange.waitUntilQuiescent();
 
-        assertThat(exchange.getEvents()).map(OrderEvent::type).contains(HistoryType.FILLED, HistoryType.REJECTED);
+        assertThat(exchange.getEvents()).map(AuditedEvent::type).contains(HistoryType.FILLED, HistoryType.REJECTED);
         for (int member = 0; member < MEMBER_COUNT; member++) {
             LedgerFunds funds = exchange.getLedgerFunds(member);
             assertThat(exchange.getAvailableFunds(member)).isNotNegative();
@@ -80,27 +80,27 @@ class BoundaryValueTest {
     }
 
     /** An order's account follows from its id. */
-    private Request drawRequest(int id) {
+    private SimulatedRequest drawRequest(int id) {
         int contract = random.nextInt(EXCHANGE.referenceData().getContractCount());
         int earlierId = Math.max(0, id - random.nextInt(30));
         return switch (random.nextInt(20)) {
-            case 0 -> new Request.OperatorCommand("change-" + id, drawCommand(contract));
-            case 1 -> new Request.SetMark(contract, drawPrice(contract));
+            case 0 -> new SimulatedRequest.OperatorCommand("change-" + id, drawCommand(contract));
+            case 1 -> new SimulatedRequest.SetMark(contract, drawPrice(contract));
             case 2, 3 ->
-                new Request.Transfer(
+                new SimulatedRequest.Transfer(
                         random.nextBoolean() ? TransferType.DEPOSIT : TransferType.WITHDRAW,
                         random.nextInt(MEMBER_COUNT),
                         id,
                         drawAmount(Money.MAX_CENTS));
-            case 4, 5 -> new Request.Cancel(earlierId % ACCOUNT_COUNT, earlierId);
+            case 4, 5 -> new SimulatedRequest.Cancel(earlierId % ACCOUNT_COUNT, earlierId);
             case 6, 7, 8 ->
-                new Request.Replace(
+                new SimulatedRequest.Replace(
                         earlierId % ACCOUNT_COUNT,
                         earlierId,
                         drawAmount(Bounds.MAX_ORDER_QUANTITY),
                         drawPrice(contract));
             default ->
-                new Request.NewOrder(
+                new SimulatedRequest.NewOrder(
                         id % ACCOUNT_COUNT,
                         id,
                         contract,

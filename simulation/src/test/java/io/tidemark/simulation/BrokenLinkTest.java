@@ -3,7 +3,7 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,7 +14,7 @@ class BrokenLinkTest extends ScriptedTest {
     @ParameterizedTest
     @CsvSource({"engine,out", "engine,in", "engine,both", "shard,out", "shard,in", "shard,both"})
     void tradingContinuesWithoutTheLinkBetweenTwoLeaders(String peer, String direction) {
-        Request.NewOrder restingOrder = placeRestingOrder();
+        SimulatedRequest.NewOrder restingOrder = placeRestingOrder();
         int peerGroup = peer.equals("engine") ? getEngineGroup(0) : getMemberShardGroup();
 
         blockLink(getLeader(0), getLeader(peerGroup), direction);
@@ -26,38 +26,38 @@ class BrokenLinkTest extends ScriptedTest {
     @ParameterizedTest
     @CsvSource({"1,out", "1,in", "1,both", "2,out", "2,in", "2,both"})
     void tradingContinuesWithoutTheLinkBetweenTwoOfThreeHosts(int hostOffset, String direction) {
-        int host = NodeIds.getReplica(getLeader(0));
-        int otherHost = (host + hostOffset) % NodeIds.REPLICA_COUNT;
+        int host = ReplicaIds.getReplica(getLeader(0));
+        int otherHost = (host + hostOffset) % ReplicaIds.REPLICA_COUNT;
         moveLeader(getEngineGroup(0), otherHost);
         moveLeader(getMemberShardGroup(), otherHost);
-        Request.NewOrder restingOrder = placeRestingOrder();
+        SimulatedRequest.NewOrder restingOrder = placeRestingOrder();
 
         for (int group = 0; group < exchange.getLayout().getGroupCount(); group++) {
             for (int peer = 0; peer < exchange.getLayout().getGroupCount(); peer++) {
-                blockLink(NodeIds.getNode(group, host), NodeIds.getNode(peer, otherHost), direction);
+                blockLink(ReplicaIds.getNode(group, host), ReplicaIds.getNode(peer, otherHost), direction);
             }
         }
 
         assertTradingContinues(restingOrder);
     }
 
-    private Request.NewOrder placeRestingOrder() {
-        Request.NewOrder order = createBuy(0, 1, "90");
+    private SimulatedRequest.NewOrder placeRestingOrder() {
+        SimulatedRequest.NewOrder order = createBuy(0, 1, "90");
         assertSucceeds(order);
         return order;
     }
 
-    private void assertTradingContinues(Request.NewOrder restingOrder) {
+    private void assertTradingContinues(SimulatedRequest.NewOrder restingOrder) {
         // The size exceeds the gateway's slice, so the order needs the shard as well as the engine.
-        Request.NewOrder firstOrder = createBuy(0, 9, "100");
+        SimulatedRequest.NewOrder firstOrder = createBuy(0, 9, "100");
         exchange.sendRequest(firstOrder);
         exchange.sendRequest(createCancel(firstOrder));
         runForMs(900);
         for (int second = 0; second < 15; second++) {
-            Request.NewOrder order = createBuy(0, 9, "100");
-            assertAnswer(order, Reason.NONE);
+            SimulatedRequest.NewOrder order = createBuy(0, 9, "100");
+            assertResponse(order, Reason.NONE);
             long startNs = exchange.getCluster().getScheduler().nanoTime();
-            assertAnswer(createCancel(order), Reason.NONE);
+            assertResponse(createCancel(order), Reason.NONE);
             assertThat(exchange.getCluster().getScheduler().nanoTime() - startNs)
                     .isLessThan(TimeUnit.MILLISECONDS.toNanos(500));
             runForMs(1000);
@@ -77,9 +77,10 @@ class BrokenLinkTest extends ScriptedTest {
 
     /** Hands over to {@code replica}, while the third one cannot hear the leader. */
     private void moveLeader(int group, int replica) {
-        while (NodeIds.getReplica(getLeader(group)) != replica) {
+        while (ReplicaIds.getReplica(getLeader(group)) != replica) {
             int leader = getLeader(group);
-            int bystander = NodeIds.getNode(group, NodeIds.REPLICA_COUNT - NodeIds.getReplica(leader) - replica);
+            int bystander =
+                    ReplicaIds.getNode(group, ReplicaIds.REPLICA_COUNT - ReplicaIds.getReplica(leader) - replica);
             exchange.getCluster().getNetwork().blockLink(leader, bystander);
             exchange.getCluster().getNodes().get(leader).getReplica().startHandover();
             exchange.getCluster().getNodes().get(leader).wakeUp();

@@ -2,7 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
@@ -30,14 +30,14 @@ class BurstRaceTest {
 
         for (int orderId = 1; orderId <= 2 * GROUP_LIMIT; orderId++) {
             int account = random.nextInt(10) < 7 ? 0 : random.nextInt(GATEWAY_COUNT);
-            exchange.sendRequest(new Request.NewOrder(
+            exchange.sendRequest(new SimulatedRequest.NewOrder(
                     account, orderId, 0, Side.BUY, Effect.OPEN, 1, 100 * Prices.ONE, TimeInForce.DAY));
             exchange.runFor(Duration.ofNanos(50_000));
         }
         exchange.waitUntilQuiescent();
 
         assertThat(exchange.getEvents())
-                .map(OrderEvent::reason)
+                .map(AuditedEvent::reason)
                 .filteredOn(reason -> reason != Reason.NONE)
                 .hasSize(GROUP_LIMIT)
                 .containsOnly(Reason.GROUP_POSITION_LIMIT);

@@ -2,7 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.workload.history.HistoryType;
@@ -24,7 +24,7 @@ class ClosingOrderTest extends ScriptedTest {
     @Test
     void closeNeedsNoFreeFundsAndReleasesMarginAtOnce() {
         assertSucceeds(createSell(COUNTERPARTY, 10, "100"), createBuy(0, 10, "100"));
-        assertAnswer(createBuy(1, 1, "90"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createBuy(1, 1, "90"), Reason.INSUFFICIENT_FUNDS);
 
         assertSucceeds(createBuy(COUNTERPARTY, 10, "100"), createClosingSell(0, 10, "100"));
         assertFunds("0", "0");
@@ -35,10 +35,10 @@ class ClosingOrderTest extends ScriptedTest {
     void selfTradeAppliesBothSides() {
         assertSucceeds(createBuy(0, 3, "100"), createSell(0, 3, "100"));
 
-        List<OrderEvent> fills = exchange.getEvents().stream()
+        List<AuditedEvent> fills = exchange.getEvents().stream()
                 .filter(event -> event.type() == HistoryType.FILLED)
                 .toList();
-        assertThat(fills).extracting(OrderEvent::side).containsExactly(Side.BUY, Side.SELL);
+        assertThat(fills).extracting(AuditedEvent::side).containsExactly(Side.BUY, Side.SELL);
         assertThat(fills.get(0).tradeId()).isEqualTo(fills.get(1).tradeId());
         assertThat(exchange.getLedger(0).getLots(0, 0, true)).isEqualTo(3);
         assertThat(exchange.getLedger(0).getLots(0, 0, false)).isEqualTo(3);

@@ -2,7 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.MarkCalculator;
@@ -44,7 +44,7 @@ class CollusionPropertyTest {
     private static final int MARKET_CONTRACT = 2;
 
     private final long[] cash = new long[COLLUDER_COUNT];
-    private final List<Request.NewOrder> restingOrders = new ArrayList<>();
+    private final List<SimulatedRequest.NewOrder> restingOrders = new ArrayList<>();
     private SimulatedExchange exchange;
     private SplittableRandom random;
     private int fairPrice = 100;
@@ -151,15 +151,15 @@ class CollusionPropertyTest {
         var order = placeOrder(maker, contract, side, effect, quantity, price, TimeInForce.DAY);
         Side opposite = side == Side.BUY ? Side.SELL : Side.BUY;
         placeOrder(taker, contract, opposite, effect, quantity, price, TimeInForce.IOC);
-        executeRequest(new Request.Cancel(maker, order.orderId()));
+        executeRequest(new SimulatedRequest.Cancel(maker, order.orderId()));
         exchange.runFor(MARK_DELAY);
     }
 
     /** Deposits a fifth of the order's margin at a time, so the member has little more than the exchange demands. */
-    private Request.NewOrder placeOrder(
+    private SimulatedRequest.NewOrder placeOrder(
             int account, int contract, Side side, Effect effect, long quantity, int price, TimeInForce timeInForce) {
         while (true) {
-            var order = new Request.NewOrder(
+            var order = new SimulatedRequest.NewOrder(
                     account, ++lastId, contract, side, effect, quantity, price * Prices.ONE, timeInForce);
             Reason reason = executeRequest(order);
             if (reason != Reason.INSUFFICIENT_FUNDS && reason != Reason.MARGIN_CALL) {
@@ -184,7 +184,7 @@ class CollusionPropertyTest {
     }
 
     private boolean transferFunds(TransferType type, int member, long amount) {
-        var transfer = new Request.Transfer(type, member, ++lastId, amount);
+        var transfer = new SimulatedRequest.Transfer(type, member, ++lastId, amount);
         boolean isApplied = executeRequest(transfer) == Reason.NONE;
         cash[member] += isApplied ? transfer.getSignedAmountCents() : 0;
         return isApplied;
@@ -192,7 +192,7 @@ class CollusionPropertyTest {
 
     /** The colluders first cancel their orders, because one that the market has moved through is not checked again. */
     private void moveFairPrice() {
-        restingOrders.forEach(order -> executeRequest(new Request.Cancel(order.account(), order.orderId())));
+        restingOrders.forEach(order -> executeRequest(new SimulatedRequest.Cancel(order.account(), order.orderId())));
         restingOrders.clear();
         fairPrice = Math.max(70, clampPrice(fairPrice + random.nextInt(-7, 8)));
         restoreMarks();
@@ -209,7 +209,7 @@ class CollusionPropertyTest {
                 MarkCalculator.MIN_VOLUME_LOTS,
                 fairPrice);
         for (int contract = random.nextBoolean() ? 0 : MARKET_CONTRACT; contract < MARKET_CONTRACT; contract++) {
-            executeRequest(new Request.SetMark(contract, fairPrice * Prices.ONE));
+            executeRequest(new SimulatedRequest.SetMark(contract, fairPrice * Prices.ONE));
         }
     }
 
@@ -222,7 +222,8 @@ class CollusionPropertyTest {
                         (fairPrice - LIMIT_DISTANCE) * Prices.ONE,
                         (fairPrice + LIMIT_DISTANCE) * Prices.ONE))
                 .toList();
-        assertThat(executeRequest(new Request.OperatorCommand("settle-" + ++lastId, new Command.Settle(prices))))
+        assertThat(executeRequest(
+                        new SimulatedRequest.OperatorCommand("settle-" + ++lastId, new Command.Settle(prices))))
                 .isEqualTo(Reason.NONE);
     }
 
@@ -239,7 +240,7 @@ class CollusionPropertyTest {
     private long computeEquity(int member) {
         ReferenceData data = exchange.getReferenceData();
         long profit = 0;
-        for (OrderEvent event : exchange.getEvents()) {
+        for (AuditedEvent event : exchange.getEvents()) {
             if (event.type() == HistoryType.FILLED && data.getAccountMember(event.account()) == member) {
                 long gainPerLot = data.computeLotValue(event.contract(), fairPrice * Prices.ONE)
                         - data.computeLotValue(event.contract(), event.price());
@@ -249,7 +250,7 @@ class CollusionPropertyTest {
         return cash[member] + MarginMath.roundDownToCents(profit);
     }
 
-    private Reason executeRequest(Request request) {
+    private Reason executeRequest(SimulatedRequest request) {
         Reason reason = exchange.executeRequest(request);
         exchange.waitUntilQuiescent();
         return reason;

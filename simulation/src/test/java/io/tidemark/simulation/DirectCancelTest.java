@@ -19,22 +19,22 @@ class DirectCancelTest extends ScriptedTest {
     @ParameterizedTest
     @ValueSource(strings = {"crash", "pause", "power", "isolation"})
     void lostGatewayLosesOnlyItsCancelOnDisconnectOrdersWithinOneSecond(String fault) {
-        Request.NewOrder lastingOrder = createBuy(0, 1, "90");
+        SimulatedRequest.NewOrder lastingOrder = createBuy(0, 1, "90");
         assertSucceeds(lastingOrder);
         exchange.enableCancelOnDisconnect(1);
-        Request.NewOrder otherGatewayQuote = createBuy(1, 1, "90");
+        SimulatedRequest.NewOrder otherGatewayQuote = createBuy(1, 1, "90");
         assertSucceeds(otherGatewayQuote);
-        Request.NewOrder quote = placeQuote();
+        SimulatedRequest.NewOrder quote = placeQuote();
 
         exchange.getCluster().getGroupNodes(0).forEach(node -> injectFault(node, fault));
         runForMs(1000);
 
-        assertAnswer(createSell(COUNTERPARTY, 1, "100"), Reason.NONE);
+        assertResponse(createSell(COUNTERPARTY, 1, "100"), Reason.NONE);
         healFaults();
         assertThat(describeEvents(quote)).containsExactly("accepted 2", "cancelled 2 disconnected");
         assertThat(describeEvents(lastingOrder)).containsExactly("accepted 1");
         assertThat(describeEvents(otherGatewayQuote)).containsExactly("accepted 1");
-        Request.NewOrder laterQuote = createBuy(0, 1, "99");
+        SimulatedRequest.NewOrder laterQuote = createBuy(0, 1, "99");
         assertSucceeds(laterQuote);
         assertThat(describeEvents(laterQuote)).containsExactly("accepted 1");
     }
@@ -42,7 +42,7 @@ class DirectCancelTest extends ScriptedTest {
     @ParameterizedTest
     @ValueSource(strings = {"crash", "pause", "power", "isolation"})
     void electionCancelsNothing(String fault) {
-        Request.NewOrder quote = placeQuote();
+        SimulatedRequest.NewOrder quote = placeQuote();
 
         injectFault(exchange.getCluster().findLeader(0).orElseThrow(), fault);
         injectFault(exchange.getCluster().findLeader(getEngineGroup(0)).orElseThrow(), fault);
@@ -53,7 +53,7 @@ class DirectCancelTest extends ScriptedTest {
 
     @Test
     void electionThatOutlastsTheTimeoutCancelsNothing() {
-        Request.NewOrder quote = placeQuote();
+        SimulatedRequest.NewOrder quote = placeQuote();
         SimulatedNode<?> leader = exchange.getCluster().findLeader(0).orElseThrow();
         SimulatedNode<?> follower = exchange.getCluster().getNodes().get((leader.getId() + 1) % 3);
 
@@ -95,7 +95,7 @@ class DirectCancelTest extends ScriptedTest {
 
     @Test
     void pausedEngineCancelsNothing() {
-        Request.NewOrder quote = placeQuote();
+        SimulatedRequest.NewOrder quote = placeQuote();
 
         exchange.getCluster().getGroupNodes(getEngineGroup(0)).forEach(SimulatedNode::pauseProcess);
         runForMs(5000);
@@ -110,7 +110,7 @@ class DirectCancelTest extends ScriptedTest {
         placeQuote();
         assertSucceeds(createSell(COUNTERPARTY, 1, "101"));
         exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
-        Request.NewOrder delayedQuote = createBuy(0, 1, "101");
+        SimulatedRequest.NewOrder delayedQuote = createBuy(0, 1, "101");
         exchange.sendRequest(delayedQuote);
 
         runForMs(1000);
@@ -121,8 +121,8 @@ class DirectCancelTest extends ScriptedTest {
 
     @Test
     void cancelAllOfAMemberNeedsNeitherItsGatewayNorAShard() {
-        List<Request.NewOrder> orders = List.of(createBuy(0, 1, "100"), createBuy(1, 1, "100"));
-        Request.NewOrder otherMemberOrder = createBuy(COUNTERPARTY_ON_GATEWAY_0, 1, "90");
+        List<SimulatedRequest.NewOrder> orders = List.of(createBuy(0, 1, "100"), createBuy(1, 1, "100"));
+        SimulatedRequest.NewOrder otherMemberOrder = createBuy(COUNTERPARTY_ON_GATEWAY_0, 1, "90");
         assertSucceeds(orders.get(0), orders.get(1), otherMemberOrder);
         exchange.getCluster().getGroupNodes(0).forEach(SimulatedNode::pauseProcess);
         exchange.getCluster().getGroupNodes(getMemberShardGroup()).forEach(SimulatedNode::pauseProcess);
@@ -141,14 +141,14 @@ class DirectCancelTest extends ScriptedTest {
 
     @Test
     void cancelAllOfAnAccountCoversOrdersInTheChannelAndNoLaterOnes() {
-        Request.NewOrder otherAccountOrder = createBuy(1, 1, "90");
+        SimulatedRequest.NewOrder otherAccountOrder = createBuy(1, 1, "90");
         assertSucceeds(otherAccountOrder, createSell(COUNTERPARTY, 1, "100"));
         exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
-        Request.NewOrder beforeFirstNotice = createBuy(0, 1, "100");
+        SimulatedRequest.NewOrder beforeFirstNotice = createBuy(0, 1, "100");
         exchange.sendRequest(beforeFirstNotice);
         runForMs(20);
         cancelAll("A0");
-        Request.NewOrder behindFirstAcknowledgement = createBuy(0, 1, "100");
+        SimulatedRequest.NewOrder behindFirstAcknowledgement = createBuy(0, 1, "100");
         exchange.sendRequest(behindFirstAcknowledgement);
         runForMs(20);
 
@@ -158,7 +158,7 @@ class DirectCancelTest extends ScriptedTest {
         assertThat(describeEvents(beforeFirstNotice)).last().asString().endsWith("1 cancel_requested");
         assertThat(describeEvents(behindFirstAcknowledgement)).last().asString().endsWith("1 cancel_requested");
         assertThat(describeEvents(otherAccountOrder)).containsExactly("accepted 1");
-        Request.NewOrder laterOrder = createBuy(0, 1, "100");
+        SimulatedRequest.NewOrder laterOrder = createBuy(0, 1, "100");
         assertSucceeds(laterOrder);
         assertThat(describeEvents(laterOrder)).containsExactly("accepted 1", "filled 1");
     }
@@ -175,9 +175,9 @@ class DirectCancelTest extends ScriptedTest {
         assertThat(call.getReason()).isEqualTo(Reason.CANCEL_REQUESTED);
     }
 
-    private Request.NewOrder placeQuote() {
+    private SimulatedRequest.NewOrder placeQuote() {
         exchange.enableCancelOnDisconnect(0);
-        Request.NewOrder quote = createBuy(0, 2, "100");
+        SimulatedRequest.NewOrder quote = createBuy(0, 2, "100");
         assertSucceeds(quote);
         return quote;
     }

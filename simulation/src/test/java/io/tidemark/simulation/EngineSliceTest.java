@@ -17,15 +17,15 @@ class EngineSliceTest extends ScriptedTest {
         assertSucceeds(createBuy(COUNTERPARTY, 12, "100"));
         pauseGroup(getCounterpartyShardGroup());
 
-        assertAnswer(createBuy(COUNTERPARTY, 12, "100"), Reason.NONE);
+        assertResponse(createBuy(COUNTERPARTY, 12, "100"), Reason.NONE);
     }
 
     @Test
     void orderThatWaitsAtItsEngineDelaysNoOtherOrderOfItsAccount() {
         assertSucceeds(createSell(0, 1, "100"));
         pauseGroup(getCounterpartyShardGroup());
-        Request.NewOrder waiting = createBuy(COUNTERPARTY, 30, "99");
-        Request.NewOrder later = createBuy(COUNTERPARTY, 1, "100");
+        SimulatedRequest.NewOrder waiting = createBuy(COUNTERPARTY, 30, "99");
+        SimulatedRequest.NewOrder later = createBuy(COUNTERPARTY, 1, "100");
 
         exchange.sendRequest(waiting);
         exchange.sendRequest(later);
@@ -40,9 +40,9 @@ class EngineSliceTest extends ScriptedTest {
     @Test
     void orderThatIsCancelledWhileItWaitsIsRejectedAndHoldsNothing() {
         pauseGroup(getCounterpartyShardGroup());
-        Request.NewOrder waiting = createBuy(COUNTERPARTY, 30, "100");
+        SimulatedRequest.NewOrder waiting = createBuy(COUNTERPARTY, 30, "100");
         exchange.sendRequest(waiting);
-        assertAnswer(createCancel(waiting), Reason.UNKNOWN_ORDER);
+        assertResponse(createCancel(waiting), Reason.UNKNOWN_ORDER);
         healFaults();
 
         assertThat(describeEvents(waiting)).startsWith("rejected 30 cancel_requested");
@@ -51,13 +51,13 @@ class EngineSliceTest extends ScriptedTest {
 
     @Test
     void lotsOfACancelAreUsableAtOnceAfterADenial() {
-        Request.NewOrder resting = createBuy(COUNTERPARTY, 10, "100");
+        SimulatedRequest.NewOrder resting = createBuy(COUNTERPARTY, 10, "100");
         assertSucceeds(resting, createBuy(COUNTERPARTY, 40, "100"));
-        assertAnswer(createOrder(COUNTERPARTY, 1, Side.BUY, Effect.OPEN, 1, "100"), Reason.MEMBER_POSITION_LIMIT);
+        assertResponse(createOrder(COUNTERPARTY, 1, Side.BUY, Effect.OPEN, 1, "100"), Reason.MEMBER_POSITION_LIMIT);
 
-        assertAnswer(createCancel(resting), Reason.NONE);
+        assertResponse(createCancel(resting), Reason.NONE);
 
-        assertAnswer(createOrder(COUNTERPARTY, 1, Side.BUY, Effect.OPEN, 10, "100"), Reason.NONE);
+        assertResponse(createOrder(COUNTERPARTY, 1, Side.BUY, Effect.OPEN, 10, "100"), Reason.NONE);
     }
 
     @Test
@@ -67,16 +67,16 @@ class EngineSliceTest extends ScriptedTest {
         runForMs(15_000);
 
         assertThat(exchange.getPool(LONG_LIMIT).getSettled()).isEqualTo(5);
-        assertAnswer(createBuy(COUNTERPARTY, 46, "100"), Reason.MEMBER_POSITION_LIMIT);
-        assertAnswer(createBuy(COUNTERPARTY, 45, "100"), Reason.NONE);
+        assertResponse(createBuy(COUNTERPARTY, 46, "100"), Reason.MEMBER_POSITION_LIMIT);
+        assertResponse(createBuy(COUNTERPARTY, 45, "100"), Reason.NONE);
     }
 
     @Test
     void stoppedEngineKeepsOnlyItsOwnSlice() {
         pauseGroup(getEngineGroup(1));
 
-        assertAnswer(createBuy(COUNTERPARTY, 38, "100"), Reason.NONE);
-        assertAnswer(createBuy(COUNTERPARTY, 1, "100"), Reason.CREDIT_UNAVAILABLE);
+        assertResponse(createBuy(COUNTERPARTY, 38, "100"), Reason.NONE);
+        assertResponse(createBuy(COUNTERPARTY, 1, "100"), Reason.CREDIT_UNAVAILABLE);
     }
 
     private void pauseGroup(int group) {

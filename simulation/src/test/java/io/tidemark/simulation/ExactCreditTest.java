@@ -22,7 +22,7 @@ class ExactCreditTest extends ScriptedTest {
     void lastCentIsUsableFromAnyGateway(int gateway) {
         assertSucceeds(createBuy((gateway + 1) % 3, 9, "100"));
 
-        assertAnswer(createBuy(gateway, 1, "100.01"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createBuy(gateway, 1, "100.01"), Reason.INSUFFICIENT_FUNDS);
         assertSucceeds(createBuy(gateway, 1, "100"));
     }
 
@@ -30,7 +30,7 @@ class ExactCreditTest extends ScriptedTest {
     void memberLimitSpansGatewaysAndEngines() {
         assertSucceeds(createBuy(COUNTERPARTY, 30, "100"));
 
-        assertAnswer(
+        assertResponse(
                 createOrder(COUNTERPARTY_ON_GATEWAY_0, 1, Side.BUY, Effect.OPEN, 21, "100"),
                 Reason.MEMBER_POSITION_LIMIT);
         assertSucceeds(createOrder(COUNTERPARTY_ON_GATEWAY_0, 1, Side.BUY, Effect.OPEN, 20, "100"));
@@ -51,7 +51,7 @@ class ExactCreditTest extends ScriptedTest {
 
     @Test
     void restingOrderIsToppedUpAfterARiseOfTheMarginRate() {
-        Request.NewOrder resting = createBuy(0, 3, "100");
+        SimulatedRequest.NewOrder resting = createBuy(0, 3, "100");
 
         assertSucceeds(
                 resting, createCommand(new Command.SetMarginRate("P", 1_200)), createSell(COUNTERPARTY, 3, "100"));

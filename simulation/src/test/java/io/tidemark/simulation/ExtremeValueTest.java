@@ -38,11 +38,11 @@ class ExtremeValueTest {
         // Lots at price 0 need no margin, so nothing bounds their later value.
         for (int account = 0; account < MEMBER_COUNT; account++) {
             Side side = account == 0 ? Side.BUY : Side.SELL;
-            exchange.executeRequest(new Request.NewOrder(
+            exchange.executeRequest(new SimulatedRequest.NewOrder(
                     account, ++lastId, 0, side, Effect.OPEN, Bounds.MAX_ORDER_QUANTITY, 0, TimeInForce.DAY));
         }
         exchange.waitUntilQuiescent();
-        exchange.executeRequest(new Request.SetMark(0, Bounds.MAX_MARK_FACTOR * MAX_PRICE));
+        exchange.executeRequest(new SimulatedRequest.SetMark(0, Bounds.MAX_MARK_FACTOR * MAX_PRICE));
         exchange.waitUntilQuiescent();
         assertThat(exchange.getLedgerFunds(1).marginCall()).isGreaterThan(Money.MAX_CENTS);
 
@@ -57,14 +57,15 @@ class ExtremeValueTest {
         }
     }
 
-    private Request drawRequest(SplittableRandom random) {
+    private SimulatedRequest drawRequest(SplittableRandom random) {
         int member = random.nextInt(MEMBER_COUNT);
         int contract = random.nextInt(CONTRACT_COUNT);
         long price = random.nextInt(-1, 2) * MAX_PRICE;
         return switch (random.nextInt(10)) {
-            case 0, 1 -> new Request.SetMark(contract, random.nextBoolean() ? 0 : Bounds.MAX_MARK_FACTOR * price);
+            case 0, 1 ->
+                new SimulatedRequest.SetMark(contract, random.nextBoolean() ? 0 : Bounds.MAX_MARK_FACTOR * price);
             case 2 ->
-                new Request.Transfer(
+                new SimulatedRequest.Transfer(
                         random.nextBoolean() ? TransferType.DEPOSIT : TransferType.WITHDRAW,
                         member,
                         ++lastId,
@@ -80,7 +81,7 @@ class ExtremeValueTest {
                         true,
                         true));
             default ->
-                new Request.NewOrder(
+                new SimulatedRequest.NewOrder(
                         random.nextInt(2 * MEMBER_COUNT),
                         ++lastId,
                         contract,
@@ -92,8 +93,8 @@ class ExtremeValueTest {
         };
     }
 
-    private Request createCommand(Command command) {
-        return new Request.OperatorCommand("change-" + ++lastId, command);
+    private SimulatedRequest createCommand(Command command) {
+        return new SimulatedRequest.OperatorCommand("change-" + ++lastId, command);
     }
 
     private static Exchange createExchange() {

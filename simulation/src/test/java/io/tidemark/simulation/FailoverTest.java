@@ -51,10 +51,10 @@ class FailoverTest extends ScriptedTest {
         exchange.getCluster().getGroupNodes(getMemberShardGroup()).forEach(SimulatedNode::pauseProcess);
         exchange.getCluster().findLeader(0).orElseThrow().losePower();
 
-        assertAnswer(createBuy(0, 1, "90"), Reason.NONE);
+        assertResponse(createBuy(0, 1, "90"), Reason.NONE);
 
         runForMs(6000);
-        assertAnswer(createBuy(0, 1, "90"), Reason.CREDIT_UNAVAILABLE);
+        assertResponse(createBuy(0, 1, "90"), Reason.CREDIT_UNAVAILABLE);
     }
 
     private void injectFault(HostFault fault, SimulatedNode<?> leader) {

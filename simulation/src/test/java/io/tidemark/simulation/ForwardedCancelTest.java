@@ -18,7 +18,7 @@ class ForwardedCancelTest extends ScriptedTest {
 
     @Test
     void orderLeavesTheBookBeforeTheGatewayCommitsAndALostCommitIsInvisible() {
-        Request.NewOrder order = createBuy(0, 2, "100");
+        SimulatedRequest.NewOrder order = createBuy(0, 2, "100");
         assertSucceeds(order);
         cutLeaderFromFollowers();
 
@@ -36,7 +36,7 @@ class ForwardedCancelTest extends ScriptedTest {
 
     @Test
     void orderEndsEvenIfItsClientNeverRepeatsTheLostCancel() {
-        Request.NewOrder order = createBuy(0, 2, "100");
+        SimulatedRequest.NewOrder order = createBuy(0, 2, "100");
         assertSucceeds(order);
         SimulatedNode<?> leader = cutLeaderFromFollowers();
 
@@ -49,7 +49,7 @@ class ForwardedCancelTest extends ScriptedTest {
 
     @Test
     void cancelIsNotConfirmedBeforeTheEngineCommitsIt() {
-        Request.NewOrder order = createBuy(0, 2, "100");
+        SimulatedRequest.NewOrder order = createBuy(0, 2, "100");
         assertSucceeds(order);
         long syncNs = Duration.ofMillis(200).toNanos();
         exchange.getCluster()
@@ -66,10 +66,10 @@ class ForwardedCancelTest extends ScriptedTest {
 
     @Test
     void repeatedCancelAndUncommittedOrderAreNotForwarded() {
-        Request.NewOrder order = createBuy(0, 2, "100");
+        SimulatedRequest.NewOrder order = createBuy(0, 2, "100");
         long clientId = 1L << 32;
-        assertAnswer(createCancel(order), Reason.UNKNOWN_ORDER);
-        assertAnswer(order, Reason.NONE);
+        assertResponse(createCancel(order), Reason.UNKNOWN_ORDER);
+        assertResponse(order, Reason.NONE);
         // The monitor has applied the order's entry last, as a speculating leader would have.
 
         assertThat(listForwardTargets(createBatch(clientId, createCancel(order)), false))
@@ -105,7 +105,7 @@ class ForwardedCancelTest extends ScriptedTest {
         leader.wakeUp();
     }
 
-    private static UnsafeBuffer createBatch(long clientId, Request request) {
+    private static UnsafeBuffer createBatch(long clientId, SimulatedRequest request) {
         byte[] header = Messages.encode(
                 new RequestBatchEncoder(), batch -> batch.clientId(clientId).firstRequestId(clientId));
         byte[] message = request.encodeMessage();

@@ -15,7 +15,7 @@ class HedgeCloseTest extends ScriptedTest {
         openHedge(0, 20);
         assertWithdrawable("1000");
 
-        assertAnswer(createClosingBuy(0, 20), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createClosingBuy(0, 20), Reason.INSUFFICIENT_FUNDS);
     }
 
     @Test
@@ -38,8 +38,8 @@ class HedgeCloseTest extends ScriptedTest {
         var otherLeg = createClosingSell(0, 7, "101");
         assertSucceeds(first, otherLeg);
         assertFunds("700", "0");
-        assertAnswer(createClosingBuy(1, 7), Reason.INSUFFICIENT_FUNDS);
-        assertAnswer(createReplace(first, 14, "100"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createClosingBuy(1, 7), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createReplace(first, 14, "100"), Reason.INSUFFICIENT_FUNDS);
 
         assertSucceeds(createCancel(first));
         assertFunds("700", "0");
@@ -70,7 +70,7 @@ class HedgeCloseTest extends ScriptedTest {
         assertFunds("500", "500");
         exchange.getCluster().blockGroupLink(getMemberShardGroup(), 0);
 
-        assertAnswer(createBuy(COUNTERPARTY, 5, "100"), Reason.NONE);
+        assertResponse(createBuy(COUNTERPARTY, 5, "100"), Reason.NONE);
         runForMs(1_000);
         healFaults();
 
@@ -96,14 +96,14 @@ class HedgeCloseTest extends ScriptedTest {
         for (int remainingLots = 15; remainingLots > 0; ) {
             int stepLots = (remainingLots + 9) / 10;
             if (stepLots < remainingLots) {
-                assertAnswer(createClosingBuy(1, stepLots + 1), Reason.INSUFFICIENT_FUNDS);
+                assertResponse(createClosingBuy(1, stepLots + 1), Reason.INSUFFICIENT_FUNDS);
             }
             assertSucceeds(
                     createOrder(COUNTERPARTY, 1, Side.SELL, Effect.CLOSE, stepLots, "100"),
                     createClosingBuy(1, stepLots));
             remainingLots -= stepLots;
             if (remainingLots > 0) {
-                assertAnswer(createClosingBuy(1, 1), Reason.MARGIN_CALL);
+                assertResponse(createClosingBuy(1, 1), Reason.MARGIN_CALL);
             }
             assertSucceeds(
                     createOrder(COUNTERPARTY, 0, Side.BUY, Effect.CLOSE, stepLots, "100"),
@@ -121,7 +121,7 @@ class HedgeCloseTest extends ScriptedTest {
         assertWithdrawable("1000");
         var step = createClosingBuy(0, 2);
         assertSucceeds(step);
-        assertAnswer(createClosingBuy(0, 1), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createClosingBuy(0, 1), Reason.INSUFFICIENT_FUNDS);
 
         assertSucceeds(createCancel(step), createClosingBuy(0, 2));
     }
@@ -133,7 +133,7 @@ class HedgeCloseTest extends ScriptedTest {
         assertSucceeds(createSell(COUNTERPARTY, 2, "100"), createClosingBuy(0, 2));
         assertSucceeds(createBuy(COUNTERPARTY, 2, "90"), createClosingSell(0, 2, "90"), createMark("100"));
 
-        assertAnswer(createClosingBuy(0, 1), Reason.MARGIN_CALL);
+        assertResponse(createClosingBuy(0, 1), Reason.MARGIN_CALL);
     }
 
     @Test
@@ -143,14 +143,14 @@ class HedgeCloseTest extends ScriptedTest {
         var close = createClosingBuy(0, 20);
 
         assertSucceeds(createCommand(new Command.SetCloseExemption("M0", true)), close, createCancel(close));
-        assertAnswer(createBuy(0, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createBuy(0, 1, "100"), Reason.INSUFFICIENT_FUNDS);
         assertSucceeds(createCommand(new Command.SetCloseExemption("M0", false)));
-        assertAnswer(createClosingBuy(0, 20), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createClosingBuy(0, 20), Reason.INSUFFICIENT_FUNDS);
 
         assertSucceeds(
                 createCommand(new Command.SetCloseExemption("M0", true)),
                 createCommand(Command.Settle.createAtMarks()));
-        assertAnswer(createClosingBuy(0, 20), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createClosingBuy(0, 20), Reason.INSUFFICIENT_FUNDS);
     }
 
     @Test
@@ -195,7 +195,7 @@ class HedgeCloseTest extends ScriptedTest {
         }
     }
 
-    private Request.NewOrder createClosingBuy(int contract, long quantity) {
+    private SimulatedRequest.NewOrder createClosingBuy(int contract, long quantity) {
         return createOrder(0, contract, Side.BUY, Effect.CLOSE, quantity, "100");
     }
 }

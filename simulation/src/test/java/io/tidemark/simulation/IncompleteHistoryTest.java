@@ -26,9 +26,9 @@ class IncompleteHistoryTest extends ScriptedTest {
     private static final int SELL_ACCEPTED_INDEX = 4;
     private static final int SELL_FILLED_INDEX = 5;
 
-    private final Request.NewOrder buy = createBuy(0, 1, "100");
-    private final Request.NewOrder sell = createSell(COUNTERPARTY, 1, "100");
-    private final Request.Transfer deposit = new Request.Transfer(TransferType.DEPOSIT, 0, 1, 5_00);
+    private final SimulatedRequest.NewOrder buy = createBuy(0, 1, "100");
+    private final SimulatedRequest.NewOrder sell = createSell(COUNTERPARTY, 1, "100");
+    private final SimulatedRequest.Transfer deposit = new SimulatedRequest.Transfer(TransferType.DEPOSIT, 0, 1, 5_00);
     private ClusterChecker logs;
     private long fillTimeUs;
 
@@ -70,7 +70,7 @@ class IncompleteHistoryTest extends ScriptedTest {
 
     @Test
     void acceptsAnUnansweredDepositWhoseLeaderFailedAfterTheCommit() {
-        assertSucceeds(new Request.Transfer(TransferType.DEPOSIT, 0, 2, 5_00));
+        assertSucceeds(new SimulatedRequest.Transfer(TransferType.DEPOSIT, 0, 2, 5_00));
         exchange.getCluster()
                 .findLeader(exchange.getLayout().getShardGroup(0))
                 .orElseThrow()
@@ -118,7 +118,7 @@ class IncompleteHistoryTest extends ScriptedTest {
 
     private void checkHistoryWithout(int rowIndex, long timeUs) {
         List<HistoryRow> rows = new ArrayList<>();
-        for (Request.NewOrder order : List.of(buy, sell)) {
+        for (SimulatedRequest.NewOrder order : List.of(buy, sell)) {
             rows.add(createRow(timeUs, HistoryType.NEW, ABSENT, order));
             rows.add(createRow(timeUs, HistoryType.ACCEPTED, 1, order));
             rows.add(createRow(timeUs, HistoryType.FILLED, 2, order));
@@ -129,7 +129,7 @@ class IncompleteHistoryTest extends ScriptedTest {
         history.checkAgainstLogs(logs);
     }
 
-    private static HistoryRow createRow(long timeUs, HistoryType type, long sequence, Request.NewOrder order) {
+    private static HistoryRow createRow(long timeUs, HistoryType type, long sequence, SimulatedRequest.NewOrder order) {
         return new HistoryRow(
                 timeUs,
                 type,

@@ -90,7 +90,7 @@ class LogAuditTest {
     })
     void detectsAnAnswerThatIsNotInTheLogs(HistoryType type, long sequence, String expectedEvidence) {
         SimulatedExchange exchange = startIdleExchange(1);
-        exchange.executeRequest(new Request.Cancel(0, 1));
+        exchange.executeRequest(new SimulatedRequest.Cancel(0, 1));
         exchange.runFor(Duration.ofSeconds(1));
         ClusterChecker checker = createChecker(exchange);
         LogAudit.run(checker, node -> getDisk(exchange, node));

@@ -29,7 +29,7 @@ class LostGatewayTest extends ScriptedTest {
         CUT_OFF_FROM_OTHER_SHARD
     }
 
-    private final Request.NewOrder order = createBuy(0, 5, "100");
+    private final SimulatedRequest.NewOrder order = createBuy(0, 5, "100");
 
     @ParameterizedTest
     @EnumSource
@@ -41,13 +41,13 @@ class LostGatewayTest extends ScriptedTest {
 
         waitForFence();
         runForMs(950);
-        assertAnswer(createBuy(1, 8, "90"), Reason.NONE);
-        assertAnswer(createBuy(1, 1, "90"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createBuy(1, 8, "90"), Reason.NONE);
+        assertResponse(createBuy(1, 1, "90"), Reason.INSUFFICIENT_FUNDS);
 
         healFaults();
         runForMs(1000);
         assertThat(describeEvents(order)).containsExactly("accepted 5", "filled 2", "cancelled 3 gateway_fenced");
-        assertAnswer(createBuy(0, 1, "90"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createBuy(0, 1, "90"), Reason.INSUFFICIENT_FUNDS);
         assertFunds("800", "200");
         assertSucceeds(createDeposit("100"), createBuy(0, 1, "90"));
     }
@@ -93,15 +93,15 @@ class LostGatewayTest extends ScriptedTest {
         loseGateway(Loss.CUT_OFF_FROM_MEMBER_SHARD);
         runForMs(6000);
 
-        assertAnswer(createCancel(order), Reason.NONE);
-        assertAnswer(createBuy(0, 1, "90"), Reason.CREDIT_UNAVAILABLE);
-        assertAnswer(createClosingSell(0, 2, "110"), Reason.NONE);
+        assertResponse(createCancel(order), Reason.NONE);
+        assertResponse(createBuy(0, 1, "90"), Reason.CREDIT_UNAVAILABLE);
+        assertResponse(createClosingSell(0, 2, "110"), Reason.NONE);
     }
 
     @Test
     void resumedGatewayDoesNotSpendReclaimedSlice() {
         loseGateway(Loss.PAUSE);
-        assertAnswer(createWithdrawal("800"), Reason.NONE);
+        assertResponse(createWithdrawal("800"), Reason.NONE);
         Call queuedOrder = exchange.sendRequest(createBuy(0, 1, "50"));
         healFaults();
 
@@ -132,7 +132,7 @@ class LostGatewayTest extends ScriptedTest {
             case CUT_OFF_FROM_MEMBER_SHARD -> cutOffFrom(getMemberShardGroup());
             case CUT_OFF_FROM_OTHER_SHARD -> cutOffFrom(getMemberShardGroup() + 1);
         }
-        assertAnswer(createSell(COUNTERPARTY, 2, "100"), Reason.NONE);
+        assertResponse(createSell(COUNTERPARTY, 2, "100"), Reason.NONE);
         runForMs(10);
     }
 

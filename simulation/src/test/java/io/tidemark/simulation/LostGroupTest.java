@@ -56,11 +56,11 @@ class LostGroupTest extends ScriptedTest {
         exchange.getLayout().listGroups(Role.LEDGER).forEach(shard -> blockLinks(0, shard));
         exchange.waitUntil("gateway 0 is fenced", () -> exchange.getGateway(0).getEpoch() == 1);
 
-        assertAnswer(createClosingSell(0, 2, "110"), Reason.CREDIT_UNAVAILABLE);
+        assertResponse(createClosingSell(0, 2, "110"), Reason.CREDIT_UNAVAILABLE);
 
         healFaults();
         runForMs(100);
-        assertAnswer(createClosingSell(0, 2, "110"), Reason.NONE);
+        assertResponse(createClosingSell(0, 2, "110"), Reason.NONE);
     }
 
     @ParameterizedTest
@@ -76,8 +76,8 @@ class LostGroupTest extends ScriptedTest {
         runForMs(100);
 
         assertThat(exchange.getGateway(0).getView().findTokenHash("M0")).isEqualTo(TOKEN_HASH);
-        assertAnswer(createBuy(0, 3, "100"), Reason.MAX_ORDER_SIZE);
-        assertAnswer(createBuy(0, 1, "100"), Reason.NONE);
+        assertResponse(createBuy(0, 3, "100"), Reason.MAX_ORDER_SIZE);
+        assertResponse(createBuy(0, 1, "100"), Reason.NONE);
         assertFunds("200", "0");
         assertThat(changes).noneMatch(Call::isAnswered);
 
@@ -100,23 +100,23 @@ class LostGroupTest extends ScriptedTest {
     void returningGatewayAcceptsNoOrderUntilItHasTheCompletedChanges(Effect effect) {
         assertSucceeds(createBuy(0, 5, "100"), createSell(SHARD_1_ACCOUNT, 5, "100"));
         stopGroup(2);
-        assertAnswer(createCommand(new Command.SetMaxOrderQuantity("P", 2)), Reason.NONE);
+        assertResponse(createCommand(new Command.SetMaxOrderQuantity("P", 2)), Reason.NONE);
         exchange.getCluster().getGroupNodes(getMemberShardGroup()).forEach(SimulatedNode::pauseProcess);
         exchange.getCluster().startStoppedNodes();
         runForMs(3000);
 
-        assertAnswer(createOrder(SHARD_1_ACCOUNT, 0, Side.BUY, effect, 5, "90"), Reason.CREDIT_UNAVAILABLE);
+        assertResponse(createOrder(SHARD_1_ACCOUNT, 0, Side.BUY, effect, 5, "90"), Reason.CREDIT_UNAVAILABLE);
 
         healFaults();
         runForMs(100);
-        assertAnswer(createOrder(SHARD_1_ACCOUNT, 0, Side.BUY, effect, 5, "90"), Reason.MAX_ORDER_SIZE);
-        assertAnswer(createOrder(SHARD_1_ACCOUNT, 0, Side.BUY, effect, 2, "90"), Reason.NONE);
+        assertResponse(createOrder(SHARD_1_ACCOUNT, 0, Side.BUY, effect, 5, "90"), Reason.MAX_ORDER_SIZE);
+        assertResponse(createOrder(SHARD_1_ACCOUNT, 0, Side.BUY, effect, 2, "90"), Reason.NONE);
     }
 
     @Test
     void orderSentWithReplacedTokenDoesNotWaitForTheLeaseAndPass() {
         stopGroup(2);
-        assertAnswer(createCommand(new Command.SetMemberToken("M1", TOKEN_HASH)), Reason.NONE);
+        assertResponse(createCommand(new Command.SetMemberToken("M1", TOKEN_HASH)), Reason.NONE);
         exchange.getCluster().blockGroupLink(getMemberShardGroup(), 2);
         exchange.getCluster().startStoppedNodes();
         exchange.waitUntil("gateway 2 is fenced", () -> exchange.getGateway(2).getEpoch() == 1);

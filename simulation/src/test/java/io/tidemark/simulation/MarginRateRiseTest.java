@@ -38,8 +38,8 @@ class MarginRateRiseTest extends ScriptedTest {
         assertSucceeds(resting, createRateRise(), createWithdrawal("1"));
         exchange.getCluster().blockGroupLink(getMemberShardGroup(), getEngineGroup(0));
         var sell = createSell(COUNTERPARTY, 6, "100");
-        assertAnswer(sell, Reason.NONE);
-        assertAnswer(createCancel(sell), Reason.NONE);
+        assertResponse(sell, Reason.NONE);
+        assertResponse(createCancel(sell), Reason.NONE);
         healFaults();
 
         assertSucceeds(createSell(COUNTERPARTY, 6, "100"));
@@ -52,7 +52,7 @@ class MarginRateRiseTest extends ScriptedTest {
         assertSucceeds(resting, createRateRise(), createWithdrawal("1"));
         exchange.getCluster().blockGroupLink(getMemberShardGroup(), getEngineGroup(0));
         var sell = createSell(COUNTERPARTY, 6, "100");
-        assertAnswer(sell, Reason.NONE);
+        assertResponse(sell, Reason.NONE);
         runForMs(1_000);
         healFaults();
 
@@ -60,7 +60,7 @@ class MarginRateRiseTest extends ScriptedTest {
         assertThat(describeEvents(sell)).containsExactly("accepted 6");
     }
 
-    private Request createRateRise() {
+    private SimulatedRequest createRateRise() {
         return createCommand(new Command.SetMarginRate("P", 1_500));
     }
 }

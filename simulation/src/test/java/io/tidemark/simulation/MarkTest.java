@@ -68,7 +68,7 @@ class MarkTest extends ScriptedTest {
         executeMarketTrade(1, Side.BUY, 20, "93");
 
         assertThat(exchange.getLedgerFunds(MEMBER).marginCall()).isEqualTo(Money.parse("467"));
-        assertAnswer(createBuy(1, 1, "93"), Reason.MARGIN_CALL);
+        assertResponse(createBuy(1, 1, "93"), Reason.MARGIN_CALL);
     }
 
     @Test
@@ -126,8 +126,8 @@ class MarkTest extends ScriptedTest {
 
         assertWithdrawable("200");
 
-        assertSucceeds(new Request.SetMark(1, Prices.parse("100")));
-        assertAnswer(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
+        assertSucceeds(new SimulatedRequest.SetMark(1, Prices.parse("100")));
+        assertResponse(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
         assertSucceeds(createMark("100"));
         assertWithdrawable("400");
     }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class OffMarketOrderTest extends ScriptedTest {
     @Test
     void openingOrderFreezesItsLossBeyondHalfTheMargin() {
-        assertAnswer(createBuy(0, 8, "120"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createBuy(0, 8, "120"), Reason.INSUFFICIENT_FUNDS);
         assertSucceeds(createBuy(0, 2, "120"));
         assertFunds("520", "0");
 
@@ -40,7 +40,7 @@ class OffMarketOrderTest extends ScriptedTest {
         var order = createSell(0, 8, "100");
         assertSucceeds(order);
 
-        assertAnswer(createReplace(order, 8, "80"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createReplace(order, 8, "80"), Reason.INSUFFICIENT_FUNDS);
         assertSucceeds(createReplace(order, 8, "93"));
         assertFunds("960", "0");
     }
@@ -56,10 +56,10 @@ class OffMarketOrderTest extends ScriptedTest {
     @Test
     void closeSecuresItsLossBeyondTheReleasedMargin() {
         assertSucceeds(createSell(COUNTERPARTY, 10, "100"), createBuy(0, 10, "100"));
-        assertAnswer(createClosingSell(0, 10, "85"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createClosingSell(0, 10, "85"), Reason.INSUFFICIENT_FUNDS);
         var close = createClosingSell(0, 10, "90");
         assertSucceeds(close);
-        assertAnswer(createReplace(close, 10, "85"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createReplace(close, 10, "85"), Reason.INSUFFICIENT_FUNDS);
 
         assertSucceeds(createDeposit("500"), createReplace(close, 10, "85"));
         assertFunds("500", "1000");

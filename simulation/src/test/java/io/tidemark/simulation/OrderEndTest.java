@@ -75,7 +75,7 @@ class OrderEndTest extends ScriptedTest {
         assertSucceeds(createBuy(COUNTERPARTY, 6, "150"));
         exchange.getCluster().blockGroupLink(getMemberShardGroup(), getEngineGroup(0));
         var order = createSell(0, 6, "100");
-        assertAnswer(order, Reason.NONE);
+        assertResponse(order, Reason.NONE);
         runForMs(200);
         healFaults();
 

@@ -57,7 +57,7 @@ class OrderRaceTest extends ScriptedTest {
     void refusedReplaceLeavesOrderAndPriorityUnchanged() {
         var order = createBuy(0, 4, "100");
         assertSucceeds(order, createBuy(COUNTERPARTY_ON_GATEWAY_0, 4, "100"));
-        assertAnswer(createReplace(order, 11, "100"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createReplace(order, 11, "100"), Reason.INSUFFICIENT_FUNDS);
         assertFunds("400", "0");
 
         assertSucceeds(createSell(COUNTERPARTY, 4, "100"));
@@ -85,9 +85,9 @@ class OrderRaceTest extends ScriptedTest {
         assertSucceeds(createSell(COUNTERPARTY, 1, "100"), createBuy(1, 1, "100"));
         exchange.getCluster().blockGroupLink(getMemberShardGroup(), 0);
         exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
-        assertAnswer(createMark("50"), Reason.NONE);
+        assertResponse(createMark("50"), Reason.NONE);
         runForMs(50);
-        assertAnswer(createBuy(0, 1, "50"), Reason.NONE);
+        assertResponse(createBuy(0, 1, "50"), Reason.NONE);
         healFaults();
 
         assertThat(exchange.getLedgerFunds(MEMBER).recordedEquity()).isEqualTo(Money.parse("500"));
@@ -99,10 +99,10 @@ class OrderRaceTest extends ScriptedTest {
     void lossStaysPendingWhileItsMoneyIsFrozenAtUninformedGateway() {
         assertSucceeds(createSell(COUNTERPARTY, 2, "100"), createBuy(1, 2, "100"));
         exchange.getCluster().blockGroupLink(getMemberShardGroup(), 0);
-        assertAnswer(createMark("50"), Reason.NONE);
+        assertResponse(createMark("50"), Reason.NONE);
         runForMs(50);
         var order = createBuy(0, 1, "50");
-        assertAnswer(order, Reason.NONE);
+        assertResponse(order, Reason.NONE);
         LedgerFunds funds = exchange.getLedgerFunds(MEMBER);
         assertThat(funds.markedEquity()).isZero();
         assertThat(funds.pendingLoss()).isEqualTo(funds.recordedEquity()).isGreaterThanOrEqualTo(Money.parse("50"));
@@ -111,10 +111,11 @@ class OrderRaceTest extends ScriptedTest {
         runForMs(250);
         assertThat(describeEvents(order)).containsExactly("accepted 1", "cancelled 1 shortfall");
         assertThat(exchange.getLedgerFunds(MEMBER).recordedEquity()).isZero();
-        assertAnswer(createBuy(0, 1, "50"), Reason.MARGIN_CALL);
+        assertResponse(createBuy(0, 1, "50"), Reason.MARGIN_CALL);
     }
 
-    private void fillBeforeRequestArrives(Request.NewOrder order, Request request, long filledQuantity) {
+    private void fillBeforeRequestArrives(
+            SimulatedRequest.NewOrder order, SimulatedRequest request, long filledQuantity) {
         assertSucceeds(order);
         exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
         exchange.sendRequest(request);

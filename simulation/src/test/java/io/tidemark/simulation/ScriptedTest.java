@@ -58,60 +58,62 @@ abstract class ScriptedTest {
                 .build());
     }
 
-    Request.NewOrder createOrder(int account, int contract, Side side, Effect effect, long quantity, String price) {
-        return new Request.NewOrder(
+    SimulatedRequest.NewOrder createOrder(
+            int account, int contract, Side side, Effect effect, long quantity, String price) {
+        return new SimulatedRequest.NewOrder(
                 account, ++lastId, contract, side, effect, quantity, Prices.parse(price), TimeInForce.DAY);
     }
 
-    Request.NewOrder createBuy(int account, long quantity, String price) {
+    SimulatedRequest.NewOrder createBuy(int account, long quantity, String price) {
         return createOrder(account, 0, Side.BUY, Effect.OPEN, quantity, price);
     }
 
-    Request.NewOrder createSell(int account, long quantity, String price) {
+    SimulatedRequest.NewOrder createSell(int account, long quantity, String price) {
         return createOrder(account, 0, Side.SELL, Effect.OPEN, quantity, price);
     }
 
-    Request.NewOrder createClosingSell(int account, long quantity, String price) {
+    SimulatedRequest.NewOrder createClosingSell(int account, long quantity, String price) {
         return createOrder(account, 0, Side.SELL, Effect.CLOSE, quantity, price);
     }
 
-    Request.NewOrder createImmediateBuy(int account, long quantity, long price) {
-        return new Request.NewOrder(account, ++lastId, 0, Side.BUY, Effect.OPEN, quantity, price, TimeInForce.IOC);
+    SimulatedRequest.NewOrder createImmediateBuy(int account, long quantity, long price) {
+        return new SimulatedRequest.NewOrder(
+                account, ++lastId, 0, Side.BUY, Effect.OPEN, quantity, price, TimeInForce.IOC);
     }
 
-    static Request createCancel(Request.NewOrder order) {
-        return new Request.Cancel(order.account(), order.orderId());
+    static SimulatedRequest createCancel(SimulatedRequest.NewOrder order) {
+        return new SimulatedRequest.Cancel(order.account(), order.orderId());
     }
 
-    static Request createReplace(Request.NewOrder order, long quantity, String price) {
-        return new Request.Replace(order.account(), order.orderId(), quantity, Prices.parse(price));
+    static SimulatedRequest createReplace(SimulatedRequest.NewOrder order, long quantity, String price) {
+        return new SimulatedRequest.Replace(order.account(), order.orderId(), quantity, Prices.parse(price));
     }
 
-    static Request createMark(String price) {
-        return new Request.SetMark(0, Prices.parse(price));
+    static SimulatedRequest createMark(String price) {
+        return new SimulatedRequest.SetMark(0, Prices.parse(price));
     }
 
-    Request createDeposit(String amount) {
-        return new Request.Transfer(TransferType.DEPOSIT, MEMBER, ++lastId, Money.parse(amount));
+    SimulatedRequest createDeposit(String amount) {
+        return new SimulatedRequest.Transfer(TransferType.DEPOSIT, MEMBER, ++lastId, Money.parse(amount));
     }
 
-    Request createWithdrawal(String amount) {
-        return new Request.Transfer(TransferType.WITHDRAW, MEMBER, ++lastId, Money.parse(amount));
+    SimulatedRequest createWithdrawal(String amount) {
+        return new SimulatedRequest.Transfer(TransferType.WITHDRAW, MEMBER, ++lastId, Money.parse(amount));
     }
 
-    Request createCommand(Command command) {
-        return new Request.OperatorCommand("change-" + ++lastId, command);
+    SimulatedRequest createCommand(Command command) {
+        return new SimulatedRequest.OperatorCommand("change-" + ++lastId, command);
     }
 
     /** Sends the requests one at a time, and waits for all effects of each. */
-    void assertSucceeds(Request... requests) {
-        for (Request request : requests) {
-            assertAnswer(request, Reason.NONE);
+    void assertSucceeds(SimulatedRequest... requests) {
+        for (SimulatedRequest request : requests) {
+            assertResponse(request, Reason.NONE);
             exchange.waitUntilQuiescent();
         }
     }
 
-    void assertAnswer(Request request, Reason expected) {
+    void assertResponse(SimulatedRequest request, Reason expected) {
         assertThat(exchange.executeRequest(request)).as("answer to %s", request).isEqualTo(expected);
     }
 
@@ -122,12 +124,12 @@ abstract class ScriptedTest {
 
     /** Proves from outside that exactly {@code amount} is available, by withdrawing it. */
     void assertWithdrawable(String amount) {
-        assertAnswer(createWithdrawal(amount), Reason.NONE);
-        assertAnswer(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createWithdrawal(amount), Reason.NONE);
+        assertResponse(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
     }
 
     /** Returns the order's events in a form such as {@code "cancelled 3 cancel_requested"}. */
-    List<String> describeEvents(Request.NewOrder order) {
+    List<String> describeEvents(SimulatedRequest.NewOrder order) {
         return exchange.getEvents().stream()
                 .filter(event -> event.orderId() == order.orderId())
                 .map(event -> Codes.getCode(event.type()) + " " + event.quantity()

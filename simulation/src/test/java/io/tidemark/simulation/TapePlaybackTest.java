@@ -24,7 +24,7 @@ class TapePlaybackTest {
                 new SimulatedExchange(workload.exchange(), config).start().playTape(workload.tape());
 
         List<Call> orders = calls.stream()
-                .filter(call -> call.getRequest() instanceof Request.NewOrder)
+                .filter(call -> call.getRequest() instanceof SimulatedRequest.NewOrder)
                 .toList();
         assertThat(calls).hasSize(workload.tape().getRowCount());
         assertThat(orders).extracting(Call::getReason).containsOnly(Reason.NONE);

@@ -17,7 +17,7 @@ class TransferTest extends ScriptedTest {
     void depositIsUsableAtGatewaysThatHaveJustRejected() {
         assertSucceeds(createBuy(0, 10, "100"));
         for (int gateway = 0; gateway < 3; gateway++) {
-            assertAnswer(createBuy(gateway, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createBuy(gateway, 1, "100"), Reason.INSUFFICIENT_FUNDS);
         }
 
         exchange.sendRequest(createDeposit("300"));
@@ -29,14 +29,14 @@ class TransferTest extends ScriptedTest {
     @ValueSource(ints = {0, 200, 400, 600, 2000})
     void depositAppliesOnceAndIsUsableWithinOneSecondAcrossLedgerFailover(int powerLossDelayUs) {
         assertSucceeds(createBuy(0, 10, "100"));
-        assertAnswer(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
 
         exchange.sendRequest(createDeposit("100"));
         exchange.runFor(Duration.ofNanos(MICROSECONDS.toNanos(powerLossDelayUs)));
         exchange.getCluster().findLeader(getMemberShardGroup()).orElseThrow().losePower();
         runForMs(950);
-        assertAnswer(createBuy(1, 1, "100"), Reason.NONE);
-        assertAnswer(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createBuy(1, 1, "100"), Reason.NONE);
+        assertResponse(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
     }
 
     /** Group 2 is a gateway, and group 4 the engine of another contract. */
@@ -47,21 +47,21 @@ class TransferTest extends ScriptedTest {
             assertSucceeds(createBuy(0, 1, "100"));
         }
         for (int gateway = 0; gateway < 3; gateway++) {
-            assertAnswer(createBuy(gateway, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createBuy(gateway, 1, "100"), Reason.INSUFFICIENT_FUNDS);
         }
         runForMs(1000);
         exchange.getCluster().getGroupNodes(lostGroup).forEach(SimulatedNode::losePower);
 
-        assertAnswer(createDeposit("2000"), Reason.NONE);
+        assertResponse(createDeposit("2000"), Reason.NONE);
         runForMs(100);
         for (int lotCount = 0; lotCount < 20; lotCount += orderQuantity) {
-            assertAnswer(createBuy(0, orderQuantity, "100"), Reason.NONE);
+            assertResponse(createBuy(0, orderQuantity, "100"), Reason.NONE);
         }
     }
 
     @Test
     void retriedWithdrawalAppliesOnce() {
-        Request withdrawal = createWithdrawal("300");
+        SimulatedRequest withdrawal = createWithdrawal("300");
         exchange.sendRequest(withdrawal);
         runForMs(1);
         exchange.getCluster().findLeader(getMemberShardGroup()).orElseThrow().crashProcess();
@@ -74,7 +74,7 @@ class TransferTest extends ScriptedTest {
     void withdrawalCannotTakeFrozenMargin() {
         assertSucceeds(createBuy(1, 4, "100"));
 
-        assertAnswer(createWithdrawal("600.01"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createWithdrawal("600.01"), Reason.INSUFFICIENT_FUNDS);
         assertWithdrawable("600");
     }
 
@@ -101,7 +101,7 @@ class TransferTest extends ScriptedTest {
     @Test
     void withdrawalTimesOutWhileEngineIsUnreachable() {
         exchange.getCluster().getGroupNodes(getEngineGroup(1)).forEach(SimulatedNode::losePower);
-        assertAnswer(createWithdrawal("1"), Reason.CREDIT_UNAVAILABLE);
+        assertResponse(createWithdrawal("1"), Reason.CREDIT_UNAVAILABLE);
 
         healFaults();
         assertWithdrawable("1000");

@@ -11,7 +11,7 @@ import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.archive.SegmentFile;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import java.math.BigDecimal;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -106,7 +106,7 @@ class ArchiveApiTest {
     private static NodeReport rebuildLeader(TestCluster cluster) throws Exception {
         NodeReport leader = cluster.awaitLeader("ledger-0");
         cluster.killNode(leader);
-        NodeConfig config = cluster.getDirectory().topology().nodes().stream()
+        ReplicaDefinition config = cluster.getDirectory().topology().nodes().stream()
                 .filter(node -> node.name().equals(leader.node()))
                 .findFirst()
                 .orElseThrow();

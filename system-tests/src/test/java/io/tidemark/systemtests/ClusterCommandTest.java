@@ -7,7 +7,7 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.margin.csv.ExchangeWriter;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.server.config.ClusterPlan;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
 import java.io.IOException;
@@ -99,7 +99,7 @@ class ClusterCommandTest {
                 .assertSuccess();
 
         assertThat(ClusterDirectory.open(dataDirectory).topology().nodes())
-                .extracting(NodeConfig::getGroup, node -> node.address().host())
+                .extracting(ReplicaDefinition::getGroup, node -> node.address().host())
                 .doesNotHaveDuplicates();
         Path bundle = dataDirectory.resolve("hosts/d.test");
         try (Stream<Path> files = Files.walk(bundle)) {

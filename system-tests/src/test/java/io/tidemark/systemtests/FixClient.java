@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.config.ClusterFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -59,7 +59,7 @@ public final class FixClient implements AutoCloseable {
         session = Session.lookupSession(sessionId);
     }
 
-    /** Logs on and waits for the answer. {@code senderCompId} must be unique among the open clients of this JVM. */
+    /** Logs on and waits for the response. {@code senderCompId} must be unique among the open clients of this JVM. */
     public static FixClient logOn(
             TestCluster cluster, int gateway, String member, String senderCompId, String... logonFields)
             throws Exception {
@@ -92,11 +92,11 @@ public final class FixClient implements AutoCloseable {
     }
 
     static List<Endpoint> listAddresses(TestCluster cluster, int gateway) {
-        return IntStream.range(0, NodeIds.REPLICA_COUNT)
+        return IntStream.range(0, ReplicaIds.REPLICA_COUNT)
                 .mapToObj(replica -> cluster.getDirectory()
                         .topology()
                         .nodes()
-                        .get(NodeIds.getNode(gateway, replica))
+                        .get(ReplicaIds.getNode(gateway, replica))
                         .fixAddress())
                 .toList();
     }

@@ -139,10 +139,10 @@ class NodeProcessTest {
         try (var slowClient = openSession("GAMMA", 2_000, Flag.TRUE);
                 var trader = MemberClient.connect(cluster.createMemberConfig("GAMMA"), event -> {})) {
             for (int firstOrderId = 1; firstOrderId <= orderCount; firstOrderId += ORDERS_PER_ROUND) {
-                var answers = LongStream.range(firstOrderId, (long) firstOrderId + ORDERS_PER_ROUND)
+                var responses = LongStream.range(firstOrderId, (long) firstOrderId + ORDERS_PER_ROUND)
                         .mapToObj(orderId -> placeOrder(trader, "GAMMA", orderId))
                         .toList();
-                assertThat(answers).allMatch(answer -> answer.join().type() == EventType.ACCEPTED);
+                assertThat(responses).allMatch(response -> response.join().type() == EventType.ACCEPTED);
             }
             assertSequencesFromOne(slowClient, orderCount);
         }

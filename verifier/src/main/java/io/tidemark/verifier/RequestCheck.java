@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Pairs each request with its one answer. They have the same owner, order id and {@code scheduled_us}. */
+/** Pairs each request with its one response. They have the same owner, order id and {@code scheduled_us}. */
 final class RequestCheck {
     private record RequestKey(String action, String owner, long orderId, long scheduledUs) {
         RequestKey(String action, CsvRow row) {
@@ -33,7 +33,7 @@ final class RequestCheck {
     }
 
     /** Returns whether the received {@code row} must answer a request. */
-    static boolean isAnswer(CsvRow row) {
+    static boolean isResponse(CsvRow row) {
         return switch (row.getText("type")) {
             case "filled" -> false;
             case "cancelled" -> !row.hasText("scheduled_us", "");
@@ -41,11 +41,11 @@ final class RequestCheck {
         };
     }
 
-    /** Returns the request of {@code answer}, or nothing after reporting that there is none. */
-    Optional<CsvRow> takeRequest(CsvRow answer) {
-        var key = new RequestKey(getAction(answer.getText("type")), answer);
+    /** Returns the request of {@code response}, or nothing after reporting that there is none. */
+    Optional<CsvRow> takeRequest(CsvRow response) {
+        var key = new RequestKey(getAction(response.getText("type")), response);
         Deque<CsvRow> requests = unansweredRequests.get(key);
-        findings.checkRule(Promise.EXACTLY_ONCE, requests != null, "an answer has an unanswered request", answer);
+        findings.checkRule(Promise.EXACTLY_ONCE, requests != null, "a response has an unanswered request", response);
         if (requests == null) {
             return Optional.empty();
         }
@@ -66,14 +66,14 @@ final class RequestCheck {
                         + requests.stream().limit(1).toList());
     }
 
-    private static String getAction(String answerType) {
-        return switch (answerType) {
+    private static String getAction(String responseType) {
+        return switch (responseType) {
             case "accepted", "rejected" -> "new";
             case "replaced", "replace_rejected" -> "replace";
             case "cancelled", "cancel_rejected" -> "cancel";
             case "deposited", "deposit_rejected" -> "deposit";
             case "withdrawn", "withdraw_rejected" -> "withdraw";
-            default -> throw new IllegalArgumentException("type '" + answerType + "' is not an answer");
+            default -> throw new IllegalArgumentException("type '" + responseType + "' is not a response");
         };
     }
 }

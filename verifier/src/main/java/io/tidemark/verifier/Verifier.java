@@ -71,7 +71,7 @@ public final class Verifier {
             if (isAccountEvent(row)) {
                 orders.checkSequence(row);
             }
-            Optional<CsvRow> cause = RequestCheck.isAnswer(row) ? requests.takeRequest(row) : Optional.of(row);
+            Optional<CsvRow> cause = RequestCheck.isResponse(row) ? requests.takeRequest(row) : Optional.of(row);
             cause.ifPresent(request -> addReceivedRow(row, request));
         }
     }
@@ -92,7 +92,7 @@ public final class Verifier {
     }
 
     /** A retry is acknowledged again, and moves no money. */
-    private void addTransfer(CsvRow answer, CsvRow request) {
+    private void addTransfer(CsvRow response, CsvRow request) {
         String member = request.getText("member");
         long cents = request.getCents("amount");
         long signedCents = request.hasText("type", "deposit") ? cents : -cents;
@@ -103,15 +103,15 @@ public final class Verifier {
                     Promise.EXACTLY_ONCE,
                     earlierCents == signedCents,
                     "a transfer id is acknowledged for one transfer only",
-                    answer);
+                    response);
             return;
         }
         if (signedCents > 0) {
             credit.addDeposit(member, cents, request.getLong("time_us"));
         } else {
-            credit.addWithdrawal(member, cents, answer.getLong("time_us"));
+            credit.addWithdrawal(member, cents, response.getLong("time_us"));
         }
         figures.addTransfer(member, signedCents);
-        deposits.addReceivedRow(answer, request);
+        deposits.addReceivedRow(response, request);
     }
 }

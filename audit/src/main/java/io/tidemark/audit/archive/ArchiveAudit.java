@@ -7,7 +7,7 @@ import io.tidemark.ledger.archive.ArchiveDay;
 import io.tidemark.ledger.archive.ArchiveSegment;
 import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.margin.Exchange;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.server.archive.DamagedSegmentException;
 import io.tidemark.server.archive.SegmentFile;
@@ -27,7 +27,7 @@ import java.util.zip.CheckedOutputStream;
 
 /** Checks one shard's archive files against its log and against each other, and reconciles the statements. It only reads. */
 public final class ArchiveAudit {
-    private static final int MAJORITY = NodeIds.REPLICA_COUNT / 2 + 1;
+    private static final int MAJORITY = ReplicaIds.REPLICA_COUNT / 2 + 1;
 
     private final Exchange opening;
     private final Ledger ledger;

@@ -257,19 +257,19 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         return received == null ? NO_EFFECT : resolveOrderChange(received, request, row);
     }
 
-    private Runnable resolveNewOrder(int account, Step request, HistoryRow answer) {
+    private Runnable resolveNewOrder(int account, Step request, HistoryRow response) {
         AccountOrders orders = accounts[account];
         int contract = referenceData.findContract(request.row.contract());
-        boolean closing = (answer.effect() == Effect.NULL_VAL ? request.row : answer).effect() == Effect.CLOSE;
+        boolean closing = (response.effect() == Effect.NULL_VAL ? request.row : response).effect() == Effect.CLOSE;
         Order order = new Order(account, contract, request.row.side() == Side.BUY, !closing);
-        if (answer.type() == HistoryType.REJECTED) {
-            return reviewRejection(order, request, answer);
+        if (response.type() == HistoryType.REJECTED) {
+            return reviewRejection(order, request, response);
         }
 
         boolean isIoc = request.row.timeInForce() == TimeInForce.IOC || request.row.price() == HistoryRow.ABSENT;
 
-        orders.liveOrders.put(answer.orderId(), new ReceivedOrder(order, isIoc ? request : null, answer));
-        request.effect = isIoc ? null : () -> applyVersion(order, answer);
+        orders.liveOrders.put(response.orderId(), new ReceivedOrder(order, isIoc ? request : null, response));
+        request.effect = isIoc ? null : () -> applyVersion(order, response);
         return NO_EFFECT;
     }
 
@@ -350,7 +350,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         };
     }
 
-    /** Moves {@code effect} to the request that caused it, if there is one, and returns what is left for the answer. */
+    /** Moves {@code effect} to the request that caused it, if there is one, and returns what is left for the response. */
     private static Runnable backdateEffect(@Nullable Step request, Runnable effect) {
         if (request == null) {
             return effect;

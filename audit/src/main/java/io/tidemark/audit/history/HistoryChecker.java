@@ -3,9 +3,9 @@ package io.tidemark.audit.history;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.audit.log.ClusterChecker;
+import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.Activity;
-import io.tidemark.audit.promise.EventStream;
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
@@ -52,7 +52,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         final UnansweredRequests<HistoryRow> requests = new UnansweredRequests<>(Function.identity());
 
         @Nullable
-        EventStream events;
+        AccountEventChecker events;
 
         boolean hasSentRequest;
 
@@ -60,7 +60,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         @Nullable
         HistoryRow unansweredFirstOrder;
 
-        /** The first event that cannot precede the answer to that order. */
+        /** The first event that cannot precede the response to that order. */
         @Nullable
         HistoryRow prematureEvent;
     }
@@ -95,7 +95,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     public void checkAgainstLogs(ClusterChecker logs) {
         new TreeMap<>(accounts).forEach((name, account) -> {
             if (account.events != null) {
-                EventStream logged = logs.getEventStream(name);
+                AccountEventChecker logged = logs.getEventStream(name);
                 account.events.checkAgainstLog(logged);
                 checkStart(account);
                 checkEnd(name, account, logged.findLoggedFill(account.events.getNextSequence()));
@@ -161,10 +161,10 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
             return;
         }
         if (account.events == null) {
-            account.events = new EventStream(row.account(), Math.max(1, row.sequence()), row.sequence() <= 1);
+            account.events = new AccountEventChecker(row.account(), Math.max(1, row.sequence()), row.sequence() <= 1);
         }
         account.events.addEvent(
-                OrderEvent.fromRow(row, ReferenceData.NOT_FOUND, referenceData.findContract(row.contract())));
+                AuditedEvent.fromRow(row, ReferenceData.NOT_FOUND, referenceData.findContract(row.contract())));
         eventCount.increment();
     }
 
@@ -196,7 +196,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     }
 
     /** A missing last event leaves no gap either. But a replay that completes has both sides of its own trades. */
-    private void checkEnd(String name, AccountHistory account, EventStream.@Nullable LoggedFill nextFill) {
+    private void checkEnd(String name, AccountHistory account, AccountEventChecker.@Nullable LoggedFill nextFill) {
         HistoryRow otherSide = nextFill == null ? null : oneSidedTrades.get(nextFill.tradeId());
         if (nextFill == null || otherSide == null || getUnansweredCount() > 0) {
             return;
@@ -219,7 +219,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         }
     }
 
-    /** Returns the request that {@code row} answers. An answer without a scheduled time may be another client's. */
+    /** Returns the request that {@code row} answers. A response without a scheduled time may be another client's. */
     private @Nullable HistoryRow matchRequest(UnansweredRequests<HistoryRow> requests, HistoryRow row) {
         HistoryRow answeredRequest = requests.removeAnswered(row);
         if (row.type().isSent()) {

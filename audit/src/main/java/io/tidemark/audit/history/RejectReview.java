@@ -12,7 +12,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
-/** Compares what a rejected request needed with the headroom that existed between its sending and its answer. */
+/** Compares what a rejected request needed with the headroom that existed between its sending and its response. */
 final class RejectReview {
     enum Verdict {
         JUSTIFIED,

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The sent rows of one account that have no answer yet, each with an attachment of the caller. */
+/** The sent rows of one account that have no response yet, each with an attachment of the caller. */
 final class UnansweredRequests<T> {
     private final Long2ObjectHashMap<List<T>> requestsByOrderId = new Long2ObjectHashMap<>();
     private final Function<T, HistoryRow> rowAccessor;
@@ -29,16 +29,16 @@ final class UnansweredRequests<T> {
         return requestsByOrderId.values().stream().flatMap(List::stream);
     }
 
-    /** Removes and returns the oldest request that the received row {@code answer} can answer, if there is one. */
+    /** Removes and returns the oldest request that the received row {@code response} can answer, if there is one. */
     @Nullable
-    T removeAnswered(HistoryRow answer) {
-        HistoryType requestType = getRequestType(answer);
-        List<T> requests = requestType == null ? null : requestsByOrderId.get(answer.orderId());
+    T removeAnswered(HistoryRow response) {
+        HistoryType requestType = getRequestType(response);
+        List<T> requests = requestType == null ? null : requestsByOrderId.get(response.orderId());
         for (int index = 0; requests != null && index < requests.size(); index++) {
             HistoryRow request = rowAccessor.apply(requests.get(index));
-            if (request.type() == requestType && hasSameTerms(request, answer)) {
+            if (request.type() == requestType && hasSameTerms(request, response)) {
                 if (requests.size() == 1) {
-                    requestsByOrderId.remove(answer.orderId());
+                    requestsByOrderId.remove(response.orderId());
                 }
                 return requests.remove(index);
             }
@@ -47,28 +47,29 @@ final class UnansweredRequests<T> {
     }
 
     /** Requests with one id can be answered out of order: an invalid replace overtakes one that is at the engine. */
-    private static boolean hasSameTerms(HistoryRow request, HistoryRow answer) {
-        boolean hasSameSchedule = isAbsentOrEqual(answer.scheduledUs(), request.scheduledUs());
+    private static boolean hasSameTerms(HistoryRow request, HistoryRow response) {
+        boolean hasSameSchedule = isAbsentOrEqual(response.scheduledUs(), request.scheduledUs());
         return switch (request.type()) {
             case NEW, REPLACE ->
                 hasSameSchedule
-                        && (answer.type() != HistoryType.ACCEPTED
-                                || (answer.contract().equals(request.contract()) && answer.side() == request.side()))
-                        && isAbsentOrEqual(answer.quantity(), request.quantity())
-                        && isAbsentOrEqual(answer.price(), request.price());
+                        && (response.type() != HistoryType.ACCEPTED
+                                || (response.contract().equals(request.contract())
+                                        && response.side() == request.side()))
+                        && isAbsentOrEqual(response.quantity(), request.quantity())
+                        && isAbsentOrEqual(response.price(), request.price());
             default -> hasSameSchedule;
         };
     }
 
-    private static boolean isAbsentOrEqual(long answerValue, long requestValue) {
-        return answerValue == HistoryRow.ABSENT || answerValue == requestValue;
+    private static boolean isAbsentOrEqual(long responseValue, long requestValue) {
+        return responseValue == HistoryRow.ABSENT || responseValue == requestValue;
     }
 
-    private static @Nullable HistoryType getRequestType(HistoryRow answer) {
-        return switch (answer.type()) {
+    private static @Nullable HistoryType getRequestType(HistoryRow response) {
+        return switch (response.type()) {
             case ACCEPTED, REJECTED -> HistoryType.NEW;
             case REPLACED, REPLACE_REJECTED -> HistoryType.REPLACE;
-            case CANCELLED -> answer.reason() == Reason.CANCEL_REQUESTED ? HistoryType.CANCEL : null;
+            case CANCELLED -> response.reason() == Reason.CANCEL_REQUESTED ? HistoryType.CANCEL : null;
             case CANCEL_REJECTED -> HistoryType.CANCEL;
             case DEPOSITED, DEPOSIT_REJECTED -> HistoryType.DEPOSIT;
             case WITHDRAWN, WITHDRAW_REJECTED -> HistoryType.WITHDRAW;

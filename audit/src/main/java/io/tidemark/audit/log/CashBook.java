@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 /** Checks that a member's cash changes only by its transfers, once each, and that a withdrawal follows a recall. */
 final class CashBook {
     /** A leader that stays in its term for this long after a result has sent that result. */
-    private static final long MAX_ANSWER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MAX_RESPONSE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final GroupLayout layout;
     private final Ledger ledger;
@@ -67,13 +67,13 @@ final class CashBook {
         }
     }
 
-    /** Returns whether the transfer moved money, and no failover can have lost its answer. */
+    /** Returns whether the transfer moved money, and no failover can have lost its response. */
     boolean hasAcknowledged(TransferKey transfer) {
         return acknowledgementTimesNs.containsKey(transfer);
     }
 
     void observeLeaderChange(long logTimeNs) {
-        acknowledgementTimesNs.values().removeIf(timeNs -> logTimeNs - timeNs < MAX_ANSWER_DELAY_NS);
+        acknowledgementTimesNs.values().removeIf(timeNs -> logTimeNs - timeNs < MAX_RESPONSE_DELAY_NS);
     }
 
     void observeResult(TransferResultDecoder result, long logTimeNs) {

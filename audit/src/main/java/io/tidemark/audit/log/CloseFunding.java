@@ -1,6 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.margin.CloseCalculator;
 import io.tidemark.margin.MarginMath;
@@ -37,7 +37,7 @@ final class CloseFunding {
     }
 
     /** Returns the cents that {@code acceptance} must show, which is its own amount wherever the rules allow that. */
-    long computeRequiredCents(OrderEvent acceptance, PositionStore held) {
+    long computeRequiredCents(AuditedEvent acceptance, PositionStore held) {
         int account = acceptance.account();
         if (liveCloseCounts.get(account) > 0
                 || gateway.isExemptFromCloseFunding(gateway.getReferenceData().getAccountMember(account))) {

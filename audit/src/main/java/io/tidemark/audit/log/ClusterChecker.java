@@ -1,8 +1,8 @@
 package io.tidemark.audit.log;
 
 import io.tidemark.audit.archive.ArchiveAudit;
+import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.Activity;
-import io.tidemark.audit.promise.EventStream;
 import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
@@ -125,11 +125,11 @@ public final class ClusterChecker {
     }
 
     /** Returns the events that the account's gateway produced. */
-    public EventStream getEventStream(String accountName) {
+    public AccountEventChecker getEventStream(String accountName) {
         ReferenceData referenceData = getReferenceData();
         int account = referenceData.findAccount(accountName);
         return account == ReferenceData.NOT_FOUND
-                ? new EventStream(accountName, 1, true)
+                ? new AccountEventChecker(accountName, 1, true)
                 : getGateway(referenceData.getAccountGateway(account)).getEventStream(account);
     }
 
@@ -144,7 +144,7 @@ public final class ClusterChecker {
         return appliedCents == null ? ledger.isRestored() : appliedCents == signedCents;
     }
 
-    /** Returns whether a transfer moved {@code signedCents}, and no failover can have lost its answer. */
+    /** Returns whether a transfer moved {@code signedCents}, and no failover can have lost its response. */
     public boolean hasAcknowledged(TransferKey transfer, long signedCents) {
         int member = getReferenceData().findMember(transfer.member());
         return mayHaveApplied(transfer, signedCents)

@@ -1,7 +1,7 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.EventStream;
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AccountEventChecker;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.TrackedOrder;
 import io.tidemark.gateway.Gateway;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class GatewayChecker extends GroupChecker {
     private final Gateway gateway;
     private final FillSequence fills;
-    private final Int2ObjectHashMap<EventStream> streams = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<AccountEventChecker> streams = new Int2ObjectHashMap<>();
     private final AccountEventDecoder eventDecoder = new AccountEventDecoder();
     private final OrderFilledDecoder fillDecoder = new OrderFilledDecoder();
     private ExpectedPositions positions;
@@ -89,9 +89,10 @@ final class GatewayChecker extends GroupChecker {
         return positions;
     }
 
-    EventStream getEventStream(int account) {
+    AccountEventChecker getEventStream(int account) {
         return streams.computeIfAbsent(
-                account, (int key) -> new EventStream(gateway.getReferenceData().getAccountName(key), 1, true));
+                account,
+                (int key) -> new AccountEventChecker(gateway.getReferenceData().getAccountName(key), 1, true));
     }
 
     @Override
@@ -127,14 +128,14 @@ final class GatewayChecker extends GroupChecker {
         listAccounts()
                 .forEach(account -> streams.put(
                         account,
-                        new EventStream(
+                        new AccountEventChecker(
                                 referenceData.getAccountName(account),
                                 gateway.getView().getLastSequence(account) + 1,
                                 true)));
         closeFunding = new CloseFunding(gateway);
         for (LiveOrder live : listLiveOrders()) {
             closeFunding.addLiveCloses(live.account(), live.effect() == Effect.CLOSE ? 1 : 0);
-            var acceptance = new OrderEvent(
+            var acceptance = new AuditedEvent(
                     live.account(),
                     0,
                     HistoryType.ACCEPTED,
@@ -164,7 +165,7 @@ final class GatewayChecker extends GroupChecker {
     }
 
     private void observeEvent(AccountEventDecoder message) {
-        OrderEvent event = OrderEvent.fromMessage(message);
+        AuditedEvent event = AuditedEvent.fromMessage(message);
         TrackedOrder order = getEventStream(event.account()).addEvent(event);
         boolean opening = event.effect() == Effect.OPEN;
         boolean isFill = event.type() == HistoryType.FILLED;
@@ -204,7 +205,7 @@ final class GatewayChecker extends GroupChecker {
         }
     }
 
-    private void checkOpeningAcceptance(OrderEvent event) {
+    private void checkOpeningAcceptance(AuditedEvent event) {
         if (currentOrder == null || !currentOrder.isAccepted || currentOrder.account != event.account()) {
             throw getEventStream(event.account())
                     .createViolation(Promise.POSITION_LIMITS, event, "has lots that no slice covers");
@@ -214,7 +215,7 @@ final class GatewayChecker extends GroupChecker {
         }
     }
 
-    private static long computeOpeningFreeze(OrderEvent event, ReferenceData referenceData, long mark) {
+    private static long computeOpeningFreeze(AuditedEvent event, ReferenceData referenceData, long mark) {
         long freezePrice = referenceData.getContract(event.contract()).selectFreezePrice(event.price(), mark);
         long lotMargin = referenceData.computeLotMargin(event.contract(), freezePrice);
         long lotLoss = OffMarketLoss.computeLoss(
@@ -223,7 +224,7 @@ final class GatewayChecker extends GroupChecker {
                 event.quantity(), lotMargin + OffMarketLoss.computeOpeningExcess(lotLoss, lotMargin));
     }
 
-    private void checkFreeze(OrderEvent event, long requiredCents) {
+    private void checkFreeze(AuditedEvent event, long requiredCents) {
         if (event.amount() != requiredCents) {
             throw getEventStream(event.account())
                     .createViolation(

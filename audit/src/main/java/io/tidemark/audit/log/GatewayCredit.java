@@ -1,6 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.TrackedOrder;
@@ -78,7 +78,8 @@ final class GatewayCredit {
 
     /** Applies an event of an opening order. {@code spentCents} is what a fill collected from its freeze, and
      * {@code acceptedEpoch} the epoch of the order if the event accepts it. */
-    void applyOpeningEvent(TrackedOrder order, OrderEvent event, long freezePrice, long spentCents, int acceptedEpoch) {
+    void applyOpeningEvent(
+            TrackedOrder order, AuditedEvent event, long freezePrice, long spentCents, int acceptedEpoch) {
         Commitment commitment = commitments.computeIfAbsent(order, key -> new Commitment());
         long previousLots = commitment.lots;
         long previousCents = previousLots * commitment.lotMarginCents;
@@ -102,7 +103,7 @@ final class GatewayCredit {
     }
 
     /** Applies an event of a closing order. The lots that it closes become idle at this gateway. */
-    void applyClosingEvent(TrackedOrder order, OrderEvent event) {
+    void applyClosingEvent(TrackedOrder order, AuditedEvent event) {
         Commitment commitment = commitments.computeIfAbsent(order, key -> new Commitment());
         if (event.type() == HistoryType.ACCEPTED) {
             commitment.epoch = balances.getEpoch();

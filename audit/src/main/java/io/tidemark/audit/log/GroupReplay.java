@@ -2,13 +2,13 @@ package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.Violation;
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.PredecessorFactory;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.replication.log.store.RecordBatch;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -27,7 +27,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * group's checker. It covers the longest unbroken range that the replicas retain between them.
  */
 final class GroupReplay {
-    private static final int MAJORITY = NodeIds.REPLICA_COUNT / 2 + 1;
+    private static final int MAJORITY = ReplicaIds.REPLICA_COUNT / 2 + 1;
 
     private final ClusterChecker checker;
     private final int group;
@@ -93,9 +93,9 @@ final class GroupReplay {
     }
 
     private void openLogs() throws IOException {
-        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
-            int node = NodeIds.getNode(group, replica);
-            String name = NodeConfig.formatName(checker.getLayout(), node);
+        for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
+            int node = ReplicaIds.getNode(group, replica);
+            String name = ReplicaDefinition.formatName(checker.getLayout(), node);
             try {
                 ReplicaLog log = new ReplicaLog(
                         name, disks.apply(node).orElseThrow(() -> new IOException("its directory is missing")));

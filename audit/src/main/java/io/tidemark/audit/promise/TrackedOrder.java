@@ -2,12 +2,12 @@ package io.tidemark.audit.promise;
 
 /** A live order as its events describe it. */
 public final class TrackedOrder {
-    private final OrderEvent acceptance;
+    private final AuditedEvent acceptance;
     long quantity;
     long filledLots;
     boolean isCancelled;
 
-    TrackedOrder(OrderEvent acceptance) {
+    TrackedOrder(AuditedEvent acceptance) {
         this.acceptance = acceptance;
         quantity = acceptance.quantity();
     }
@@ -16,7 +16,7 @@ public final class TrackedOrder {
         return isCancelled ? 0 : quantity - filledLots;
     }
 
-    boolean hasTermsOf(OrderEvent event) {
+    boolean hasTermsOf(AuditedEvent event) {
         return acceptance.contract() == event.contract()
                 && acceptance.side() == event.side()
                 && acceptance.effect() == event.effect();

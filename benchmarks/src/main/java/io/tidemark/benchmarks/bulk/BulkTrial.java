@@ -21,7 +21,7 @@ import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.ReduceFrozenEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
-import io.tidemark.simulation.Request;
+import io.tidemark.simulation.SimulatedRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -150,7 +150,7 @@ final class BulkTrial {
         TimedGroup engine = exchange.groups.get(LAYOUT.getEngineGroup(0));
         engine.isPaused = true;
         for (int round = 0; round < 1_000; round++) {
-            submitPaced(0, orderCount, index -> new Request.Cancel(0, index + 1).encodeMessage());
+            submitPaced(0, orderCount, index -> new SimulatedRequest.Cancel(0, index + 1).encodeMessage());
         }
         engine.isPaused = false;
         while (!engine.inputs.isEmpty()) {
@@ -225,7 +225,8 @@ final class BulkTrial {
     }
 
     private void submitCommand(Command command) {
-        exchange.submitCommand(LAYOUT.getShardGroup(0), new Request.OperatorCommand("bulk", command).encodeMessage());
+        exchange.submitCommand(
+                LAYOUT.getShardGroup(0), new SimulatedRequest.OperatorCommand("bulk", command).encodeMessage());
     }
 
     private void submitOrder(
@@ -235,7 +236,7 @@ final class BulkTrial {
 
     private byte[] encodeOrder(
             int account, int contract, Side side, int quantity, long price, TimeInForce timeInForce) {
-        return new Request.NewOrder(
+        return new SimulatedRequest.NewOrder(
                         account, ++lastOrderId, contract, side, Effect.OPEN, quantity, price * Prices.ONE, timeInForce)
                 .encodeMessage();
     }

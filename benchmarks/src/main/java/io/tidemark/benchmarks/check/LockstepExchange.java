@@ -7,7 +7,7 @@ import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
-import io.tidemark.simulation.Request;
+import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.simulation.TapeRequests;
 import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.tape.Tape;
@@ -32,8 +32,8 @@ final class LockstepExchange {
     private final class Group {
         final InputLog inputs = new InputLog();
         final InputLog entries = new InputLog();
-        final List<Request.OrderRequest> newOrders = new ArrayList<>();
-        final List<Request.OrderRequest> otherRequests = new ArrayList<>();
+        final List<SimulatedRequest.OrderRequest> newOrders = new ArrayList<>();
+        final List<SimulatedRequest.OrderRequest> otherRequests = new ArrayList<>();
         final StateMachine machine;
         long nextRequestId = CLIENT_ID;
         int orderCount;
@@ -49,7 +49,7 @@ final class LockstepExchange {
             orderCount += Messages.getTemplateId(buffer, offset) == PlaceOrderDecoder.TEMPLATE_ID ? 1 : 0;
         }
 
-        void submitBatch(int source, List<Request.OrderRequest> requests) {
+        void submitBatch(int source, List<SimulatedRequest.OrderRequest> requests) {
             if (requests.isEmpty()) {
                 return;
             }
@@ -82,7 +82,8 @@ final class LockstepExchange {
         int row = 0;
         for (long nowUs = 0; row < tape.getRowCount(); nowUs += stepUs) {
             for (; row < tape.getRowCount() && LEASE_STEP_COUNT * stepUs + tape.getTimeUs(row) <= nowUs; row++) {
-                if (TapeRequests.createRequest(tape, row, referenceData) instanceof Request.OrderRequest request) {
+                if (TapeRequests.createRequest(tape, row, referenceData)
+                        instanceof SimulatedRequest.OrderRequest request) {
                     addRequest(referenceData.getAccountGateway(request.account()), request);
                 }
             }
@@ -106,9 +107,9 @@ final class LockstepExchange {
         return (Gateway) recordedGroup.machine;
     }
 
-    private void addRequest(int gateway, Request.OrderRequest request) {
+    private void addRequest(int gateway, SimulatedRequest.OrderRequest request) {
         Group group = groups.get(gateway);
-        (request instanceof Request.NewOrder ? group.newOrders : group.otherRequests).add(request);
+        (request instanceof SimulatedRequest.NewOrder ? group.newOrders : group.otherRequests).add(request);
     }
 
     /** New orders travel in a batch of their own, so that they can be timed apart. */

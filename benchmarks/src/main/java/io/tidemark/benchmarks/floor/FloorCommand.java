@@ -4,7 +4,7 @@ import io.tidemark.benchmarks.reference.OrderSource;
 import io.tidemark.benchmarks.reference.Placement;
 import io.tidemark.benchmarks.reference.ReferenceCommand;
 import io.tidemark.margin.Bounds;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.workload.replay.ReplayTarget;
 import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;
@@ -49,7 +49,7 @@ public final class FloorCommand extends ReferenceCommand {
         try (ServerSocketChannel listener = ServerSocketChannel.open()) {
             listener.bind(Sockets.getAddress(placement, node));
             onReady.run();
-            if (NodeIds.getReplica(node) == 0) {
+            if (ReplicaIds.getReplica(node) == 0) {
                 List<SocketChannel> followers =
                         List.of(Sockets.connectToNode(placement, node + 1), Sockets.connectToNode(placement, node + 2));
                 new FloorLeader(listener, followers, log, pipelineDepth, TimeUnit.MICROSECONDS.toNanos(batchIntervalUs))

@@ -1,12 +1,12 @@
 package io.tidemark.benchmarks.floor;
 
-import static io.tidemark.benchmarks.reference.Reservation.ANSWER_LENGTH;
 import static io.tidemark.benchmarks.reference.Reservation.REQUEST_LENGTH;
+import static io.tidemark.benchmarks.reference.Reservation.RESPONSE_LENGTH;
 
 import io.tidemark.benchmarks.reference.OrderSource;
 import io.tidemark.benchmarks.reference.Placement;
 import io.tidemark.benchmarks.reference.Reservation;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.workload.replay.ReplayTarget;
 import io.tidemark.workload.replay.Selectors;
 import java.io.IOException;
@@ -23,7 +23,7 @@ final class FloorDriver implements ReplayTarget.Driver {
     private static final int BUFFER_LENGTH = 1 << 18;
 
     private final Selector selector = Selector.open();
-    private final Consumer<SelectionKey> keyHandler = this::readAnswers;
+    private final Consumer<SelectionKey> keyHandler = this::readResponses;
     private final OrderSource orders;
     private final int[] groups;
     private final ReplayTarget.Listener listener;
@@ -48,7 +48,7 @@ final class FloorDriver implements ReplayTarget.Driver {
         this.listener = listener;
         connectionsByGroup = new Connection[placement.groupCount()];
         for (int group : groups) {
-            var connection = new Connection(Sockets.connectToNode(placement, NodeIds.getNode(group, 0)));
+            var connection = new Connection(Sockets.connectToNode(placement, ReplicaIds.getNode(group, 0)));
             connection.channel.register(selector, SelectionKey.OP_READ, connection);
             connectionsByGroup[group] = connection;
         }
@@ -77,14 +77,14 @@ final class FloorDriver implements ReplayTarget.Driver {
         Selectors.selectUntil(selector, keyHandler, deadlineNs);
     }
 
-    private void readAnswers(SelectionKey key) {
+    private void readResponses(SelectionKey key) {
         var connection = (Connection) key.attachment();
         if (!Sockets.tryRead(connection.channel, connection.input)) {
             throw new UncheckedIOException(new IOException("a floor leader has closed " + connection.channel));
         }
         int offset = 0;
-        for (; offset + ANSWER_LENGTH <= connection.input.position(); offset += ANSWER_LENGTH) {
-            Reservation.reportAnswer(connection.inputView, offset, listener);
+        for (; offset + RESPONSE_LENGTH <= connection.input.position(); offset += RESPONSE_LENGTH) {
+            Reservation.reportResponse(connection.inputView, offset, listener);
         }
         connection.input.flip().position(offset).compact();
     }

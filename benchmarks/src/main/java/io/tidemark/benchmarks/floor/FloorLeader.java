@@ -1,7 +1,7 @@
 package io.tidemark.benchmarks.floor;
 
-import static io.tidemark.benchmarks.reference.Reservation.ANSWER_LENGTH;
 import static io.tidemark.benchmarks.reference.Reservation.REQUEST_LENGTH;
+import static io.tidemark.benchmarks.reference.Reservation.RESPONSE_LENGTH;
 
 import io.tidemark.benchmarks.reference.Reservation;
 import java.io.IOException;
@@ -46,11 +46,11 @@ final class FloorLeader {
 
     private record Connection(SocketChannel channel, ByteBuffer input) {}
 
-    /** The answers that are sent once a follower acknowledges {@code endPosition}, in one range for each client. */
+    /** The responses that are sent once a follower acknowledges {@code endPosition}, in one range for each client. */
     private static final class Batch {
-        final ByteBuffer answers =
-                ByteBuffer.allocateDirect(FloorLog.MAX_APPEND_LENGTH / REQUEST_LENGTH * ANSWER_LENGTH);
-        final UnsafeBuffer answerView = new UnsafeBuffer(answers);
+        final ByteBuffer responses =
+                ByteBuffer.allocateDirect(FloorLog.MAX_APPEND_LENGTH / REQUEST_LENGTH * RESPONSE_LENGTH);
+        final UnsafeBuffer respondToView = new UnsafeBuffer(responses);
         final List<SocketChannel> recipients = new ArrayList<>();
         final IntArrayList endOffsets = new IntArrayList();
         long endPosition;
@@ -88,7 +88,7 @@ final class FloorLeader {
                 selector.select(keyHandler);
             }
             readAcknowledgements();
-            answerCommittedBatches();
+            respondToCommittedBatches();
         }
     }
 
@@ -135,10 +135,10 @@ final class FloorLeader {
         return true;
     }
 
-    /** Moves the clients' complete requests to {@code entry}, and prepares their answers in {@code batch}. */
+    /** Moves the clients' complete requests to {@code entry}, and prepares their responses in {@code batch}. */
     private void collectRequests(Batch batch) {
         entry.clear().position(BATCH_HEADER_LENGTH);
-        int answerOffset = 0;
+        int responseOffset = 0;
         for (int i = 0; i < clients.size(); i++) {
             ByteBuffer input = clients.get(i).input;
             int length = Math.min(input.position(), entry.remaining()) / REQUEST_LENGTH * REQUEST_LENGTH;
@@ -149,12 +149,12 @@ final class FloorLeader {
             entry.put(start, input, 0, length).position(start + length);
             input.flip().position(length).compact();
             for (int offset = start; offset < start + length; offset += REQUEST_LENGTH) {
-                Reservation.writeAnswer(
-                        batch.answerView, answerOffset, Reservation.getRequestId(entryView, offset), true);
-                answerOffset += ANSWER_LENGTH;
+                Reservation.writeResponse(
+                        batch.respondToView, responseOffset, Reservation.getRequestId(entryView, offset), true);
+                responseOffset += RESPONSE_LENGTH;
             }
             batch.recipients.add(clients.get(i).channel);
-            batch.endOffsets.addInt(answerOffset);
+            batch.endOffsets.addInt(responseOffset);
         }
     }
 
@@ -168,14 +168,14 @@ final class FloorLeader {
         }
     }
 
-    private void answerCommittedBatches() throws IOException {
+    private void respondToCommittedBatches() throws IOException {
         while (!batchesInFlight.isEmpty() && batchesInFlight.getFirst().endPosition <= acknowledgedPosition) {
             Batch batch = batchesInFlight.removeFirst();
             int start = 0;
             for (int i = 0; i < batch.recipients.size(); i++) {
                 int end = batch.endOffsets.getInt(i);
                 Sockets.writeUnlessClosed(
-                        batch.recipients.get(i), batch.answers.limit(end).position(start));
+                        batch.recipients.get(i), batch.responses.limit(end).position(start));
                 start = end;
             }
             batch.recipients.clear();

@@ -8,7 +8,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.replication.LogReplayer;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.server.NodeSettings;
 import io.tidemark.server.config.Topology;
@@ -72,7 +72,7 @@ final class OffBookLatency {
         };
         var replayer = new LogReplayer<>(
                 new CommittedLogReader(
-                        topology.nodes().get(NodeIds.getNode(gateway, 0)).dataDirectory()),
+                        topology.nodes().get(ReplicaIds.getNode(gateway, 0)).dataDirectory()),
                 topology.layout().getGroupCount(),
                 outbox -> new Gateway(
                         gateway,

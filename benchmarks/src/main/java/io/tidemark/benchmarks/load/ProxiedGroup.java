@@ -5,7 +5,7 @@ import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.PartitionProxy;
 import io.tidemark.cli.cluster.PartitionProxy.Route;
 import io.tidemark.server.config.ClusterPlan;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,14 +35,14 @@ record ProxiedGroup(ClusterDirectory cluster, int group) {
         Path hostsFile = Files.writeString(cluster.path().resolve("hosts"), INSIDE_HOST + " " + HOST_NAME + "\n");
         List<String> allOptions = new ArrayList<>(javaOptions);
         allOptions.add("-Djdk.net.hosts.file=" + hostsFile);
-        for (NodeConfig node : cluster.topology().nodes()) {
+        for (ReplicaDefinition node : cluster.topology().nodes()) {
             if (node.getGroup() == group) {
                 new NodeProcess(cluster, node).start(allOptions, List.of());
             }
         }
     }
 
-    private Route createRoute(NodeConfig node) {
+    private Route createRoute(ReplicaDefinition node) {
         return node.getGroup() == group
                 ? new Route(node, OUTSIDE_HOST, INSIDE_HOST)
                 : new Route(node, INSIDE_HOST, OUTSIDE_HOST);

@@ -22,7 +22,7 @@ final class FundsService implements ClusteredService {
     private static final long OPENING_BALANCE = 1_000_000_000_000_000L;
 
     private final Long2LongHashMap balances = new Long2LongHashMap(-1);
-    private final UnsafeBuffer answer = new UnsafeBuffer(new byte[Reservation.ANSWER_LENGTH]);
+    private final UnsafeBuffer response = new UnsafeBuffer(new byte[Reservation.RESPONSE_LENGTH]);
     private IdleStrategy idleStrategy = NoOpIdleStrategy.INSTANCE;
 
     @Override
@@ -38,9 +38,9 @@ final class FundsService implements ClusteredService {
         if (remainder >= 0) {
             balances.put(member, remainder);
         }
-        Reservation.writeAnswer(answer, 0, Reservation.getRequestId(request, offset), remainder >= 0);
+        Reservation.writeResponse(response, 0, Reservation.getRequestId(request, offset), remainder >= 0);
         idleStrategy.reset();
-        while (isRetryable(session.offer(answer, 0, answer.capacity()))) {
+        while (isRetryable(session.offer(response, 0, response.capacity()))) {
             idleStrategy.idle();
         }
     }

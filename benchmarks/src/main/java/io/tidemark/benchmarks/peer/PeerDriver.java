@@ -39,7 +39,7 @@ final class PeerDriver implements ReplayTarget.Driver {
                             .collect(joining(",")))
                     .egressChannel(settings.formatDataChannel() + "|endpoint=" + settings.clientHost + ":0")
                     .egressListener((session, timestamp, buffer, offset, length, header) ->
-                            Reservation.reportAnswer(buffer, offset, listener))
+                            Reservation.reportResponse(buffer, offset, listener))
                     .messageTimeoutNs(CONNECT_TIMEOUT_NS));
         } catch (RuntimeException e) {
             mediaDriver.close();
@@ -48,7 +48,7 @@ final class PeerDriver implements ReplayTarget.Driver {
     }
 
     @Override
-    public boolean sendRow(int lane, int row) {
+    public boolean sendRow(int connection, int row) {
         if (cluster.tryClaim(Reservation.REQUEST_LENGTH, claim) < 0) {
             return false;
         }
@@ -63,11 +63,11 @@ final class PeerDriver implements ReplayTarget.Driver {
         if (nowNs - lastKeepAliveNs > KEEP_ALIVE_INTERVAL_NS && cluster.sendKeepAlive()) {
             lastKeepAliveNs = nowNs;
         }
-        int answerCount = 0;
+        int responseCount = 0;
         for (int count = cluster.pollEgress(); count > 0; count = cluster.pollEgress()) {
-            answerCount += count;
+            responseCount += count;
         }
-        if (answerCount == 0 && deadlineNs - nowNs > 0) {
+        if (responseCount == 0 && deadlineNs - nowNs > 0) {
             LockSupport.parkNanos(1_000);
         }
     }

@@ -6,26 +6,27 @@ import io.tidemark.workload.tape.Tape;
 import java.util.Arrays;
 import org.agrona.MutableDirectBuffer;
 
-/** Turns the new orders of a tape into reservations, and assigns each account to one of {@code laneCount} lanes. */
+/** Turns the new orders of a tape into reservations, and assigns each account to one of {@code connectionCount} connections. */
 public final class OrderSource {
     private final Tape tape;
-    private final int laneCount;
+    private final int connectionCount;
     private final int[] membersByAccount;
-    private final int[] lanesByAccount;
+    private final int[] connectionsByAccount;
 
-    /** Lanes follow the home gateways, and so are as uneven as Tidemark's, unless that would leave some unused. */
-    OrderSource(Tape tape, ReferenceData referenceData, int laneCount) {
+    /** Connections follow the home gateways, and so are as uneven as Tidemark's, unless that would leave some unused. */
+    OrderSource(Tape tape, ReferenceData referenceData, int connectionCount) {
         this.tape = tape;
-        this.laneCount = laneCount;
+        this.connectionCount = connectionCount;
         int[] accounts = new int[tape.getAccountNames().size()];
         Arrays.setAll(
                 accounts,
                 index -> referenceData.requireAccount(tape.getAccountNames().getName(index)));
-        boolean followsGateways = laneCount <= referenceData.getGatewayCount();
+        boolean followsGateways = connectionCount <= referenceData.getGatewayCount();
         membersByAccount =
                 Arrays.stream(accounts).map(referenceData::getAccountMember).toArray();
-        lanesByAccount = Arrays.stream(accounts)
-                .map(account -> (followsGateways ? referenceData.getAccountGateway(account) : account) % laneCount)
+        connectionsByAccount = Arrays.stream(accounts)
+                .map(account ->
+                        (followsGateways ? referenceData.getAccountGateway(account) : account) % connectionCount)
                 .toArray();
     }
 
@@ -39,15 +40,15 @@ public final class OrderSource {
         return tape;
     }
 
-    int getLaneCount() {
-        return laneCount;
+    int getConnectionCount() {
+        return connectionCount;
     }
 
     boolean isOrderBefore(int row, long endTimeUs) {
         return tape.getAction(row) == Action.NEW && tape.getTimeUs(row) < endTimeUs;
     }
 
-    int getLane(int row) {
-        return lanesByAccount[tape.getAccount(row)];
+    int getConnection(int row) {
+        return connectionsByAccount[tape.getAccount(row)];
     }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.benchmarks.reference;
 
 import io.tidemark.margin.Bounds;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,7 +16,7 @@ public record Placement(List<String> hosts, int basePort, int groupCount) {
     }
 
     public int getNodeCount() {
-        return groupCount * NodeIds.REPLICA_COUNT;
+        return groupCount * ReplicaIds.REPLICA_COUNT;
     }
 
     public IntStream getNodes() {
@@ -25,8 +25,8 @@ public record Placement(List<String> hosts, int basePort, int groupCount) {
 
     /** A group takes three consecutive hosts, rotated by its number so that fixed leaders spread over the hosts. */
     public int getHostIndex(int node) {
-        int group = NodeIds.getGroup(node);
-        return NodeIds.getNode(group, (node + group) % NodeIds.REPLICA_COUNT) % hosts.size();
+        int group = ReplicaIds.getGroup(node);
+        return ReplicaIds.getNode(group, (node + group) % ReplicaIds.REPLICA_COUNT) % hosts.size();
     }
 
     public String getHost(int node) {

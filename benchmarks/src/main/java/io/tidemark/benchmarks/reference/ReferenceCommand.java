@@ -96,7 +96,7 @@ public abstract class ReferenceCommand implements Callable<Integer> {
     protected abstract void runNode(int node, Path directory, Runnable onReady)
             throws IOException, InterruptedException;
 
-    /** Connects to {@code groups}, which are the lanes of one replay thread. */
+    /** Connects to {@code groups}, which are the connections of one replay thread. */
     protected abstract ReplayTarget.Driver openDriver(OrderSource orders, int[] groups, ReplayTarget.Listener listener)
             throws IOException;
 
@@ -178,7 +178,7 @@ public abstract class ReferenceCommand implements Callable<Integer> {
                 options.speed(),
                 options.threadCount(),
                 options.sendInterval(),
-                options.answerTimeout(),
+                options.responseTimeout(),
                 /* startTime= */ null,
                 options.partitionIndex(),
                 options.partitionCount());

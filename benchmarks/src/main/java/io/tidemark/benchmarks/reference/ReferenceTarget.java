@@ -6,17 +6,17 @@ import java.io.IOException;
 /** Plays the new orders before {@code endTimeUs} against a reference system. */
 record ReferenceTarget(ReferenceCommand system, OrderSource orders, long endTimeUs) implements ReplayTarget {
     @Override
-    public int getLaneCount() {
-        return orders.getLaneCount();
+    public int getConnectionCount() {
+        return orders.getConnectionCount();
     }
 
     @Override
-    public int getLane(int row) {
-        return orders.isOrderBefore(row, endTimeUs) ? orders.getLane(row) : NO_LANE;
+    public int getConnection(int row) {
+        return orders.isOrderBefore(row, endTimeUs) ? orders.getConnection(row) : NO_CONNECTION;
     }
 
     @Override
-    public Driver openDriver(int[] lanes, Listener listener) throws IOException {
-        return system.openDriver(orders, lanes, listener);
+    public Driver openDriver(int[] connections, Listener listener) throws IOException {
+        return system.openDriver(orders, connections, listener);
     }
 }

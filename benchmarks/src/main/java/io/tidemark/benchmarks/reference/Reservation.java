@@ -6,7 +6,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * The request and the answer of both reference systems, as 64-bit fields in native byte order.
+ * The request and the response of both reference systems, as 64-bit fields in native byte order.
  *
  * <pre>
  * request: requestId | member | account | amount
@@ -15,7 +15,7 @@ import org.agrona.MutableDirectBuffer;
  */
 public final class Reservation {
     public static final int REQUEST_LENGTH = 32;
-    public static final int ANSWER_LENGTH = 16;
+    public static final int RESPONSE_LENGTH = 16;
 
     private static final int MEMBER_OFFSET = 8;
     private static final int ACCOUNT_OFFSET = 16;
@@ -32,12 +32,12 @@ public final class Reservation {
         buffer.putLong(offset + AMOUNT_OFFSET, amount);
     }
 
-    public static void writeAnswer(MutableDirectBuffer buffer, int offset, long requestId, boolean isAccepted) {
+    public static void writeResponse(MutableDirectBuffer buffer, int offset, long requestId, boolean isAccepted) {
         buffer.putLong(offset, requestId);
         buffer.putLong(offset + ACCEPTED_OFFSET, isAccepted ? 1 : 0);
     }
 
-    /** Reads the id of a request or of an answer. */
+    /** Reads the id of a request or of a response. */
     public static long getRequestId(DirectBuffer buffer, int offset) {
         return buffer.getLong(offset);
     }
@@ -50,9 +50,9 @@ public final class Reservation {
         return request.getLong(offset + AMOUNT_OFFSET);
     }
 
-    /** Passes an answer to the replay, whose row is the request's id. */
-    public static void reportAnswer(DirectBuffer answer, int offset, ReplayTarget.Listener listener) {
-        boolean isAccepted = answer.getLong(offset + ACCEPTED_OFFSET) != 0;
-        listener.onResult((int) getRequestId(answer, offset), isAccepted ? Reason.NONE : Reason.INSUFFICIENT_FUNDS);
+    /** Passes a response to the replay, whose row is the request's id. */
+    public static void reportResponse(DirectBuffer response, int offset, ReplayTarget.Listener listener) {
+        boolean isAccepted = response.getLong(offset + ACCEPTED_OFFSET) != 0;
+        listener.onResult((int) getRequestId(response, offset), isAccepted ? Reason.NONE : Reason.INSUFFICIENT_FUNDS);
     }
 }

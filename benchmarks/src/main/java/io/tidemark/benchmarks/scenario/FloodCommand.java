@@ -58,7 +58,7 @@ final class FloodCommand extends ScenarioCommand {
                 acceptedCount.increment();
             } else if (tapeTimeUs >= PERIOD_US) {
                 // The open is left out, since it would count against the seconds without the flood.
-                (isFloodOn(tapeTimeUs) ? withFlood : withoutFlood).recordAnswer(row);
+                (isFloodOn(tapeTimeUs) ? withFlood : withoutFlood).recordResponse(row);
             }
         });
         CreditChecks checks = Objects.requireNonNull(

@@ -6,7 +6,7 @@ import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -54,9 +54,9 @@ enum GatewayFault {
 
     Partition createPartition(Set<Integer> cutGroups) {
         IntPredicate isGateway =
-                node -> node != PartitionProxy.CLIENT && NodeIds.getGroup(node) == GatewayOutage.GATEWAY;
-        IntPredicate isCut =
-                node -> node == PartitionProxy.CLIENT ? this == ISOLATION : cutGroups.contains(NodeIds.getGroup(node));
+                node -> node != PartitionProxy.CLIENT && ReplicaIds.getGroup(node) == GatewayOutage.GATEWAY;
+        IntPredicate isCut = node ->
+                node == PartitionProxy.CLIENT ? this == ISOLATION : cutGroups.contains(ReplicaIds.getGroup(node));
         return (source, target) -> (this != INBOUND && isGateway.test(source) && isCut.test(target))
                 || (this != OUTBOUND && isCut.test(source) && isGateway.test(target));
     }

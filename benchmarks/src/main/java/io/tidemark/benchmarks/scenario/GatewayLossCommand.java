@@ -118,7 +118,7 @@ final class GatewayLossCommand extends ScenarioCommand {
             if (referenceData.getAccountGateway(referenceData.requireAccount(row.account())) == GatewayOutage.GATEWAY) {
                 lostGatewayEvents.addEvent(row);
             } else if (row.type() == HistoryType.ACCEPTED && row.scheduledUs() < outage.getRepairTimeUs()) {
-                (row.scheduledUs() < outage.getFaultTimeUs() ? latenciesBefore : latenciesDuring).recordAnswer(row);
+                (row.scheduledUs() < outage.getFaultTimeUs() ? latenciesBefore : latenciesDuring).recordResponse(row);
             }
         });
         script.addFigures(table);

@@ -7,9 +7,9 @@ import org.HdrHistogram.Histogram;
 final class Latencies {
     private final Histogram histogram = new Histogram(3);
 
-    /** Records the time from the scheduled send of the request that {@code answer} answers. */
-    void recordAnswer(HistoryRow answer) {
-        recordLatency(answer.timeUs() - answer.scheduledUs());
+    /** Records the time from the scheduled send of the request that {@code response} answers. */
+    void recordResponse(HistoryRow response) {
+        recordLatency(response.timeUs() - response.scheduledUs());
     }
 
     void recordLatency(long latencyUs) {

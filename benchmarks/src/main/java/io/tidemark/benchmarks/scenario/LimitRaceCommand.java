@@ -24,10 +24,10 @@ final class LimitRaceCommand extends ScenarioCommand {
             throws IOException, InterruptedException {
         run.playTape(Replay.ProgressListener.NONE);
         Object2LongCounterMap<String> acceptedLots = new Object2LongCounterMap<>(0);
-        Latencies answers = new Latencies();
+        Latencies responses = new Latencies();
         run.readHistory(row -> {
             if (!row.type().isSent() && row.contract().startsWith(CONTRACT_PREFIX)) {
-                answers.recordAnswer(row);
+                responses.recordResponse(row);
                 acceptedLots.addAndGet(row.contract(), row.type() == HistoryType.ACCEPTED ? row.quantity() : 0);
             }
         });
@@ -40,6 +40,6 @@ final class LimitRaceCommand extends ScenarioCommand {
                         Target.equalTo(limit.limit()));
             }
         }
-        table.addFigure("Slowest answer to a racer, ms", answers.getPercentileMs(100));
+        table.addFigure("Slowest answer to a racer, ms", responses.getPercentileMs(100));
     }
 }

@@ -59,7 +59,7 @@ final class PriceMoveCommand extends ScenarioCommand {
                 run.queryCounter(Role.LEDGER, "margin_calls_total").getSum(),
                 Target.atLeast(1));
 
-        ExpectedFigures expected = new ExpectedFigures(run.getWorkload().exchange());
+        ExpectedCorrection expected = new ExpectedCorrection(run.getWorkload().exchange());
         MutableLong shortfallCount = new MutableLong();
         run.readHistory(row -> {
             if (row.type() == HistoryType.FILLED) {
@@ -90,7 +90,7 @@ final class PriceMoveCommand extends ScenarioCommand {
         run.readAcceptances((row, tapeTimeUs) -> {
             if (tapeTimeUs >= SECOND_US) {
                 (tapeTimeUs >= moveTimeUs && tapeTimeUs < moveTimeUs + SECOND_US ? duringMove : usual)
-                        .recordAnswer(row);
+                        .recordResponse(row);
             }
         });
         table.addFigure("Accept p99 in the other seconds after the first, ms", usual.getPercentileMs(99));
@@ -99,19 +99,19 @@ final class PriceMoveCommand extends ScenarioCommand {
     }
 
     /** A history does not show whether a contract's last trade preceded its mark, so the marks are set again. */
-    private static void repeatMarks(ScenarioRun run, ExpectedFigures expected) throws InterruptedException {
+    private static void repeatMarks(ScenarioRun run, ExpectedCorrection expected) throws InterruptedException {
         Tape tape = run.getWorkload().tape();
-        List<CompletableFuture<Reason>> answers = new ArrayList<>();
+        List<CompletableFuture<Reason>> responses = new ArrayList<>();
         for (int row = 0; row < tape.getRowCount(); row++) {
             if (tape.getAction(row) == Action.MARK) {
                 expected.setMark(tape.getContract(row), tape.getPrice(row));
-                answers.add(run.getOperator()
+                responses.add(run.getOperator()
                         .setMark(
                                 tape.getContractNames().getName(tape.getContract(row)),
                                 BigDecimal.valueOf(tape.getPrice(row), Prices.SCALE)));
             }
         }
-        answers.forEach(CompletableFuture::join);
+        responses.forEach(CompletableFuture::join);
         // One correction cycle, in which these marks may cause further shortfall cancels.
         TimeUnit.SECONDS.sleep(2);
     }

@@ -173,13 +173,13 @@ final class ScenarioRun implements AutoCloseable {
         });
     }
 
-    /** Returns the answers of all groups of {@code role}. */
+    /** Returns the responses of all groups of {@code role}. */
     <R> List<R> queryGroups(Role role, AdminRequest<R> request) {
-        List<CompletableFuture<R>> answers = operator.getLayout()
+        List<CompletableFuture<R>> responses = operator.getLayout()
                 .listGroups(role)
                 .mapToObj(group -> operator.call(group, request, QUERY_TIMEOUT))
                 .toList();
-        return answers.stream().map(CompletableFuture::join).toList();
+        return responses.stream().map(CompletableFuture::join).toList();
     }
 
     /** Returns the rows of every page of all groups of {@code role}. */

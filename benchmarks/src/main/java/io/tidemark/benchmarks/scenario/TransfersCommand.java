@@ -64,7 +64,7 @@ final class TransfersCommand extends ScenarioCommand {
                 case DEPOSITED -> appliedTransfers.add(row);
                 case WITHDRAWN -> {
                     appliedTransfers.add(row);
-                    withdrawals.recordAnswer(row);
+                    withdrawals.recordResponse(row);
                 }
                 case ACCEPTED -> {
                     if (row.contract().equals(WorkloadScript.CONTRACT)) {
@@ -151,17 +151,17 @@ final class TransfersCommand extends ScenarioCommand {
         long[] expectedCash = run.getReferenceData().getMembers().stream()
                 .mapToLong(Member::equityCents)
                 .toArray();
-        List<CompletableFuture<Reason>> answers = new ArrayList<>();
+        List<CompletableFuture<Reason>> responses = new ArrayList<>();
         for (HistoryRow row : appliedTransfers) {
             boolean isDeposit = row.type() == HistoryType.DEPOSITED;
             expectedCash[run.getReferenceData().requireMember(row.member())] +=
                     isDeposit ? row.amount() : -row.amount();
             if (!isDeposit) {
-                answers.add(run.getOperator()
+                responses.add(run.getOperator()
                         .transferFunds(TransferType.WITHDRAW, row.member(), row.orderId(), row.amount()));
             }
         }
-        answers.forEach(CompletableFuture::join);
+        responses.forEach(CompletableFuture::join);
         List<MemberFigures> members = run.queryMembers();
         return IntStream.range(0, expectedCash.length)
                 .filter(member -> members.get(member).cash() != expectedCash[member])

@@ -59,9 +59,9 @@ class FloorLeaderTest {
                 return null;
             });
             client.setSoTimeout(30_000);
-            var answer = new UnsafeBuffer(client.getInputStream().readNBytes(Reservation.ANSWER_LENGTH));
+            var response = new UnsafeBuffer(client.getInputStream().readNBytes(Reservation.RESPONSE_LENGTH));
 
-            assertThat(Reservation.getRequestId(answer, 0)).isEqualTo(41);
+            assertThat(Reservation.getRequestId(response, 0)).isEqualTo(41);
             for (Path directory : List.of(leaderDirectory, followerDirectory)) {
                 assertThat(Files.readAllBytes(directory.resolve("log"))).containsSequence(request.byteArray());
             }

@@ -2,7 +2,7 @@ package io.tidemark.benchmarks.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,9 @@ class PlacementTest {
     void noHostHasTwoReplicasOfAGroup(int hostCount) {
         Placement placement = createPlacement(hostCount, 68);
 
-        assertThat(placement.getNodes().mapToObj(node -> List.of(NodeIds.getGroup(node), placement.getHostIndex(node))))
+        assertThat(placement
+                        .getNodes()
+                        .mapToObj(node -> List.of(ReplicaIds.getGroup(node), placement.getHostIndex(node))))
                 .doesNotHaveDuplicates();
     }
 
@@ -23,7 +25,7 @@ class PlacementTest {
     void leadersAreSpreadOverThreeHosts() {
         Placement placement = createPlacement(3, 3);
 
-        assertThat(IntStream.range(0, 3).map(group -> placement.getHostIndex(NodeIds.getNode(group, 0))))
+        assertThat(IntStream.range(0, 3).map(group -> placement.getHostIndex(ReplicaIds.getNode(group, 0))))
                 .containsExactly(0, 1, 2);
     }
 

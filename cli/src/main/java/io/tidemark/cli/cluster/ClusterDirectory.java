@@ -10,7 +10,7 @@ import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ClusterPlan;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.UserCredentials;
 import io.tidemark.workload.replay.ClusterReplay;
@@ -63,7 +63,7 @@ public record ClusterDirectory(Path path, Topology topology) {
     /** Returns the configuration of the first user with {@code role}. */
     public ClientConfig createClientConfig(UserRole role) {
         List<Endpoint> addresses =
-                topology.nodes().stream().map(NodeConfig::address).toList();
+                topology.nodes().stream().map(ReplicaDefinition::address).toList();
         return ClientConfig.create(addresses, List.of(readCredentials().getFirstToken(role)))
                 .withTls(topology.createClientTlsContext());
     }

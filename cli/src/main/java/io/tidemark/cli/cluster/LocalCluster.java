@@ -8,8 +8,8 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.Node;
-import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.ReplicaPlacement;
 import io.tidemark.server.config.TopologyEditor;
 import java.io.IOException;
@@ -59,7 +59,7 @@ public final class LocalCluster {
         }
         Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
         List<NodeReport> reports = new ArrayList<>();
-        for (NodeConfig node : cluster.topology().nodes()) {
+        for (ReplicaDefinition node : cluster.topology().nodes()) {
             Optional<NodeStatus> status = statuses.get(node.id());
             boolean isLeader = status.isPresent() && status.get().equals(leaders.get(node.getGroup()));
             reports.add(createReport(node, statuses, isLeader));
@@ -79,7 +79,7 @@ public final class LocalCluster {
             List<NodeProcess> missingNodes = new ArrayList<>(nodes);
             missingNodes.removeAll(findProcesses().keySet());
             for (NodeProcess node : missingNodes) {
-                for (NodeConfig replica : node.listReplicas()) {
+                for (ReplicaDefinition replica : node.listReplicas()) {
                     awaitFreePorts(replica);
                 }
             }
@@ -169,16 +169,16 @@ public final class LocalCluster {
         for (NodeProcess node : nodes) {
             node.findProcess().ifPresent(process -> processes.put(node, process));
         }
-        List<NodeConfig> otherReplicas = nodes.stream()
+        List<ReplicaDefinition> otherReplicas = nodes.stream()
                 .filter(node -> !processes.containsKey(node))
                 .flatMap(node -> node.listReplicas().stream())
                 .toList();
         List<Endpoint> addresses =
-                otherReplicas.stream().map(NodeConfig::address).toList();
+                otherReplicas.stream().map(ReplicaDefinition::address).toList();
         try (var probe = new NodeProbe(cluster.createClientConfig(UserRole.OPERATOR), addresses)) {
             Iterator<Optional<NodeStatus>> statuses =
                     probe.queryStatuses(STATUS_TIMEOUT).iterator();
-            for (NodeConfig replica : otherReplicas) {
+            for (ReplicaDefinition replica : otherReplicas) {
                 NodeProcess node = nodes.get(cluster.topology()
                         .processes()
                         .indexOf(cluster.topology().getProcessOf(replica.id())));
@@ -191,7 +191,7 @@ public final class LocalCluster {
     }
 
     /** A process that has just been killed may still hold its ports. */
-    private static void awaitFreePorts(NodeConfig node) throws IOException, InterruptedException {
+    private static void awaitFreePorts(ReplicaDefinition node) throws IOException, InterruptedException {
         for (Endpoint endpoint : node.listEndpoints()) {
             try {
                 LocalPorts.checkIsFree(node.getBindAddress(endpoint));
@@ -233,10 +233,10 @@ public final class LocalCluster {
     private List<String> listUnready(Set<NodeProcess> awaitedNodes, List<Optional<NodeStatus>> statuses) {
         Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
         List<String> names = new ArrayList<>();
-        Set<NodeConfig> awaitedReplicas = awaitedNodes.stream()
+        Set<ReplicaDefinition> awaitedReplicas = awaitedNodes.stream()
                 .flatMap(node -> node.listReplicas().stream())
                 .collect(Collectors.toSet());
-        for (NodeConfig node : cluster.topology().nodes()) {
+        for (ReplicaDefinition node : cluster.topology().nodes()) {
             NodeStatus leader = leaders.get(node.getGroup());
             if (leader == null || !leader.isReady()) {
                 names.add(cluster.topology().layout().getGroupName(node.getGroup()));
@@ -279,14 +279,14 @@ public final class LocalCluster {
     }
 
     /** Returns the status of any replica in the process of {@code node}. */
-    private Optional<NodeStatus> findProcessStatus(NodeConfig node, List<Optional<NodeStatus>> statuses) {
+    private Optional<NodeStatus> findProcessStatus(ReplicaDefinition node, List<Optional<NodeStatus>> statuses) {
         return cluster.topology().getProcessOf(node.id()).listReplicaIds().stream()
                 .flatMap(id -> statuses.get(id).stream())
                 .findFirst();
     }
 
     /** A replica's HTTP port is open from the start of its process until the replica stops. */
-    private boolean hasFailed(NodeConfig node, List<Optional<NodeStatus>> statuses) {
+    private boolean hasFailed(ReplicaDefinition node, List<Optional<NodeStatus>> statuses) {
         return statuses.get(node.id()).isEmpty()
                 && findProcessStatus(node, statuses).isPresent()
                 && refusesConnections(isLocal(node) ? node.getBindAddress(node.httpAddress()) : node.httpAddress());
@@ -303,7 +303,7 @@ public final class LocalCluster {
 
     /** Only a restart of its process starts such a replica again, which is the operator's decision. */
     private void checkNoReplicaHasFailed(List<Optional<NodeStatus>> statuses) {
-        for (NodeConfig node : cluster.topology().nodes()) {
+        for (ReplicaDefinition node : cluster.topology().nodes()) {
             if (hasFailed(node, statuses)) {
                 var process = new NodeProcess(cluster, node);
                 throw new CommandFailedException(node.name() + " has failed in the running process " + process.getName()
@@ -315,7 +315,7 @@ public final class LocalCluster {
         }
     }
 
-    private NodeReport createReport(NodeConfig node, List<Optional<NodeStatus>> statuses, boolean isLeader)
+    private NodeReport createReport(ReplicaDefinition node, List<Optional<NodeStatus>> statuses, boolean isLeader)
             throws IOException {
         Optional<NodeStatus> status = statuses.get(node.id());
         var process = new NodeProcess(cluster, node);
@@ -347,7 +347,7 @@ public final class LocalCluster {
                 node.dataDirectory().toString());
     }
 
-    private static boolean isLocal(NodeConfig node) {
-        return NodeConfig.isLoopbackHost(node.address().host());
+    private static boolean isLocal(ReplicaDefinition node) {
+        return ReplicaDefinition.isLoopbackHost(node.address().host());
     }
 }

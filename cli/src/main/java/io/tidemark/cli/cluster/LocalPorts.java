@@ -2,7 +2,7 @@ package io.tidemark.cli.cluster;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.config.ClusterPlan;
 import java.io.IOException;
 import java.net.BindException;
@@ -41,7 +41,7 @@ public final class LocalPorts {
 
     /** Throws a {@link BindException} that names the first busy port of a new cluster on loopback. */
     public static void checkRangeIsFree(GroupLayout layout, int basePort) throws IOException {
-        int portCount = layout.getGroupCount() * NodeIds.REPLICA_COUNT * ClusterPlan.PORTS_PER_NODE;
+        int portCount = layout.getGroupCount() * ReplicaIds.REPLICA_COUNT * ClusterPlan.PORTS_PER_NODE;
         for (int port = basePort; port < basePort + portCount; port++) {
             checkIsFree(new Endpoint(ClusterPlan.LOOPBACK_HOST, port));
         }

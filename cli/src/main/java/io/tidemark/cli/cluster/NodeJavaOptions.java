@@ -1,7 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.protocol.Role;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
@@ -111,6 +111,6 @@ public final class NodeJavaOptions {
 
     private static Role getRole(Topology topology, ProcessConfig process) {
         return topology.layout()
-                .getRole(NodeIds.getGroup(process.listReplicaIds().get(0)));
+                .getRole(ReplicaIds.getGroup(process.listReplicaIds().get(0)));
     }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.Tidemark;
-import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -27,7 +27,7 @@ public final class NodeProcess {
     private final ProcessConfig config;
 
     /** Returns the process that runs {@code replica}. */
-    public NodeProcess(ClusterDirectory cluster, NodeConfig replica) {
+    public NodeProcess(ClusterDirectory cluster, ReplicaDefinition replica) {
         this(cluster, cluster.topology().getProcessOf(replica.id()));
     }
 
@@ -40,7 +40,7 @@ public final class NodeProcess {
         return config.name();
     }
 
-    public List<NodeConfig> listReplicas() {
+    public List<ReplicaDefinition> listReplicas() {
         return cluster.topology().listReplicas(config);
     }
 

@@ -2,7 +2,7 @@ package io.tidemark.cli.cluster;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.PeerHelloDecoder;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -28,7 +28,7 @@ public final class PartitionProxy implements AutoCloseable {
     public static final int CLIENT = -1;
 
     /** Relays the connections to the port of {@code node} on {@code listenHost} to the same port on {@code targetHost}. */
-    public record Route(NodeConfig node, String listenHost, String targetHost) {}
+    public record Route(ReplicaDefinition node, String listenHost, String targetHost) {}
 
     /** The one-way latency that the proxy adds between two node ids. */
     @FunctionalInterface
@@ -99,7 +99,7 @@ public final class PartitionProxy implements AutoCloseable {
     }
 
     private void relayConnection(Socket inbound, Route route) {
-        NodeConfig node = route.node();
+        ReplicaDefinition node = route.node();
         sockets.add(inbound);
         try (inbound;
                 var outbound = new Socket()) {

@@ -14,7 +14,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.ChangeRoutes;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
 import java.io.InputStream;
@@ -190,7 +190,7 @@ public final class ApiClient {
     private static List<URI> listNodeUrls(Topology topology) {
         String scheme = topology.tlsDirectory() == null ? "http://" : "https://";
         return topology.nodes().stream()
-                .sorted(Comparator.comparingInt(NodeConfig::id).reversed())
+                .sorted(Comparator.comparingInt(ReplicaDefinition::id).reversed())
                 .map(node -> URI.create(scheme + node.httpAddress()))
                 .toList();
     }

@@ -12,7 +12,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.UserRole;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.fix.MessageFramer;
 import io.tidemark.server.fix.MessageParser;
 import io.tidemark.workload.replay.ReplayTarget;
@@ -153,11 +153,11 @@ final class FixDriver implements ReplayTarget.Driver {
     }
 
     private @Nullable SocketChannel tryConnect(int gateway) throws IOException {
-        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+        for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
             Endpoint address = target.cluster
                     .topology()
                     .nodes()
-                    .get(NodeIds.getNode(gateway, replica))
+                    .get(ReplicaIds.getNode(gateway, replica))
                     .fixAddress();
             try {
                 if (address != null) {

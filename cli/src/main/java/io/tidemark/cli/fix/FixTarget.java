@@ -22,7 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Plays a tape's new orders, cancels and replaces over FIX. A lane is a gateway, and a ClOrdID is a row number. */
+/** Plays a tape's new orders, cancels and replaces over FIX. A connection is a gateway, and a ClOrdID is a row number. */
 public final class FixTarget implements ReplayTarget {
     private static final int NO_ROW = -1;
 
@@ -52,18 +52,18 @@ public final class FixTarget implements ReplayTarget {
     }
 
     @Override
-    public int getLaneCount() {
+    public int getConnectionCount() {
         return referenceData.getGatewayCount();
     }
 
     @Override
-    public int getLane(int row) {
-        return newRows[row] == NO_ROW ? NO_LANE : referenceData.getAccountGateway(getAccount(row));
+    public int getConnection(int row) {
+        return newRows[row] == NO_ROW ? NO_CONNECTION : referenceData.getAccountGateway(getAccount(row));
     }
 
     @Override
-    public Driver openDriver(int[] lanes, Listener listener) throws IOException {
-        return new FixDriver(this, lanes, listener);
+    public Driver openDriver(int[] connections, Listener listener) throws IOException {
+        return new FixDriver(this, connections, listener);
     }
 
     int getAccount(int row) {

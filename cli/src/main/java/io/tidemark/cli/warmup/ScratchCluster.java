@@ -4,13 +4,13 @@ import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ClusterPlan;
-import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.ReplicaPlacement;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
@@ -53,7 +53,7 @@ final class ScratchCluster implements AutoCloseable {
                 ClusterPlan.DEFAULT_BASE_PORT,
                 usesTls,
                 new Tuning(SETTINGS),
-                isShared ? new ReplicaPlacement(LAYOUT, NodeIds.REPLICA_COUNT, 1) : null);
+                isShared ? new ReplicaPlacement(LAYOUT, ReplicaIds.REPLICA_COUNT, 1) : null);
         Topology topology = assignFreePorts(ClusterFiles.generate(directory, plan, exchange));
         for (ProcessConfig config : topology.processes()) {
             Node node = new Node(topology, config, group -> LogConfig.NO_REPLICA);
@@ -83,10 +83,10 @@ final class ScratchCluster implements AutoCloseable {
     }
 
     private Topology assignFreePorts(Topology planned) throws IOException {
-        List<NodeConfig> configs = new ArrayList<>();
-        for (NodeConfig node : planned.nodes()) {
+        List<ReplicaDefinition> configs = new ArrayList<>();
+        for (ReplicaDefinition node : planned.nodes()) {
             Endpoint fixAddress = node.fixAddress() == null ? null : ports.reserveLoopbackPort();
-            configs.add(new NodeConfig(
+            configs.add(new ReplicaDefinition(
                     node.id(),
                     node.name(),
                     ports.reserveLoopbackPort(),

@@ -11,8 +11,8 @@ import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.DataDirectoryLock;
 import io.tidemark.server.Node;
 import io.tidemark.server.NodeSettings;
-import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
@@ -82,8 +82,8 @@ public final class WarmUp {
      * replica more. A failure costs only speed, so it is logged and the node starts anyway.
      */
     public static void warmUpProcess(Topology topology, ProcessConfig process) throws IOException {
-        List<NodeConfig> replicas = topology.listReplicas(process);
-        NodeConfig node = replicas.get(0);
+        List<ReplicaDefinition> replicas = topology.listReplicas(process);
+        ReplicaDefinition node = replicas.get(0);
         int accountCount =
                 Exchange.readBinaryFile(topology.exchangeFile()).referenceData().getAccountCount();
         Duration cpuBudget = computeCpuBudget(
@@ -94,7 +94,7 @@ public final class WarmUp {
         CompletableFuture<Void> preallocation =
                 CompletableFuture.runAsync(() -> preallocateLog(new NodeSettings(topology, node), accountCount));
         try (var ports = new PortReservations()) {
-            for (NodeConfig replica : replicas) {
+            for (ReplicaDefinition replica : replicas) {
                 for (Endpoint endpoint : replica.listEndpoints()) {
                     ports.reservePort(replica.getBindAddress(endpoint));
                 }
@@ -130,7 +130,7 @@ public final class WarmUp {
     }
 
     /** A tiny exchange, or a whole cluster on a few cores, serves development or tests, where a quick start matters more. */
-    static Duration computeCpuBudget(Topology topology, NodeConfig node, int accountCount, int coreCount) {
+    static Duration computeCpuBudget(Topology topology, ReplicaDefinition node, int accountCount, int coreCount) {
         int hostNodeCount = topology.countProcessesOnHost(node);
         if (hostNodeCount == topology.processes().size() && coreCount <= NodeJavaOptions.MAX_DEVELOPMENT_CORE_COUNT) {
             return Duration.ZERO;
@@ -169,7 +169,7 @@ public final class WarmUp {
                 isShared,
                 (cluster, tape, shouldStop) -> {
                     var target = new FixTarget(cluster, tape);
-                    ClosedLoopReplay.playTape(tape, target, target.getLaneCount(), shouldStop);
+                    ClosedLoopReplay.playTape(tape, target, target.getConnectionCount(), shouldStop);
                 });
     }
 
@@ -195,7 +195,7 @@ public final class WarmUp {
         }
     }
 
-    private static boolean isGroupRunning(Topology topology, NodeConfig node) {
+    private static boolean isGroupRunning(Topology topology, ReplicaDefinition node) {
         return topology.nodes().stream()
                 .anyMatch(peer -> peer.getGroup() == node.getGroup() && isListening(peer.address()));
     }

@@ -3,19 +3,19 @@ package io.tidemark.client.core;
 /**
  * Coalesces a busy client's requests to one group. Without it each request takes a packet, and between machines the
  * packets queue for longer than the requests would have waited here (journal/packet-rate.md). The interval is a
- * fraction of the answer time, and a short burst never waits.
+ * fraction of the response time, and a short burst never waits.
  */
 final class WritePacer {
-    private static final int WRITES_PER_ANSWER_TIME = 4;
+    private static final int WRITES_PER_RESPONSE_TIME = 4;
     private static final long MAX_INTERVAL_NS = 500_000;
     private static final int MAX_BURST_WRITE_COUNT = 4;
 
     // A group that paces its log entries answers a few requests quickly, but gains nothing from frequent packets.
-    private static final int WRITES_PER_MEAN_ANSWER_TIME = 12;
+    private static final int WRITES_PER_MEAN_RESPONSE_TIME = 12;
     private static final long MAX_SLOW_INTERVAL_NS = 1_000_000;
     private static final int MEAN_SMOOTHING = 8;
 
-    private long meanAnswerTimeNs;
+    private long meanResponseTimeNs;
     private long intervalNs = MAX_INTERVAL_NS;
     private long nextWriteNs;
     private long timedRequestId = Long.MAX_VALUE;
@@ -30,8 +30,8 @@ final class WritePacer {
     }
 
     void onWrite(long lastRequestId, long nowNs) {
-        long pacedNs =
-                Math.max(intervalNs, Math.min(MAX_SLOW_INTERVAL_NS, meanAnswerTimeNs / WRITES_PER_MEAN_ANSWER_TIME));
+        long pacedNs = Math.max(
+                intervalNs, Math.min(MAX_SLOW_INTERVAL_NS, meanResponseTimeNs / WRITES_PER_MEAN_RESPONSE_TIME));
         long unusedNs = Math.min(nowNs - nextWriteNs, (MAX_BURST_WRITE_COUNT - 1) * pacedNs);
         nextWriteNs = nowNs - unusedNs + pacedNs;
         if (timedRequestId == Long.MAX_VALUE) {
@@ -43,8 +43,8 @@ final class WritePacer {
     /** Notes that the group has applied the requests below {@code endRequestId}. */
     void onApplied(long endRequestId, long nowNs) {
         if (endRequestId > timedRequestId) {
-            meanAnswerTimeNs += (nowNs - timedWriteNs - meanAnswerTimeNs) / MEAN_SMOOTHING;
-            intervalNs = Math.min(intervalNs, (nowNs - timedWriteNs) / WRITES_PER_ANSWER_TIME);
+            meanResponseTimeNs += (nowNs - timedWriteNs - meanResponseTimeNs) / MEAN_SMOOTHING;
+            intervalNs = Math.min(intervalNs, (nowNs - timedWriteNs) / WRITES_PER_RESPONSE_TIME);
             timedRequestId = Long.MAX_VALUE;
         }
     }

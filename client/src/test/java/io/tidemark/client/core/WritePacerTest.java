@@ -13,9 +13,9 @@ class WritePacerTest {
 
     @ParameterizedTest
     @CsvSource({"400000, 10000", "2000000, 2000", "40000000, 2000", "200000000, 1000"})
-    void writeRateFollowsTheAnswerTime(long answerTimeNs, int expectedWritesPerSecond) {
+    void writeRateFollowsTheAnswerTime(long responseTimeNs, int expectedWritesPerSecond) {
         pacer.onWrite(1, 0);
-        pacer.onApplied(2, answerTimeNs);
+        pacer.onApplied(2, responseTimeNs);
 
         assertThat(countWrites(ONE_SECOND_NS)).isBetween(expectedWritesPerSecond, expectedWritesPerSecond + 4);
     }

@@ -20,13 +20,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class FixAcceptor {
     private final SessionTable sessions = new SessionTable();
-    private final MessageSender sender = new MessageSender();
+    private final FixSender sender = new FixSender();
     private final LongFunction<ConnectionListener> connections;
     private final Reports reports;
     private final OrderRequests orderRequests;
     private final EventRouter eventRouter;
     private final SessionLifecycle lifecycle;
-    private final SessionProtocol protocol;
+    private final FixSessionProtocol protocol;
 
     private final FixInputDecoder input = new FixInputDecoder();
     private final UnsafeBuffer inputFields = new UnsafeBuffer();
@@ -42,7 +42,7 @@ public final class FixAcceptor {
         orderRequests = new OrderRequests(gateway, orderEntry, accountNames, reports, rejects, sessions.archive);
         eventRouter = new EventRouter(orderEntry, accountNames, reports);
         lifecycle = new SessionLifecycle(sessions, sender, orderEntry, connections);
-        protocol = new SessionProtocol(sessions, lifecycle, sender, rejects, orderRequests, connections);
+        protocol = new FixSessionProtocol(sessions, lifecycle, sender, rejects, orderRequests, connections);
     }
 
     public void beginEntry(long logTimeNs, long wallTimeUs) {

@@ -5,9 +5,9 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 
 /** Encodes the responses that refuse a message as a whole. */
 final class Rejects {
-    private final MessageSender sender;
+    private final FixSender sender;
 
-    Rejects(MessageSender sender) {
+    Rejects(FixSender sender) {
         this.sender = sender;
     }
 

@@ -34,12 +34,12 @@ final class Reports {
     private static final String STATUS_EXEC_ID = "0";
 
     private final int gateway;
-    private final MessageSender sender;
+    private final FixSender sender;
     private final StringBuilder idText = new StringBuilder();
     private final Map<Reason, String> reasonCodes = new EnumMap<>(Reason.class);
     private long localIdCount;
 
-    Reports(int gateway, MessageSender sender) {
+    Reports(int gateway, FixSender sender) {
         this.gateway = gateway;
         this.sender = sender;
     }

@@ -15,12 +15,12 @@ final class SequenceResets {
     private static final long CHARGE_PER_MESSAGE_NS = TimeUnit.MICROSECONDS.toNanos(10);
     private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private final MessageSender sender;
+    private final FixSender sender;
     private final ClOrdIdArchive archive;
     private final StoredMessage message = new StoredMessage();
     private final ByteBuffer markedBody = ByteBuffer.allocate(MessageStore.MAX_BODY_LENGTH);
 
-    SequenceResets(MessageSender sender, ClOrdIdArchive archive) {
+    SequenceResets(FixSender sender, ClOrdIdArchive archive) {
         this.sender = sender;
         this.archive = archive;
     }

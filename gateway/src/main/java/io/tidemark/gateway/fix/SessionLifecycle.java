@@ -20,7 +20,7 @@ final class SessionLifecycle {
 
     private final SessionTable sessions;
     private final SequenceResets resets;
-    private final MessageSender sender;
+    private final FixSender sender;
     private final OrderEntry orderEntry;
     private final LongFunction<ConnectionListener> connections;
 
@@ -29,7 +29,7 @@ final class SessionLifecycle {
 
     SessionLifecycle(
             SessionTable sessions,
-            MessageSender sender,
+            FixSender sender,
             OrderEntry orderEntry,
             LongFunction<ConnectionListener> connections) {
         this.sessions = sessions;

@@ -21,7 +21,7 @@ enum EscrowRule {
     REMEMBER_DENIAL(Property.BOUNDED_REQUESTS),
     /** A holder answers a recall even if it has nothing to return. */
     ANSWER_EMPTY_RECALL(Property.PROGRESS),
-    /** A return names the allocations that it follows, so that an older one is not taken for the answer to a recall. */
+    /** A return names the allocations that it follows, so that an older one is not taken for the response to a recall. */
     NUMBER_RETURNS(Property.WITHDRAWAL_AFTER_RECALL),
     /** A withdrawal waits for the recall even if the pool covers it. */
     AWAIT_RECALL_FOR_WITHDRAWAL(Property.WITHDRAWAL_AFTER_RECALL),

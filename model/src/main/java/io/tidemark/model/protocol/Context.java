@@ -15,11 +15,11 @@ final class Context {
     static final String GATEWAY = "gateway";
 
     final Model model = new Model();
-    final Bounds bounds;
+    final SearchBounds bounds;
     private final @Nullable ProtocolRule removedRule;
     private final Map<List<String>, Channel<Message>> channels = new HashMap<>();
 
-    Context(Bounds bounds, @Nullable ProtocolRule removedRule) {
+    Context(SearchBounds bounds, @Nullable ProtocolRule removedRule) {
         this.bounds = bounds;
         this.removedRule = removedRule;
     }

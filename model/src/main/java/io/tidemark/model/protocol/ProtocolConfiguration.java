@@ -12,7 +12,7 @@ public enum ProtocolConfiguration {
     /** Opens and closes on two engines across a fence, while the limit falls. */
     FENCE {
         @Override
-        void setBounds(Bounds bounds, boolean isLarge) {
+        void setBounds(SearchBounds bounds, boolean isLarge) {
             bounds.engineCount = 2;
             bounds.capacity = isLarge ? 3 : 2;
             bounds.carriedLots = 1;
@@ -26,7 +26,7 @@ public enum ProtocolConfiguration {
     /** Every order needs two shards, and either may fence. */
     SHARDS {
         @Override
-        void setBounds(Bounds bounds, boolean isLarge) {
+        void setBounds(SearchBounds bounds, boolean isLarge) {
             bounds.resources = List.of(FUNDS, POSITION_LIMIT);
             bounds.engineCount = isLarge ? 2 : 1;
             bounds.openingSlice = 1;
@@ -38,7 +38,7 @@ public enum ProtocolConfiguration {
     /** A second fence overlaps the first; when large, it may overtake it through another shard. */
     EPOCHS {
         @Override
-        void setBounds(Bounds bounds, boolean isLarge) {
+        void setBounds(SearchBounds bounds, boolean isLarge) {
             bounds.resources = isLarge ? List.of(FUNDS, POSITION_LIMIT) : List.of(POSITION_LIMIT);
             bounds.orderCount = 2;
             bounds.fenceCount = 2;
@@ -47,7 +47,7 @@ public enum ProtocolConfiguration {
     /** Several replaces of one order in flight, crossed by partial fills. */
     REPLACES {
         @Override
-        void setBounds(Bounds bounds, boolean isLarge) {
+        void setBounds(SearchBounds bounds, boolean isLarge) {
             bounds.resources = List.of(FUNDS);
             bounds.capacity = 8;
             bounds.openingSlice = bounds.capacity;
@@ -60,7 +60,7 @@ public enum ProtocolConfiguration {
     /** Replaces that cross a fence and a loss. */
     REPLACE_AND_FENCE {
         @Override
-        void setBounds(Bounds bounds, boolean isLarge) {
+        void setBounds(SearchBounds bounds, boolean isLarge) {
             bounds.resources = List.of(FUNDS);
             bounds.capacity = isLarge ? 4 : 2;
             bounds.orderCount = isLarge ? 2 : 1;
@@ -73,7 +73,7 @@ public enum ProtocolConfiguration {
     /** Orders take their lots at the gateway or at their engine, across a fence, while the limit falls. */
     ENGINE_SLICES {
         @Override
-        void setBounds(Bounds bounds, boolean isLarge) {
+        void setBounds(SearchBounds bounds, boolean isLarge) {
             bounds.hasEngineSlices = true;
             bounds.engineCount = isLarge ? 2 : 1;
             bounds.capacity = isLarge ? 3 : 2;
@@ -87,7 +87,7 @@ public enum ProtocolConfiguration {
     /** Replaces that shift an order's lots between the two slices, crossed by partial fills; when large, by a fence too. */
     ENGINE_REPLACES {
         @Override
-        void setBounds(Bounds bounds, boolean isLarge) {
+        void setBounds(SearchBounds bounds, boolean isLarge) {
             bounds.hasEngineSlices = true;
             bounds.capacity = 3;
             bounds.openingSlice = 1;
@@ -101,7 +101,7 @@ public enum ProtocolConfiguration {
     /** Leases that expire, are renewed and are given up, over three epochs. */
     LEASES {
         @Override
-        void setBounds(Bounds bounds, boolean isLarge) {
+        void setBounds(SearchBounds bounds, boolean isLarge) {
             bounds.engineCount = isLarge ? 2 : 1;
             bounds.orderCount = isLarge ? 2 : 1;
             bounds.fenceCount = 2;
@@ -111,7 +111,7 @@ public enum ProtocolConfiguration {
     /** A change that crosses a fence by either shard, and a closing order, which needs no credit. */
     CHANGES {
         @Override
-        void setBounds(Bounds bounds, boolean isLarge) {
+        void setBounds(SearchBounds bounds, boolean isLarge) {
             bounds.resources = List.of(FUNDS, POSITION_LIMIT);
             bounds.carriedLots = 1;
             bounds.transferWindow = isLarge ? 1 : 0;
@@ -124,7 +124,7 @@ public enum ProtocolConfiguration {
     /** Leases, a fence, a replace and reductions together; when large, on two shards. */
     COMBINED {
         @Override
-        void setBounds(Bounds bounds, boolean isLarge) {
+        void setBounds(SearchBounds bounds, boolean isLarge) {
             bounds.resources = isLarge ? List.of(FUNDS, POSITION_LIMIT) : List.of(FUNDS);
             bounds.replaceCount = 1;
             bounds.fenceCount = 1;
@@ -133,7 +133,7 @@ public enum ProtocolConfiguration {
         }
     };
 
-    abstract void setBounds(Bounds bounds, boolean isLarge);
+    abstract void setBounds(SearchBounds bounds, boolean isLarge);
 
     /** Returns each configuration in both sizes, and one check for each removed rule. */
     public static List<Check> createChecks() {
@@ -158,8 +158,8 @@ public enum ProtocolConfiguration {
         return checks;
     }
 
-    private Bounds createBounds(boolean isLarge) {
-        var bounds = new Bounds();
+    private SearchBounds createBounds(boolean isLarge) {
+        var bounds = new SearchBounds();
         setBounds(bounds, isLarge);
         return bounds;
     }

@@ -48,7 +48,7 @@ final class ProtocolModel {
                 () -> !change.isGatewayLost(shards.get(0)) || engines.stream().noneMatch(EngineModel::hasRestingOrder));
     }
 
-    static Model createModel(Bounds bounds, @Nullable ProtocolRule removedRule) {
+    static Model createModel(SearchBounds bounds, @Nullable ProtocolRule removedRule) {
         return new ProtocolModel(new Context(bounds, removedRule)).context.model;
     }
 

@@ -46,7 +46,7 @@ final class ShardModel {
         this.change = change;
         this.context = context;
         this.gatewayEpoch = gatewayEpoch;
-        Bounds bounds = context.bounds;
+        SearchBounds bounds = context.bounds;
         Model model = context.model;
         name = Context.getShardName(index);
         resource = bounds.resources.get(index);

@@ -101,7 +101,7 @@ public final class AdminJson {
                 .readValue(json);
     }
 
-    /** Parses a node's answer to {@code request}. */
+    /** Parses a node's response to {@code request}. */
     public static <R> R readResult(byte[] json, AdminRequest<R> request) {
         return MAPPER.readValue(json, getResultType(request.getClass()));
     }

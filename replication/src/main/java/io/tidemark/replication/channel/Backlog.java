@@ -17,8 +17,8 @@ import org.agrona.DirectBuffer;
 final class Backlog {
     private static final int SEGMENT_LENGTH = 8 << 20;
 
-    private final Deque<ByteQueue> fullSegments = new ArrayDeque<>();
-    private ByteQueue tail = new ByteQueue();
+    private final Deque<ChannelBuffer> fullSegments = new ArrayDeque<>();
+    private ChannelBuffer tail = new ChannelBuffer();
     private long startPosition;
 
     long getStartPosition() {
@@ -39,9 +39,9 @@ final class Backlog {
     }
 
     /** Returns the segment with the frame that starts at {@code position}. */
-    ByteQueue getSegment(long position) {
+    ChannelBuffer getSegment(long position) {
         if (position < tail.getStartPosition()) {
-            for (ByteQueue segment : fullSegments) {
+            for (ChannelBuffer segment : fullSegments) {
                 if (position < segment.getEndPosition()) {
                     return segment;
                 }
@@ -66,7 +66,7 @@ final class Backlog {
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(startPosition);
         output.writeInt(Math.toIntExact(getLength()));
-        for (ByteQueue segment : fullSegments) {
+        for (ChannelBuffer segment : fullSegments) {
             segment.writeBytes(output);
         }
         tail.writeBytes(output);
@@ -74,7 +74,7 @@ final class Backlog {
 
     void readSnapshot(DataInput input) throws IOException {
         startPosition = input.readLong();
-        tail = new ByteQueue(startPosition);
+        tail = new ChannelBuffer(startPosition);
         for (int length = input.readInt(); getLength() < length; ) {
             int messageLength = Short.toUnsignedInt(Short.reverseBytes(input.readShort()));
             int messageOffset = appendHeader(messageLength);
@@ -87,7 +87,7 @@ final class Backlog {
         if (tail.getLength() >= SEGMENT_LENGTH) {
             tail.trimToLength();
             fullSegments.add(tail);
-            tail = new ByteQueue(tail.getEndPosition());
+            tail = new ChannelBuffer(tail.getEndPosition());
         }
         int frameOffset = tail.append(MessageFrames.HEADER_LENGTH + messageLength);
         tail.getBuffer().putShort(frameOffset, (short) messageLength, LITTLE_ENDIAN);

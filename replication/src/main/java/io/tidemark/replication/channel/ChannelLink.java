@@ -1,7 +1,7 @@
 package io.tidemark.replication.channel;
 
 import io.tidemark.protocol.HeapBuffer;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ final class ChannelLink {
     private final ForwardedCommands forwardedCommands = new ForwardedCommands();
     private @Nullable PeerLeader peerLeader;
     private boolean isBroadcastDue = true;
-    private boolean isAnswerDue;
+    private boolean isResponseDue;
     private int pendingFlags;
     private long retryNs = Long.MIN_VALUE;
     private long retryDelayNs = MIN_RETRY_DELAY_NS;
@@ -54,7 +54,7 @@ final class ChannelLink {
         } else if (receiver.acceptPayload(packet)) {
             pendingFlags |= ChannelPacket.REWIND;
         }
-        isAnswerDue |= packet.hasFlag(ChannelPacket.PROBE);
+        isResponseDue |= packet.hasFlag(ChannelPacket.PROBE);
     }
 
     void onPresence() {
@@ -97,7 +97,7 @@ final class ChannelLink {
         receiver.updateCommittedPosition();
         sender.setNextRoundNs(nextRoundNs);
         sender.updateResponsiveness(nowNs);
-        isAnswerDue |= route.updateInboundRoute(nowNs);
+        isResponseDue |= route.updateInboundRoute(nowNs);
         if (route.pollSurveyResponse()) {
             broadcastPacket(0);
         }
@@ -147,12 +147,12 @@ final class ChannelLink {
 
     private int getNextHop(PeerLeader leader) {
         int relay = route.getOutboundRoute();
-        return relay == ChannelRoute.DIRECT ? leader.node() : NodeIds.getNode(peerGroup, relay);
+        return relay == ChannelRoute.DIRECT ? leader.node() : ReplicaIds.getNode(peerGroup, relay);
     }
 
     private void broadcastPacket(int flags) {
-        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
-            sendPacket(NodeIds.getNode(peerGroup, replica), flags, 0);
+        for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
+            sendPacket(ReplicaIds.getNode(peerGroup, replica), flags, 0);
         }
     }
 
@@ -160,7 +160,7 @@ final class ChannelLink {
         while (nowNs >= retryNs) {
             long flushDeadlineNs = sender.getFlushDeadlineNs();
             long deadlineNs = Math.min(flushDeadlineNs, receiver.scheduleAck(nowNs));
-            if (deadlineNs > nowNs && !isAnswerDue && pendingFlags == 0) {
+            if (deadlineNs > nowNs && !isResponseDue && pendingFlags == 0) {
                 return deadlineNs;
             }
             int payloadLength = flushDeadlineNs == Long.MAX_VALUE ? 0 : sender.putPayload(context.packet());
@@ -178,7 +178,7 @@ final class ChannelLink {
             return;
         }
         retryDelayNs = MIN_RETRY_DELAY_NS;
-        isAnswerDue = false;
+        isResponseDue = false;
         pendingFlags = 0;
         receiver.onAckSent();
         if (payloadLength > 0) {

@@ -83,7 +83,7 @@ final class ChannelSender {
 
     /** Copies the next frames into {@code packet} and returns their length. */
     int putPayload(ChannelPacket packet) {
-        ByteQueue segment = backlog.getSegment(nextPosition);
+        ChannelBuffer segment = backlog.getSegment(nextPosition);
         int length = MessageFrames.getPayloadLength(segment, nextPosition);
         packet.putPayload(segment.getBuffer(), segment.getOffset(nextPosition), length);
         return length;

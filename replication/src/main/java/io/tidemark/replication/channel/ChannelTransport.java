@@ -1,7 +1,7 @@
 package io.tidemark.replication.channel;
 
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.PeerWatcher;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
 import java.util.Arrays;
@@ -58,7 +58,7 @@ public final class ChannelTransport implements Network.Listener {
             IntConsumer onUnsentAcknowledged) {
         this.onUnsentAcknowledged = onUnsentAcknowledged;
         this.localNode = localNode;
-        localGroup = NodeIds.getGroup(localNode);
+        localGroup = ReplicaIds.getGroup(localNode);
         this.config = config;
         this.network = network;
         this.clock = clock;
@@ -171,7 +171,7 @@ public final class ChannelTransport implements Network.Listener {
     /** Handles a packet from another group, or a {@link RelayEnvelope} from this one. */
     @Override
     public void onMessage(int node, DirectBuffer buffer, int offset, int length) {
-        boolean isRelayed = NodeIds.getGroup(node) == localGroup;
+        boolean isRelayed = ReplicaIds.getGroup(node) == localGroup;
         int sourceNode = isRelayed ? RelayEnvelope.getSourceNode(buffer, offset) : node;
         int envelopeLength = isRelayed ? RelayEnvelope.HEADER_LENGTH : 0;
         if (!isPeerNode(sourceNode) || !receivedPacket.wrap(buffer, offset + envelopeLength, length - envelopeLength)) {
@@ -181,7 +181,7 @@ public final class ChannelTransport implements Network.Listener {
             return;
         }
         if (receivedPacket.hasFlag(ChannelPacket.PRESENCE)) {
-            ChannelLink link = links[NodeIds.getGroup(sourceNode)];
+            ChannelLink link = links[ReplicaIds.getGroup(sourceNode)];
             if (link != null) {
                 link.onPresence();
             }
@@ -190,13 +190,13 @@ public final class ChannelTransport implements Network.Listener {
         if (!isRelayed && context == null) {
             onPacketForLeader(node);
         }
-        onPacket(sourceNode, isRelayed ? NodeIds.getReplica(node) : ChannelRoute.DIRECT);
+        onPacket(sourceNode, isRelayed ? ReplicaIds.getReplica(node) : ChannelRoute.DIRECT);
     }
 
     private void onPacketForLeader(int node) {
         boolean hasLeader = leaderReplica != ReplicatedLog.NO_LEADER;
-        if (hasLeader && leaderReplica != NodeIds.getReplica(localNode)) {
-            int leaderNode = NodeIds.getNode(localGroup, leaderReplica);
+        if (hasLeader && leaderReplica != ReplicaIds.getReplica(localNode)) {
+            int leaderNode = ReplicaIds.getNode(localGroup, leaderReplica);
             counters.relayedPacketCount += relayEnvelope.sendPacket(network, leaderNode, node, receivedPacket) ? 1 : 0;
         }
         if (receivedPacket.hasFlag(ChannelPacket.SURVEY) && (hasLeader || clock.nanoTime() < presenceEndNs)) {
@@ -205,11 +205,11 @@ public final class ChannelTransport implements Network.Listener {
     }
 
     private boolean isPeerNode(int node) {
-        return node >= 0 && NodeIds.getGroup(node) < links.length && NodeIds.getGroup(node) != localGroup;
+        return node >= 0 && ReplicaIds.getGroup(node) < links.length && ReplicaIds.getGroup(node) != localGroup;
     }
 
     private void onPacket(int node, int arrivalRoute) {
-        int group = NodeIds.getGroup(node);
+        int group = ReplicaIds.getGroup(node);
         if (context != null && receivedPacket.getAckPosition() > context.state().getSentPosition(group)) {
             onUnsentAcknowledged.accept(group);
             return;
@@ -226,7 +226,7 @@ public final class ChannelTransport implements Network.Listener {
 
     @Override
     public void onConnected(int node) {
-        ChannelLink link = links[NodeIds.getGroup(node)];
+        ChannelLink link = links[ReplicaIds.getGroup(node)];
         if (link != null) {
             link.onConnected(node);
         }
@@ -234,7 +234,7 @@ public final class ChannelTransport implements Network.Listener {
 
     @Override
     public void onDisconnected(int node) {
-        ChannelLink link = links[NodeIds.getGroup(node)];
+        ChannelLink link = links[ReplicaIds.getGroup(node)];
         if (link != null) {
             link.onDisconnected(node);
         }
@@ -266,7 +266,7 @@ public final class ChannelTransport implements Network.Listener {
     private void pollLoopback(LeaderContext leader) {
         Backlog backlog = leader.state().getBacklog(localGroup);
         while (loopbackPosition < backlog.getEndPosition()) {
-            ByteQueue segment = backlog.getSegment(loopbackPosition);
+            ChannelBuffer segment = backlog.getSegment(loopbackPosition);
             int length = MessageFrames.getPayloadLength(segment, loopbackPosition);
             leader.input()
                     .addMessages(

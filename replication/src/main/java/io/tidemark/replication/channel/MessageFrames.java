@@ -15,7 +15,7 @@ public final class MessageFrames {
     }
 
     /** Returns the total length of the frames from {@code position} in {@code segment} that fit in one packet. */
-    static int getPayloadLength(ByteQueue segment, long position) {
+    static int getPayloadLength(ChannelBuffer segment, long position) {
         int length = (int) (segment.getEndPosition() - position);
         return length <= ChannelPacket.MAX_PAYLOAD_LENGTH
                 ? length

@@ -2,7 +2,7 @@ package io.tidemark.replication.entry;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import io.tidemark.replication.channel.ByteQueue;
+import io.tidemark.replication.channel.ChannelBuffer;
 import io.tidemark.replication.channel.ChannelInput;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -12,7 +12,7 @@ import org.agrona.MutableDirectBuffer;
  * windows bound the messages.
  */
 public final class PendingRecords implements ChannelInput {
-    private final ByteQueue records = new ByteQueue();
+    private final ChannelBuffer records = new ChannelBuffer();
     private int commandByteCount;
 
     public boolean isEmpty() {

@@ -1,6 +1,6 @@
 package io.tidemark.replication.io;
 
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -25,9 +25,9 @@ public final class StoppedReplica implements Network.Listener {
     public StoppedReplica(int replicaId, Network network, NanoClock clock) {
         this.network = network;
         this.clock = clock;
-        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
-            if (replica != NodeIds.getReplica(replicaId)) {
-                sendNotice(NodeIds.getNode(NodeIds.getGroup(replicaId), replica));
+        for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
+            if (replica != ReplicaIds.getReplica(replicaId)) {
+                sendNotice(ReplicaIds.getNode(ReplicaIds.getGroup(replicaId), replica));
             }
         }
     }

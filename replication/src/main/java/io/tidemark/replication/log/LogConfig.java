@@ -1,7 +1,7 @@
 package io.tidemark.replication.log;
 
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -58,8 +58,8 @@ public record LogConfig(
         checkRange("bufferBytes", bufferBytes, MIN_BUFFER_BYTES, 1 << 28);
         checkRange("electionTimeoutNs", electionTimeoutNs, MIN_ELECTION_TIMEOUT_NS, MAX_ELECTION_TIMEOUT_NS);
         checkRange("pipelineDepth", pipelineDepth, 1, 1024);
-        checkRange("preferredLeader", preferredLeader, 0, NodeIds.REPLICA_COUNT - 1);
-        checkRange("lostReplica", lostReplica, NO_REPLICA, NodeIds.REPLICA_COUNT - 1);
+        checkRange("preferredLeader", preferredLeader, 0, ReplicaIds.REPLICA_COUNT - 1);
+        checkRange("lostReplica", lostReplica, NO_REPLICA, ReplicaIds.REPLICA_COUNT - 1);
         if (Integer.bitCount(bufferBytes) != 1) {
             throw new InvalidInputException("bufferBytes must be a power of two, but is " + bufferBytes);
         }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -57,7 +57,7 @@ public final class FaultInjector {
 
     /** Prefers the leader, whose failure exercises the most code. */
     private SimulatedNode<?> selectNode(int group) {
-        SimulatedNode<?> anyNode = cluster.getGroupNodes(group).get(random.nextInt(NodeIds.REPLICA_COUNT));
+        SimulatedNode<?> anyNode = cluster.getGroupNodes(group).get(random.nextInt(ReplicaIds.REPLICA_COUNT));
         var leader = cluster.findLeader(group);
         return leader.isPresent() && random.nextBoolean() ? leader.get() : anyNode;
     }
@@ -79,13 +79,13 @@ public final class FaultInjector {
         disks.forEach(disk -> disk.setCapacity(disk.getUsedBytes()));
         if (node.getProcess() instanceof SharedProcess) {
             List<? extends SimulatedNode<?>> victims =
-                    random.nextBoolean() ? List.of(node) : cluster.getGroupNodes(NodeIds.getGroup(node.getId()));
+                    random.nextBoolean() ? List.of(node) : cluster.getGroupNodes(ReplicaIds.getGroup(node.getId()));
             victims.forEach(victim -> victim.getDisk().setWritesFailing(true));
         }
     }
 
     private Runnable startFault(Fault fault, SimulatedNode<?> node, long durationNs) {
-        List<? extends SimulatedNode<?>> group = cluster.getGroupNodes(NodeIds.getGroup(node.getId()));
+        List<? extends SimulatedNode<?>> group = cluster.getGroupNodes(ReplicaIds.getGroup(node.getId()));
         List<SimulatedDisk> disks = selectDisks(node);
         switch (fault) {
             case CRASH -> node.crashProcess();
@@ -107,7 +107,7 @@ public final class FaultInjector {
             case GROUP_POWER_LOSS -> group.forEach(SimulatedNode::losePower);
             case GROUP_PAUSE -> group.forEach(SimulatedNode::pauseProcess);
             case GROUP_PARTITION -> {
-                return startPartition(drawGroupPartition(NodeIds.getGroup(node.getId())));
+                return startPartition(drawGroupPartition(ReplicaIds.getGroup(node.getId())));
             }
             case WIPED_DISK -> damageDisks(node, disks, () -> disks.forEach(SimulatedDisk::wipe));
             case FLIPPED_BIT -> damageDisks(node, disks, () -> disks.forEach(SimulatedDisk::flipRandomBit));
@@ -180,13 +180,13 @@ public final class FaultInjector {
         boolean isAllowed = victims.stream().allMatch(this::mayLoseData);
         node.crashProcess();
         if (isAllowed) {
-            victims.forEach(victim -> damagedNodeByGroup.put(NodeIds.getGroup(victim.getId()), victim));
+            victims.forEach(victim -> damagedNodeByGroup.put(ReplicaIds.getGroup(victim.getId()), victim));
             damage.run();
         }
     }
 
     private boolean mayLoseData(SimulatedNode<?> node) {
-        SimulatedNode<?> damagedNode = damagedNodeByGroup.getOrDefault(NodeIds.getGroup(node.getId()), node);
+        SimulatedNode<?> damagedNode = damagedNodeByGroup.getOrDefault(ReplicaIds.getGroup(node.getId()), node);
         return damagedNode.getId() == node.getId()
                 || (damagedNode.isRunning() && !damagedNode.getReplica().isRebuilding());
     }

@@ -1,8 +1,8 @@
 package io.tidemark.replication.simulated;
 
 import io.tidemark.replication.NodeEnvironment;
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.StateMachine;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,7 +27,7 @@ public final class SimulatedCluster<S extends StateMachine> {
     /** Creates stopped nodes with empty disks. */
     public SimulatedCluster(long seed, int groupCount, ReplicaFactory<S> factory) {
         random = new SplittableRandom(seed);
-        int nodeCount = groupCount * NodeIds.REPLICA_COUNT;
+        int nodeCount = groupCount * ReplicaIds.REPLICA_COUNT;
         network = new SimulatedNetwork(scheduler, random.split(), nodeCount);
         nodes = IntStream.range(0, nodeCount)
                 .mapToObj(node -> new SimulatedNode<S>(
@@ -43,7 +43,7 @@ public final class SimulatedCluster<S extends StateMachine> {
         for (int index = 0; index < processCount; index++) {
             List<SimulatedNode<?>> members = new ArrayList<>();
             for (SimulatedNode<S> node : nodes) {
-                if ((NodeIds.getGroup(node.getId()) + NodeIds.getReplica(node.getId())) % processCount == index) {
+                if ((ReplicaIds.getGroup(node.getId()) + ReplicaIds.getReplica(node.getId())) % processCount == index) {
                     members.add(node);
                 }
             }
@@ -61,7 +61,7 @@ public final class SimulatedCluster<S extends StateMachine> {
     }
 
     public int getGroupCount() {
-        return nodes.size() / NodeIds.REPLICA_COUNT;
+        return nodes.size() / ReplicaIds.REPLICA_COUNT;
     }
 
     public List<SimulatedNode<S>> getNodes() {
@@ -69,7 +69,7 @@ public final class SimulatedCluster<S extends StateMachine> {
     }
 
     public List<SimulatedNode<S>> getGroupNodes(int group) {
-        return nodes.subList(NodeIds.getNode(group, 0), NodeIds.getNode(group + 1, 0));
+        return nodes.subList(ReplicaIds.getNode(group, 0), ReplicaIds.getNode(group + 1, 0));
     }
 
     /** Returns the running, unpaused node of {@code group} that leads in the highest term. */

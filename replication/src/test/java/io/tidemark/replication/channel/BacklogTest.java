@@ -64,7 +64,7 @@ class BacklogTest {
         long number = firstNumber;
         while (backlog.getLength() > 0) {
             long position = backlog.getStartPosition();
-            ByteQueue segment = backlog.getSegment(position);
+            ChannelBuffer segment = backlog.getSegment(position);
             int length = MessageFrames.getPayloadLength(segment, position);
             for (int end = FRAME_LENGTH; end <= length; end += FRAME_LENGTH) {
                 assertThat(segment.getBuffer().getLong(segment.getOffset(position) + end - Long.BYTES))

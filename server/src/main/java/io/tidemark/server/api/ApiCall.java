@@ -11,8 +11,8 @@ import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.server.http.HttpCall;
 import io.tidemark.server.http.HttpException;
-import io.tidemark.server.http.Request;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated request with its user's session. Every parsing error names its parameter. */
-record ApiCall(Request request, UserSession session) {
+record ApiCall(HttpCall request, UserSession session) {
     private static final int DEFAULT_ROW_LIMIT = 100;
 
     RiskDesk getDesk() throws IOException {

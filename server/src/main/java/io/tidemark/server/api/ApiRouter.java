@@ -4,7 +4,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.http.Access;
-import io.tidemark.server.http.Request;
+import io.tidemark.server.http.HttpCall;
 import io.tidemark.server.http.Response;
 import io.tidemark.server.http.Router;
 import java.io.IOException;
@@ -66,7 +66,7 @@ public final class ApiRouter {
         router.addRoute(method, PREFIX + path, access, request -> runOperation(request, operation));
     }
 
-    private Response runWithinLimit(ConcurrencyLimit limit, Request request, Operation operation) {
+    private Response runWithinLimit(ConcurrencyLimit limit, HttpCall request, Operation operation) {
         if (!limit.permits().tryAcquire()) {
             String message =
                     "this node is serving " + limit.maxCount() + " " + limit.subject() + ", which is the maximum";
@@ -79,7 +79,7 @@ public final class ApiRouter {
         }
     }
 
-    private Response runOperation(Request request, Operation operation) {
+    private Response runOperation(HttpCall request, Operation operation) {
         try {
             return sessions.runAction(
                     request.getToken(), session -> operation.handleCall(new ApiCall(request, session)));

@@ -5,7 +5,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import io.tidemark.client.core.NodeStatus;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.admin.GatewayActivity;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
@@ -59,7 +59,7 @@ record OverviewRoutes(Topology topology) {
                 .toList());
     }
 
-    private NodeRow describeNode(NodeConfig node, @Nullable NodeStatus status) {
+    private NodeRow describeNode(ReplicaDefinition node, @Nullable NodeStatus status) {
         String group = topology.layout().getGroupName(node.getGroup());
         String url = (topology.tlsDirectory() == null ? "http://" : "https://") + node.httpAddress() + "/";
         if (status == null) {

@@ -1,7 +1,7 @@
 package io.tidemark.server.api;
 
 import io.tidemark.client.core.ClientConfig;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
@@ -38,12 +38,12 @@ public final class UserSessions implements AutoCloseable {
     }
 
     private final Topology topology;
-    private final NodeConfig localNode;
+    private final ReplicaDefinition localNode;
     private final @Nullable SSLContext tlsContext;
     private final Map<String, Usage> usagesByToken = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
     private boolean isExpiryScheduled;
 
-    public UserSessions(Topology topology, NodeConfig localNode, @Nullable SSLContext tlsContext) {
+    public UserSessions(Topology topology, ReplicaDefinition localNode, @Nullable SSLContext tlsContext) {
         this.topology = topology;
         this.localNode = localNode;
         this.tlsContext = tlsContext;
@@ -110,6 +110,6 @@ public final class UserSessions implements AutoCloseable {
         return new UserSession(
                 ClientConfig.create(List.of(localNode.address()), List.of(token))
                         .withTls(tlsContext),
-                topology.nodes().stream().map(NodeConfig::address).toList());
+                topology.nodes().stream().map(ReplicaDefinition::address).toList());
     }
 }

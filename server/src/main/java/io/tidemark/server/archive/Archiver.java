@@ -9,9 +9,9 @@ import io.tidemark.protocol.wire.ArchiveChunkRequestDecoder;
 import io.tidemark.protocol.wire.ArchiveProgressDecoder;
 import io.tidemark.protocol.wire.ArchiveProgressEncoder;
 import io.tidemark.replication.NodeEnvironment;
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaExtension;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.ReplicatedLog;
@@ -42,7 +42,7 @@ public final class Archiver implements ReplicaExtension {
     private final SegmentScrubber scrubber;
 
     /** By replica, the number below which it has synced every segment that no checkpoint covers. */
-    private final int[] writtenSegmentEnds = new int[NodeIds.REPLICA_COUNT];
+    private final int[] writtenSegmentEnds = new int[ReplicaIds.REPLICA_COUNT];
 
     private boolean isWriting;
     private long resendTimeNs = Long.MIN_VALUE;
@@ -158,29 +158,29 @@ public final class Archiver implements ReplicaExtension {
     }
 
     private int getNextSegmentToWrite(ArchiveState archive) {
-        return Math.max(writtenSegmentEnds[NodeIds.getReplica(localNode)], archive.getStoredSegmentEnd());
+        return Math.max(writtenSegmentEnds[ReplicaIds.getReplica(localNode)], archive.getStoredSegmentEnd());
     }
 
     private void setWrittenSegmentEnd(int node, int end) {
-        if (writtenSegmentEnds[NodeIds.getReplica(node)] != end) {
-            writtenSegmentEnds[NodeIds.getReplica(node)] = end;
+        if (writtenSegmentEnds[ReplicaIds.getReplica(node)] != end) {
+            writtenSegmentEnds[ReplicaIds.getReplica(node)] = end;
             resendTimeNs = Long.MIN_VALUE;
         }
     }
 
     private long sendProgress(ArchiveState archive, long nowNs) {
-        int writtenEnd = writtenSegmentEnds[NodeIds.getReplica(localNode)];
+        int writtenEnd = writtenSegmentEnds[ReplicaIds.getReplica(localNode)];
         int leader = replica.getLeaderReplica();
         if (writtenEnd <= archive.getStoredSegmentEnd()
                 || leader == ReplicatedLog.NO_LEADER
-                || leader == NodeIds.getReplica(localNode)) {
+                || leader == ReplicaIds.getReplica(localNode)) {
             return Long.MAX_VALUE;
         }
         if (nowNs >= resendTimeNs) {
             resendTimeNs = nowNs + RESEND_INTERVAL_NS;
             byte[] message =
                     Messages.encode(new ArchiveProgressEncoder(), progress -> progress.writtenSegmentEnd(writtenEnd));
-            int leaderNode = NodeIds.getNode(NodeIds.getGroup(localNode), leader);
+            int leaderNode = ReplicaIds.getNode(ReplicaIds.getGroup(localNode), leader);
             environment.network().send(leaderNode, new UnsafeBuffer(message), 0, message.length);
         }
         return resendTimeNs;

@@ -6,7 +6,7 @@ import io.tidemark.protocol.wire.ArchiveChunkEncoder;
 import io.tidemark.protocol.wire.ArchiveChunkRequestDecoder;
 import io.tidemark.protocol.wire.ArchiveChunkRequestEncoder;
 import io.tidemark.replication.NodeEnvironment;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.io.Network;
@@ -37,7 +37,7 @@ final class SegmentFetcher {
     private final Network network;
     private final NanoClock clock;
     private final ByteArrayOutputStream received = new ByteArrayOutputStream();
-    private final boolean[] isServing = new boolean[NodeIds.REPLICA_COUNT];
+    private final boolean[] isServing = new boolean[ReplicaIds.REPLICA_COUNT];
 
     /** The source's distance from this replica in the group, 1 or 2. */
     private int sourceDistance = 1;
@@ -82,7 +82,7 @@ final class SegmentFetcher {
     }
 
     void onChunkRequest(int node, ArchiveChunkRequestDecoder request) {
-        int replica = NodeIds.getReplica(node);
+        int replica = ReplicaIds.getReplica(node);
         if (isServing[replica]) {
             return;
         }
@@ -138,7 +138,7 @@ final class SegmentFetcher {
         deadlineNs = clock.nanoTime();
         if (!isStored) {
             deadlineNs += RETRY_DELAY_NS;
-            sourceDistance = NodeIds.REPLICA_COUNT - sourceDistance;
+            sourceDistance = ReplicaIds.REPLICA_COUNT - sourceDistance;
             if (++failureCount % 2 == 0) {
                 preferredSegment = segment - 1;
             }
@@ -157,8 +157,9 @@ final class SegmentFetcher {
     }
 
     private int getSourceNode() {
-        return NodeIds.getNode(
-                NodeIds.getGroup(localNode), (NodeIds.getReplica(localNode) + sourceDistance) % NodeIds.REPLICA_COUNT);
+        return ReplicaIds.getNode(
+                ReplicaIds.getGroup(localNode),
+                (ReplicaIds.getReplica(localNode) + sourceDistance) % ReplicaIds.REPLICA_COUNT);
     }
 
     private boolean sendMessage(int node, byte[] message) {

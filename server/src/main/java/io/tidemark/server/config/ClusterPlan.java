@@ -4,7 +4,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,7 +37,7 @@ public record ClusterPlan(
             throw new InvalidInputException("hosts must name at least one host, and none twice: " + hosts);
         }
         long[] hostCounts = new long[hosts.size()];
-        for (int node = 0; node < layout.getGroupCount() * NodeIds.REPLICA_COUNT; node++) {
+        for (int node = 0; node < layout.getGroupCount() * ReplicaIds.REPLICA_COUNT; node++) {
             hostCounts[getHostIndex(placement, hosts, node)]++;
         }
         int nodesPerHost = (int) Arrays.stream(hostCounts).max().orElseThrow();
@@ -68,7 +68,7 @@ public record ClusterPlan(
         appendString(text, "exchange_file", ClusterFiles.EXCHANGE_FILE);
         appendString(text, "data_directory", ClusterFiles.DATA_DIRECTORY);
         // A loopback cluster omits the key, so that TLS becomes required if a host is later edited.
-        if (usesTls || !hosts.stream().allMatch(NodeConfig::isLoopbackHost)) {
+        if (usesTls || !hosts.stream().allMatch(ReplicaDefinition::isLoopbackHost)) {
             appendKey(text, "tls", usesTls);
         }
         text.append("\n[tuning]\n");
@@ -77,7 +77,7 @@ public record ClusterPlan(
             appendKey(
                     text, setting.getKey(), value.matches("[0-9]+|true|false") ? value : TomlTable.quoteString(value));
         }
-        for (int node = 0; node < layout.getGroupCount() * NodeIds.REPLICA_COUNT; node++) {
+        for (int node = 0; node < layout.getGroupCount() * ReplicaIds.REPLICA_COUNT; node++) {
             appendNode(text, node);
         }
         return text.toString();
@@ -90,11 +90,11 @@ public record ClusterPlan(
                 .count();
         Endpoint address = new Endpoint(hosts.get(hostIndex), basePort + (int) indexOnHost * PORTS_PER_NODE);
         text.append("\n[[nodes]]\n");
-        appendString(text, "name", NodeConfig.formatName(layout, node));
+        appendString(text, "name", ReplicaDefinition.formatName(layout, node));
         appendString(text, "host", address.host());
         appendKey(text, "port", address.port());
         appendKey(text, "http_port", address.port() + 1);
-        if (layout.getRole(NodeIds.getGroup(node)) == Role.GATEWAY) {
+        if (layout.getRole(ReplicaIds.getGroup(node)) == Role.GATEWAY) {
             appendKey(text, "fix_port", address.port() + 2);
         }
         if (placement != null) {

@@ -3,7 +3,7 @@ package io.tidemark.server.config;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaPlacement {
     public static final int MAX_CORE_COUNT = 4_096;
 
-    private static final int SET_SIZE = NodeIds.REPLICA_COUNT;
+    private static final int SET_SIZE = ReplicaIds.REPLICA_COUNT;
 
     /** Three to five processes, which take groups in turn. */
     private static final class Ring {
@@ -142,7 +142,7 @@ public final class ReplicaPlacement {
                 int[] members = ring.listNextProcesses().toArray();
                 ring.nextIndex += SET_SIZE;
                 for (int replica = 0; replica < SET_SIZE; replica++) {
-                    processes[NodeIds.getNode(group, replica)] = members[replica];
+                    processes[ReplicaIds.getNode(group, replica)] = members[replica];
                     roleCounts[members[replica]]++;
                     loads[members[replica]] += getShare(role) / groups.length;
                 }
@@ -161,6 +161,6 @@ public final class ReplicaPlacement {
     }
 
     private Role getRole(int replicaId) {
-        return layout.getRole(NodeIds.getGroup(replicaId));
+        return layout.getRole(ReplicaIds.getGroup(replicaId));
     }
 }

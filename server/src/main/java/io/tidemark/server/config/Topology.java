@@ -4,7 +4,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Tls;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.upgrade.PreviousRelease;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record Topology(
         long clusterId,
         GroupLayout layout,
-        List<NodeConfig> nodes,
+        List<ReplicaDefinition> nodes,
         List<ProcessConfig> processes,
         Path exchangeFile,
         Path nodeCredentialsFile,
@@ -45,7 +45,7 @@ public record Topology(
                 exchangeFile, layout, TimeUnit.MILLISECONDS.toNanos(tuning.getLong(Setting.PARK_TIMEOUT_MS)));
     }
 
-    public NodeConfig getNode(String name) {
+    public ReplicaDefinition getNode(String name) {
         return nodes.stream()
                 .filter(node -> node.name().equals(name))
                 .findFirst()
@@ -70,18 +70,18 @@ public record Topology(
                 .orElseThrow();
     }
 
-    public List<NodeConfig> listReplicas(ProcessConfig process) {
+    public List<ReplicaDefinition> listReplicas(ProcessConfig process) {
         return process.listReplicaIds().stream().map(nodes::get).toList();
     }
 
     /** Returns how many processes share the cores and, presumably, the disk of {@code node}, including its own. */
-    public int countProcessesOnHost(NodeConfig node) {
+    public int countProcessesOnHost(ReplicaDefinition node) {
         return (int) processes.stream()
                 .filter(process -> isOnSameHost(nodes.get(process.loops().get(0).get(0)), node))
                 .count();
     }
 
-    public List<NodeConfig> listNodesOnHost(NodeConfig node) {
+    public List<ReplicaDefinition> listNodesOnHost(ReplicaDefinition node) {
         return nodes.stream().filter(other -> isOnSameHost(other, node)).toList();
     }
 
@@ -91,22 +91,22 @@ public record Topology(
      */
     public int getPreferredLeader(int group) {
         Map<Object, Integer> leaderCounts = new HashMap<>();
-        NodeConfig leader = nodes.get(0);
+        ReplicaDefinition leader = nodes.get(0);
         for (int next = 0; next <= group; next++) {
-            Map<NodeConfig, List<Object>> scopes = new LinkedHashMap<>();
-            nodes.subList(NodeIds.getNode(next, 0), NodeIds.getNode(next + 1, 0))
+            Map<ReplicaDefinition, List<Object>> scopes = new LinkedHashMap<>();
+            nodes.subList(ReplicaIds.getNode(next, 0), ReplicaIds.getNode(next + 1, 0))
                     .forEach(node -> scopes.put(node, listLeaderScopes(node)));
-            Function<NodeConfig, int[]> counts = node -> scopes.getOrDefault(node, List.of()).stream()
+            Function<ReplicaDefinition, int[]> counts = node -> scopes.getOrDefault(node, List.of()).stream()
                     .mapToInt(scope -> leaderCounts.getOrDefault(scope, 0))
                     .toArray();
             leader = Collections.min(
                     scopes.keySet(),
-                    Comparator.<NodeConfig>comparingInt(node -> counts.apply(node)[0])
+                    Comparator.<ReplicaDefinition>comparingInt(node -> counts.apply(node)[0])
                             .thenComparingLong(this::countLaterReplicasOfRoleOnHost)
                             .thenComparing(counts, Arrays::compare));
             listLeaderScopes(leader).forEach(scope -> leaderCounts.merge(scope, 1, Integer::sum));
         }
-        return NodeIds.getReplica(leader.id());
+        return ReplicaIds.getReplica(leader.id());
     }
 
     /** Returns the context with which a client verifies the nodes, or null if TLS is off. */
@@ -115,7 +115,7 @@ public record Topology(
     }
 
     /** Returns the context for the listeners and peer connections of {@code node}, or null if TLS is off. */
-    public @Nullable SSLContext createNodeTlsContext(NodeConfig node) {
+    public @Nullable SSLContext createNodeTlsContext(ReplicaDefinition node) {
         if (tlsDirectory == null) {
             return null;
         }
@@ -125,7 +125,7 @@ public record Topology(
     }
 
     /** Returns the sets of replicas in which {@code node} counts as a leader, the most important first. */
-    private List<Object> listLeaderScopes(NodeConfig node) {
+    private List<Object> listLeaderScopes(ReplicaDefinition node) {
         Role role = layout.getRole(node.getGroup());
         ProcessConfig process = getProcessOf(node.id());
         String host = node.address().host();
@@ -138,7 +138,7 @@ public record Topology(
     }
 
     /** A host with fewer of them has fewer further chances to get its share of the leaders. */
-    private long countLaterReplicasOfRoleOnHost(NodeConfig node) {
+    private long countLaterReplicasOfRoleOnHost(ReplicaDefinition node) {
         return nodes.stream()
                 .filter(other -> other.getGroup() > node.getGroup()
                         && layout.getRole(other.getGroup()) == layout.getRole(node.getGroup())
@@ -146,7 +146,7 @@ public record Topology(
                 .count();
     }
 
-    private static boolean isOnSameHost(NodeConfig first, NodeConfig second) {
+    private static boolean isOnSameHost(ReplicaDefinition first, ReplicaDefinition second) {
         return first.address().host().equals(second.address().host());
     }
 }

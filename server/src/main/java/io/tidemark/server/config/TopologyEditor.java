@@ -18,7 +18,7 @@ public final class TopologyEditor {
     public static void writePlacement(Path file, @Nullable ReplicaPlacement placement) throws IOException {
         Topology topology = Topology.read(file);
         String text = PLACEMENT_LINE.matcher(Files.readString(file)).replaceAll("");
-        for (NodeConfig node : topology.nodes()) {
+        for (ReplicaDefinition node : topology.nodes()) {
             Matcher nameLine = Pattern.compile("(?m)^[ \\t]*name[ \\t]*=[ \\t]*[\"']" + node.name() + "[\"'].*\\R")
                     .matcher(text);
             if (!nameLine.find()) {

@@ -8,7 +8,7 @@ import static java.util.stream.Collectors.toUnmodifiableList;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,12 +49,12 @@ final class TopologyReader {
                 "tuning",
                 "nodes");
         GroupLayout layout = readLayout();
-        List<NodeConfig> nodes = IntStream.range(0, layout.getGroupCount() * NodeIds.REPLICA_COUNT)
+        List<ReplicaDefinition> nodes = IntStream.range(0, layout.getGroupCount() * ReplicaIds.REPLICA_COUNT)
                 .mapToObj(node -> readNode(layout, node))
                 .toList();
         checkDistinctEndpoints(nodes);
         boolean usesTls =
-                root.hasKey("tls") ? root.getBoolean("tls") : !nodes.stream().allMatch(NodeConfig::isLoopback);
+                root.hasKey("tls") ? root.getBoolean("tls") : !nodes.stream().allMatch(ReplicaDefinition::isLoopback);
         return new Topology(
                 readClusterId(),
                 layout,
@@ -93,21 +93,21 @@ final class TopologyReader {
                 groupCounts.getOrDefault(Role.LEDGER.getCode(), 1));
     }
 
-    private NodeConfig readNode(GroupLayout layout, int node) {
-        String name = NodeConfig.formatName(layout, node);
+    private ReplicaDefinition readNode(GroupLayout layout, int node) {
+        String name = ReplicaDefinition.formatName(layout, node);
         TomlTable table = nodeTables.get(name);
         if (table == null) {
             throw root.createError("node " + name + " is missing; each group needs the replicas a, b and c");
         }
         table.checkKeys(
                 "name", "host", "port", "http_port", "fix_port", "bind_host", "data_directory", "process", "loop");
-        if (table.hasKey("fix_port") && layout.getRole(NodeIds.getGroup(node)) != Role.GATEWAY) {
+        if (table.hasKey("fix_port") && layout.getRole(ReplicaIds.getGroup(node)) != Role.GATEWAY) {
             throw table.createError("fix_port applies to gateways only, not to " + name);
         }
         Endpoint address = readEndpoint(table, "port");
         Path defaultDirectory =
                 readPath(root, "data_directory", ClusterFiles.DATA_DIRECTORY).resolve(name);
-        return new NodeConfig(
+        return new ReplicaDefinition(
                 node,
                 name,
                 address,
@@ -117,16 +117,16 @@ final class TopologyReader {
                 readPath(table, "data_directory", defaultDirectory.toString()));
     }
 
-    private List<ProcessConfig> readProcesses(List<NodeConfig> nodes) {
-        Map<String, List<NodeConfig>> replicasByProcess = new LinkedHashMap<>();
-        for (NodeConfig node : nodes) {
+    private List<ProcessConfig> readProcesses(List<ReplicaDefinition> nodes) {
+        Map<String, List<ReplicaDefinition>> replicasByProcess = new LinkedHashMap<>();
+        for (ReplicaDefinition node : nodes) {
             TomlTable table = requireNonNull(nodeTables.get(node.name()));
             String name = table.getString("process", node.name());
             if (table.hasKey("process") && !ProcessConfig.isValidName(name)) {
                 throw table.createError("process '" + name + "' must be like node-0");
             }
-            List<NodeConfig> replicas = replicasByProcess.computeIfAbsent(name, key -> new ArrayList<>());
-            for (NodeConfig other : replicas) {
+            List<ReplicaDefinition> replicas = replicasByProcess.computeIfAbsent(name, key -> new ArrayList<>());
+            for (ReplicaDefinition other : replicas) {
                 if (other.getGroup() == node.getGroup()
                         || !other.address().host().equals(node.address().host())) {
                     throw table.createError(other.name() + " and " + node.name() + " cannot share the process " + name
@@ -139,13 +139,14 @@ final class TopologyReader {
         List<ProcessConfig> processes = new ArrayList<>();
         replicasByProcess.forEach((name, replicas) -> {
             Map<Integer, List<Integer>> loops = replicas.stream()
-                    .collect(groupingBy(this::readLoop, TreeMap::new, mapping(NodeConfig::id, toUnmodifiableList())));
+                    .collect(groupingBy(
+                            this::readLoop, TreeMap::new, mapping(ReplicaDefinition::id, toUnmodifiableList())));
             processes.add(new ProcessConfig(name, List.copyOf(loops.values()), dataDirectory.resolve(name)));
         });
         return List.copyOf(processes);
     }
 
-    private int readLoop(NodeConfig node) {
+    private int readLoop(ReplicaDefinition node) {
         TomlTable table = requireNonNull(nodeTables.get(node.name()));
         return table.hasKey("loop") ? table.getInt("loop") : 0;
     }
@@ -156,9 +157,9 @@ final class TopologyReader {
         return table.locateErrors(() -> new Endpoint(host, port));
     }
 
-    private void checkDistinctEndpoints(List<NodeConfig> nodes) {
+    private void checkDistinctEndpoints(List<ReplicaDefinition> nodes) {
         Map<Endpoint, String> owners = new HashMap<>();
-        for (NodeConfig node : nodes) {
+        for (ReplicaDefinition node : nodes) {
             for (Endpoint endpoint : node.listEndpoints()) {
                 String owner = owners.put(endpoint, node.name());
                 if (owner != null) {

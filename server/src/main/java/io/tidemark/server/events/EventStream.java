@@ -87,7 +87,7 @@ public final class EventStream {
             return position < ring.getStartPosition();
         }
 
-        /** Returns whether the client is so far behind that the answers to further requests could push it off the ring. */
+        /** Returns whether the client is so far behind that the responses to further requests could push it off the ring. */
         public boolean isLagging() {
             return ring.getEndPosition() - position > ring.getCapacity() / 4;
         }

@@ -37,7 +37,7 @@ record HttpConnection(Socket socket, Router router, Consumer<Principal> authenti
             Http1Config.custom().setMaxLineLength(8_192).setMaxHeaderCount(64).build();
 
     /** A client that is still sending a refused body would otherwise see a reset instead of the status. */
-    private static final long MAX_DRAINED_LENGTH = 16L * Request.MAX_BODY_LENGTH;
+    private static final long MAX_DRAINED_LENGTH = 16L * HttpCall.MAX_BODY_LENGTH;
 
     /** Returns when either side has closed the connection. */
     void serveRequests(@Nullable SSLContext tlsContext) {

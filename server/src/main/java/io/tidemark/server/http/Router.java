@@ -32,7 +32,7 @@ public final class Router {
     /** Runs on an HTTP thread and may block. An {@link InvalidInputException} becomes status 400. */
     @FunctionalInterface
     public interface Handler {
-        Response handleRequest(Request request) throws IOException;
+        Response handleRequest(HttpCall request) throws IOException;
     }
 
     private record Route(String method, String template, Pattern path, Access access, Handler handler) {}
@@ -83,7 +83,7 @@ public final class Router {
 
     private Response routeRequest(ClassicHttpRequest message, Consumer<Principal> authenticationListener)
             throws IOException {
-        String path = String.valueOf(Request.parseTarget(message).getPath());
+        String path = String.valueOf(HttpCall.parseTarget(message).getPath());
         String method = message.getMethod().equals("HEAD") ? "GET" : message.getMethod();
         List<String> allowedMethods = new ArrayList<>();
         for (Route route : routes) {
@@ -95,7 +95,7 @@ public final class Router {
                     if (principal != null) {
                         authenticationListener.accept(principal);
                     }
-                    return route.handler().handleRequest(new Request(message, matcher, principal));
+                    return route.handler().handleRequest(new HttpCall(message, matcher, principal));
                 }
                 allowedMethods.add(route.method());
             }
@@ -112,7 +112,7 @@ public final class Router {
     }
 
     private Principal authorizeRequest(ClassicHttpRequest message, Access access) {
-        String token = Request.findBearerToken(message);
+        String token = HttpCall.findBearerToken(message);
         if (token == null) {
             throw new HttpException(HTTP_UNAUTHORIZED, "the header 'Authorization: Bearer TOKEN' is required");
         }

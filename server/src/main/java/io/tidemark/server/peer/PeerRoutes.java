@@ -1,7 +1,7 @@
 package io.tidemark.server.peer;
 
 import io.tidemark.protocol.Role;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
 import java.util.BitSet;
@@ -27,8 +27,8 @@ public final class PeerRoutes {
         nextHops = new int[topology.nodes().size()];
         ProcessConfig ownProcess = topology.getProcessOf(replicaIds.get(0));
         for (int replicaId : replicaIds) {
-            for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
-                int peer = NodeIds.getNode(NodeIds.getGroup(replicaId), replica);
+            for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
+                int peer = ReplicaIds.getNode(ReplicaIds.getGroup(replicaId), replica);
                 partners.set(topology.getProcessOf(peer).getLoop(peer).get(0), peer != replicaId);
             }
         }
@@ -55,7 +55,7 @@ public final class PeerRoutes {
     public static int findSharedAddress(Topology topology, ProcessConfig process) {
         return process.loops().stream()
                 .map(loop -> loop.get(0))
-                .filter(address -> topology.layout().getRole(NodeIds.getGroup(address)) == Role.ENGINE)
+                .filter(address -> topology.layout().getRole(ReplicaIds.getGroup(address)) == Role.ENGINE)
                 .findFirst()
                 .orElse(process.loops().get(0).get(0));
     }

@@ -159,7 +159,7 @@ final class AuthenticatedConnection implements Poller {
                 isStatusDue = true;
             }
             case OpenSessionDecoder.TEMPLATE_ID ->
-                onOpenSession(SessionOptions.parse(wrapFrame(new OpenSessionDecoder(), buffer, offset, length)));
+                onOpenSession(LogonOptions.parse(wrapFrame(new OpenSessionDecoder(), buffer, offset, length)));
             case SubscribeDecoder.TEMPLATE_ID ->
                 followerFeed.onSubscribe(wrapFrame(new SubscribeDecoder(), buffer, offset, length));
             case DirectoryRequestDecoder.TEMPLATE_ID -> {
@@ -199,7 +199,7 @@ final class AuthenticatedConnection implements Poller {
         }
     }
 
-    private void onOpenSession(SessionOptions options) {
+    private void onOpenSession(LogonOptions options) {
         if (isAheadOfNode(options) || service.getReplica().isSpeculative()) {
             // The barrier completes on a committed state. It also tells whether a client that is ahead is wrong, or
             // this node has been deposed without knowing.
@@ -210,7 +210,7 @@ final class AuthenticatedConnection implements Poller {
         }
     }
 
-    private void openSession(SessionOptions options, boolean isLeader) {
+    private void openSession(LogonOptions options, boolean isLeader) {
         isConfirmingLeadership = false;
         if (isClosed || !isLeader) {
             isStatusDue = true;
@@ -231,7 +231,7 @@ final class AuthenticatedConnection implements Poller {
         }
     }
 
-    private boolean isAheadOfNode(SessionOptions options) {
+    private boolean isAheadOfNode(LogonOptions options) {
         return service.getRole() == Role.GATEWAY && options.resumePosition() > service.getEventPosition();
     }
 

@@ -54,7 +54,7 @@ public final class ClientConnection implements FrameHandler, Poller {
         } catch (ProtocolViolationException e) {
             closeWithError(e.getErrorCode(), String.valueOf(e.getMessage()));
         }
-        // A client that waits for the node is active. One that has stopped reading its answers is not.
+        // A client that waits for the node is active. One that has stopped reading its responses is not.
         if (!isBlocked || output.canSend()) {
             lastActiveNs = nowNs;
         }

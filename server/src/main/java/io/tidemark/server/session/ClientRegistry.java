@@ -4,7 +4,7 @@ import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.LogonAcceptedEncoder;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.loop.Poller;
@@ -95,8 +95,8 @@ public final class ClientRegistry implements Poller {
         checkConnectionLimits(identity);
         output.sendReply(output.beginReply(new LogonAcceptedEncoder())
                 .clusterId(topology.clusterId())
-                .group(NodeIds.getGroup(node))
-                .replica(NodeIds.getReplica(node))
+                .group(ReplicaIds.getGroup(node))
+                .replica(ReplicaIds.getReplica(node))
                 .idleTimeoutMs(getIdleTimeoutMs())
                 .userRole(identity.getRole()));
         statusReporter.sendStatus(output, identity, service.getReplica().commitsEarly());

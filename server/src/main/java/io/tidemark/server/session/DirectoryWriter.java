@@ -4,7 +4,7 @@ import io.tidemark.margin.Contract;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.DirectoryEncoder;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import java.util.stream.IntStream;
 
@@ -25,7 +25,7 @@ record DirectoryWriter(Topology topology, ReferenceData referenceData, Identity 
 
     private void writeNodes(DirectoryEncoder directory) {
         var rows = directory.nodesCount(topology.nodes().size());
-        for (NodeConfig node : topology.nodes()) {
+        for (ReplicaDefinition node : topology.nodes()) {
             rows.next().port(node.address().port()).host(node.address().host());
         }
     }

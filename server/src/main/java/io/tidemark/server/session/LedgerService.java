@@ -103,7 +103,7 @@ final class LedgerService extends RoleService {
         Messages.wrapDecoder(result, buffer, offset);
         var key = new TransferKey(result.member(), result.transferId(), result.transferType(), result.amount());
         for (TransferSession session : sessions) {
-            session.answerTransfer(key, buffer, offset, length);
+            session.respondToTransfer(key, buffer, offset, length);
         }
     }
 
@@ -151,7 +151,7 @@ final class LedgerService extends RoleService {
         }
 
         /** Sends the result once for each request, because the ledger answers the retries of a pending one together. */
-        void answerTransfer(TransferKey key, DirectBuffer buffer, int offset, int length) {
+        void respondToTransfer(TransferKey key, DirectBuffer buffer, int offset, int length) {
             Integer requestCount = requestCounts.remove(key);
             for (int i = 0; requestCount != null && i < requestCount; i++) {
                 pendingCount--;

@@ -6,11 +6,11 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.NodeEnvironment;
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaConfig;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.upgrade.PreviousRelease;
@@ -28,7 +28,7 @@ public record ServiceContext(
         NodeEnvironment environment) {
 
     int getGroup() {
-        return NodeIds.getGroup(replicaConfig.node());
+        return ReplicaIds.getGroup(replicaConfig.node());
     }
 
     /** Returns the node's gateway, engine or shard number. */

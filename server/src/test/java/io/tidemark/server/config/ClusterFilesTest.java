@@ -46,7 +46,7 @@ class ClusterFilesTest {
         assertThat(topology.tlsDirectory()).isNull();
         assertThat(topology.nodes())
                 .hasSize(204)
-                .flatExtracting(NodeConfig::listEndpoints)
+                .flatExtracting(ReplicaDefinition::listEndpoints)
                 .allMatch(endpoint ->
                         endpoint.host().equals("127.0.0.1") && endpoint.port() >= 9_000 && endpoint.port() <= 9_999);
         assertThat(topology.getNode("engine-1-c").id()).isEqualTo(49 * 3 + 2);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,11 +37,11 @@ class ReplicaPlacementTest {
         for (Role role : Role.values()) {
             List<Integer> replicas = topology.nodes().stream()
                     .filter(node -> FULL_LAYOUT.getRole(node.getGroup()) == role)
-                    .map(NodeConfig::id)
+                    .map(ReplicaDefinition::id)
                     .toList();
             List<Integer> leaders = FULL_LAYOUT
                     .listGroups(role)
-                    .mapToObj(group -> NodeIds.getNode(group, topology.getPreferredLeader(group)))
+                    .mapToObj(group -> ReplicaIds.getNode(group, topology.getPreferredLeader(group)))
                     .toList();
             assertThat(computeSpread(topology, replicas))
                     .as("spread of %s replicas", role)

@@ -97,10 +97,10 @@ class RouterTest {
 
     @Test
     void bodyAboveTheLimitIsRefused() throws Exception {
-        assertThat(sendRequest("POST", "/api/v1/marks", "admin", Request.MAX_BODY_LENGTH)
+        assertThat(sendRequest("POST", "/api/v1/marks", "admin", HttpCall.MAX_BODY_LENGTH)
                         .body())
-                .contains("body length " + Request.MAX_BODY_LENGTH);
-        assertThat(sendRequest("POST", "/api/v1/marks", "admin", 5 * Request.MAX_BODY_LENGTH)
+                .contains("body length " + HttpCall.MAX_BODY_LENGTH);
+        assertThat(sendRequest("POST", "/api/v1/marks", "admin", 5 * HttpCall.MAX_BODY_LENGTH)
                         .statusCode())
                 .isEqualTo(413);
     }

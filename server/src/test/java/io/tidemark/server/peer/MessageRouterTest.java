@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Network;
 import io.tidemark.server.config.PlacedTopologies;
 import io.tidemark.server.config.ProcessConfig;
@@ -62,7 +62,7 @@ class MessageRouterTest {
                 events.clear();
                 if (source != destination) {
                     sendMessage(source, destination);
-                    if (NodeIds.getGroup(source) != NodeIds.getGroup(destination)) {
+                    if (ReplicaIds.getGroup(source) != ReplicaIds.getGroup(destination)) {
                         drainInboxes();
                     }
                     assertThat(events).containsExactly(destination + " receives text from " + source);
@@ -83,7 +83,7 @@ class MessageRouterTest {
         getRouter(0).stopReplica(0);
         assertThat(events).containsExactly("1 loses 0", "2 loses 0");
 
-        for (int source = NodeIds.REPLICA_COUNT; source < topology.nodes().size(); source++) {
+        for (int source = ReplicaIds.REPLICA_COUNT; source < topology.nodes().size(); source++) {
             events.clear();
             sendMessage(source, 0);
             drainInboxes();

@@ -68,10 +68,10 @@ class BackPressureTest {
         int eventCountAtSend = monitor.awaitEvents(1_000).size();
 
         beta.sendOrders(BETA_ACCOUNT, 1);
-        Event answer = beta.awaitEvents(2).get(1);
+        Event response = beta.awaitEvents(2).get(1);
 
         assertThat(flooders).anyMatch(TestClient::hasUnreadRequests);
-        assertThat(monitor.awaitEvents(16_002).indexOf(answer) - eventCountAtSend)
+        assertThat(monitor.awaitEvents(16_002).indexOf(response) - eventCountAtSend)
                 .isBetween(0, 200);
     }
 

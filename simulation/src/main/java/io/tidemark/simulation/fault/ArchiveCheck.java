@@ -1,7 +1,7 @@
 package io.tidemark.simulation.fault;
 
 import io.tidemark.audit.archive.ArchiveAudit;
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.archive.ArchiveSegment;
 import io.tidemark.ledger.archive.ArchiveState;
@@ -16,8 +16,8 @@ import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.server.archive.ArchiveRows;
 import io.tidemark.server.archive.SegmentFile;
 import io.tidemark.simulation.Call;
-import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.workload.history.HistoryType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -120,7 +120,7 @@ final class ArchiveCheck {
     private List<String> listExpectedRows() {
         ReferenceData data = exchange.getReferenceData();
         List<String> rows = new ArrayList<>();
-        for (OrderEvent event : exchange.getEvents()) {
+        for (AuditedEvent event : exchange.getEvents()) {
             if (event.type() == HistoryType.FILLED) {
                 rows.add(formatRow(
                         data.getAccountMember(event.account()),
@@ -134,7 +134,7 @@ final class ArchiveCheck {
             }
         }
         for (Call call : calls) {
-            if (call.getRequest() instanceof Request.Transfer transfer && call.getReason() == Reason.NONE) {
+            if (call.getRequest() instanceof SimulatedRequest.Transfer transfer && call.getReason() == Reason.NONE) {
                 rows.add(formatRow(transfer.member(), transfer.transferId(), transfer.type(), transfer.amountCents()));
             }
         }

@@ -1,12 +1,12 @@
 package io.tidemark.simulation.fault;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.simulation.Call;
-import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,10 +70,10 @@ final class CancelCheck {
     void verifyCancels(List<Call> calls) {
         Set<Long> cancelledIds = calls.stream()
                 .map(Call::getRequest)
-                .filter(Request.Cancel.class::isInstance)
-                .map(request -> ((Request.Cancel) request).orderId())
+                .filter(SimulatedRequest.Cancel.class::isInstance)
+                .map(request -> ((SimulatedRequest.Cancel) request).orderId())
                 .collect(Collectors.toSet());
-        for (OrderEvent event : exchange.getEvents()) {
+        for (AuditedEvent event : exchange.getEvents()) {
             if (event.type() == HistoryType.CANCELLED && !cancelledIds.contains(event.orderId())) {
                 Invariant.check(
                         event.reason() != Reason.CANCEL_REQUESTED
@@ -88,11 +88,11 @@ final class CancelCheck {
     private void verifyNoLaterFill(Confirmation confirmation) {
         Set<Long> acceptedIds = exchange.getEvents().subList(0, confirmation.eventCount()).stream()
                 .filter(event -> event.type() == HistoryType.ACCEPTED && includesOrder(confirmation.scope(), event))
-                .map(OrderEvent::orderId)
+                .map(AuditedEvent::orderId)
                 .collect(Collectors.toSet());
         long lastTradeId =
                 confirmation.engineTradeCount() * exchange.getLayout().engineCount();
-        for (OrderEvent event : exchange.getEvents()) {
+        for (AuditedEvent event : exchange.getEvents()) {
             Invariant.check(
                     event.type() != HistoryType.FILLED
                             || event.tradeId() <= lastTradeId
@@ -102,7 +102,7 @@ final class CancelCheck {
         }
     }
 
-    private boolean includesOrder(Scope scope, OrderEvent event) {
+    private boolean includesOrder(Scope scope, AuditedEvent event) {
         ReferenceData data = exchange.getReferenceData();
         return data.getContract(event.contract()).engine() == scope.engine()
                 && data.getAccountMember(event.account()) == scope.member()

@@ -1,6 +1,6 @@
 package io.tidemark.simulation.fault;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Role;
@@ -10,8 +10,8 @@ import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.simulation.Call;
 import io.tidemark.simulation.CommitListener;
-import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,10 +27,10 @@ import org.agrona.DirectBuffer;
  */
 final class ChangeCheck implements CommitListener {
 
-    private record SettingChange(Call call, Setting setting) {}
+    private record SettingChange(Call call, RandomSetting setting) {}
 
     /** An order that was sent after {@code change} had completed, and that violates it. */
-    private record ForbiddenOrder(Call call, Request.NewOrder order, String subject, Call change) {}
+    private record ForbiddenOrder(Call call, SimulatedRequest.NewOrder order, String subject, Call change) {}
 
     private final SimulatedExchange exchange;
     private final long[] liveOrderCounts;
@@ -49,9 +49,9 @@ final class ChangeCheck implements CommitListener {
     }
 
     void onRequest(Call call) {
-        if (call.getRequest() instanceof Request.OperatorCommand request) {
+        if (call.getRequest() instanceof SimulatedRequest.OperatorCommand request) {
             onCommand(call, request.command());
-        } else if (call.getRequest() instanceof Request.NewOrder order) {
+        } else if (call.getRequest() instanceof SimulatedRequest.NewOrder order) {
             restrictions.forEach((subject, change) -> {
                 if (isComplete(change) && isForbidden(order, getCommand(change))) {
                     forbiddenOrders.add(new ForbiddenOrder(call, order, subject, change));
@@ -86,7 +86,7 @@ final class ChangeCheck implements CommitListener {
     int verifyForbiddenOrders() {
         Map<Long, ForbiddenOrder> ordersById = new HashMap<>();
         forbiddenOrders.forEach(forbidden -> ordersById.put(forbidden.order().orderId(), forbidden));
-        for (OrderEvent event : exchange.getEvents()) {
+        for (AuditedEvent event : exchange.getEvents()) {
             ForbiddenOrder forbidden = ordersById.get(event.orderId());
             boolean hasPassed = event.type() == HistoryType.FILLED
                     || (event.type() == HistoryType.CANCELLED
@@ -104,7 +104,7 @@ final class ChangeCheck implements CommitListener {
     }
 
     private void onCommand(Call call, Command command) {
-        Setting setting = Setting.findSetting(command);
+        RandomSetting setting = RandomSetting.findSetting(command);
         if (setting != null) {
             settingChanges.put(setting.name(), new SettingChange(call, setting));
         }
@@ -122,7 +122,7 @@ final class ChangeCheck implements CommitListener {
                 forbidden.subject().equals(subject) && !forbidden.call().isAnswered());
     }
 
-    private boolean isForbidden(Request.NewOrder order, Command command) {
+    private boolean isForbidden(SimulatedRequest.NewOrder order, Command command) {
         ReferenceData data = exchange.getReferenceData();
         if (command instanceof Command.SetMaxOrderQuantity size) {
             return data.getContract(order.contract()).product() == data.requireProduct(size.product())
@@ -145,6 +145,6 @@ final class ChangeCheck implements CommitListener {
     }
 
     private static Command getCommand(Call change) {
-        return ((Request.OperatorCommand) change.getRequest()).command();
+        return ((SimulatedRequest.OperatorCommand) change.getRequest()).command();
     }
 }

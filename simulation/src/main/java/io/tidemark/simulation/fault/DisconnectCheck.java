@@ -27,14 +27,14 @@ final class DisconnectCheck {
     /** By engine: when the latest fault within it ended. */
     private final long[] disruptionEndNs;
 
-    private Topology topology;
+    private SimulatedTopology topology;
     private int changeCount;
 
     DisconnectCheck(RandomCluster cluster) {
         this.cluster = cluster;
         exchange = cluster.exchange;
         layout = exchange.getLayout();
-        topology = new Topology(layout, List.of());
+        topology = new SimulatedTopology(layout, List.of());
         lossCounts = new long[layout.engineCount()][layout.gatewayCount()];
         separationEndNs = new long[layout.engineCount()][layout.gatewayCount()];
         disruptionEndNs = new long[layout.engineCount()];
@@ -56,7 +56,7 @@ final class DisconnectCheck {
                 }
             }
         }
-        topology = new Topology(layout, List.copyOf(faults));
+        topology = new SimulatedTopology(layout, List.copyOf(faults));
         // A fault that ends and starts again gives an equal topology, but has a timeout of its own.
         int changeNumber = ++changeCount;
         cluster.getScheduler().schedule(CANCEL_TIMEOUT_NS, () -> {

@@ -2,7 +2,7 @@ package io.tidemark.simulation.fault;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.simulation.SimulatedExchange;
 import java.util.List;
@@ -46,7 +46,7 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
             }
             case 8, 9 -> drawCut(random, nodes, listNodes(IntStream.of(peer)));
             case 10 -> {
-                int replica = NodeIds.getReplica(leader);
+                int replica = ReplicaIds.getReplica(leader);
                 yield drawCut(
                         random,
                         listHostNodes(layout, replica),
@@ -54,8 +54,8 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
             }
             case 11, 12 -> drawCut(random, List.of(leader), List.of(findLeader(cluster, peer)));
             default -> {
-                int replica = drawOtherReplica(random, NodeIds.getReplica(leader));
-                yield drawCut(random, List.of(leader), List.of(NodeIds.getNode(group, replica)));
+                int replica = drawOtherReplica(random, ReplicaIds.getReplica(leader));
+                yield drawCut(random, List.of(leader), List.of(ReplicaIds.getNode(group, replica)));
             }
         };
     }
@@ -66,7 +66,7 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
 
     /** Returns whether the fault concerns at most one node of each group, so that all keep a majority. */
     boolean isOfSingleNodes() {
-        return nodes.stream().map(NodeIds::getGroup).distinct().count() == nodes.size();
+        return nodes.stream().map(ReplicaIds::getGroup).distinct().count() == nodes.size();
     }
 
     /** Returns whether the fault can change the leader of {@code group}. */
@@ -93,18 +93,18 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
     }
 
     private static int drawOtherReplica(RandomGenerator random, int replica) {
-        return (replica + random.nextInt(1, NodeIds.REPLICA_COUNT)) % NodeIds.REPLICA_COUNT;
+        return (replica + random.nextInt(1, ReplicaIds.REPLICA_COUNT)) % ReplicaIds.REPLICA_COUNT;
     }
 
     /** Lists the nodes that share a host where three hosts run the whole cluster. */
     private static List<Integer> listHostNodes(GroupLayout layout, int replica) {
         return IntStream.range(0, layout.getGroupCount())
-                .mapToObj(group -> NodeIds.getNode(group, replica))
+                .mapToObj(group -> ReplicaIds.getNode(group, replica))
                 .toList();
     }
 
     private static int findLeader(SimulatedCluster<?> cluster, int group) {
-        return cluster.findLeader(group).map(node -> node.getId()).orElse(NodeIds.getNode(group, 0));
+        return cluster.findLeader(group).map(node -> node.getId()).orElse(ReplicaIds.getNode(group, 0));
     }
 
     private static List<Integer> listOtherNodes(IntStream groups, int excludedGroup) {
@@ -112,18 +112,18 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
     }
 
     private static List<Integer> listNodes(IntStream groups) {
-        return groups.flatMap(group -> IntStream.range(NodeIds.getNode(group, 0), NodeIds.getNode(group + 1, 0)))
+        return groups.flatMap(group -> IntStream.range(ReplicaIds.getNode(group, 0), ReplicaIds.getNode(group + 1, 0)))
                 .boxed()
                 .toList();
     }
 
     private static boolean containsGroup(List<Integer> nodes, int group) {
-        return nodes.stream().anyMatch(node -> NodeIds.getGroup(node) == group);
+        return nodes.stream().anyMatch(node -> ReplicaIds.getGroup(node) == group);
     }
 
     private String describeNodes(List<Integer> nodes, GroupLayout layout) {
         Stream<String> groupNames =
-                nodes.stream().map(NodeIds::getGroup).distinct().map(layout::getGroupName);
+                nodes.stream().map(ReplicaIds::getGroup).distinct().map(layout::getGroupName);
         return (isOfSingleNodes() ? "nodes " + nodes + " in " : "") + groupNames.collect(Collectors.joining(", "));
     }
 }

@@ -3,7 +3,7 @@ package io.tidemark.simulation.fault;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.time.Duration;
@@ -108,7 +108,7 @@ final class LongFaultRun {
     }
 
     /**
-     * A fault of single nodes is the only fault within its group, so that {@link Topology} knows whether that is up. Two
+     * A fault of single nodes is the only fault within its group, so that {@link SimulatedTopology} knows whether that is up. Two
      * could cost the majority, and a restarted node votes only after it has reached both peers.
      */
     private boolean mayCostMajority(LongFault fault) {
@@ -124,7 +124,7 @@ final class LongFaultRun {
             return;
         }
         BooleanSupplier isRecovered = () -> cluster.exchange.getCluster().getNodes().stream()
-                .filter(node -> nextFault.isWithinGroup(NodeIds.getGroup(node.getId())))
+                .filter(node -> nextFault.isWithinGroup(ReplicaIds.getGroup(node.getId())))
                 .allMatch(node -> node.isRunning() && !node.getReplica().isRecovering());
         Invariant.check(
                 cluster.getScheduler().runUntil(isRecovered, RECOVERY_TIMEOUT.toNanos()),

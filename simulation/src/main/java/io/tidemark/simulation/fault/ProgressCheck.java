@@ -9,8 +9,8 @@ import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.simulation.Call;
-import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulatedRequest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -47,14 +47,14 @@ final class ProgressCheck {
     private final long[] silenceEndNs;
     private final int[] firstUnfencedEpochs;
 
-    private Topology topology;
+    private SimulatedTopology topology;
 
     ProgressCheck(RandomCluster cluster) {
         this.cluster = cluster;
         exchange = cluster.exchange;
         layout = exchange.getLayout();
         authorityGroup = layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD);
-        topology = new Topology(layout, List.of());
+        topology = new SimulatedTopology(layout, List.of());
         disruptionStartNs = createTimes(layout.getGroupCount());
         disruptionEndNs = createTimes(layout.getGroupCount());
         silenceEndNs = createTimes(layout.gatewayCount());
@@ -69,7 +69,7 @@ final class ProgressCheck {
                 silenceEndNs[gateway] = nowNs;
             }
         }
-        topology = new Topology(layout, List.copyOf(faults));
+        topology = new SimulatedTopology(layout, List.copyOf(faults));
         IntStream.range(0, layout.getGroupCount()).forEach(group -> {
             if (faults.stream().noneMatch(fault -> fault.isWithinGroup(group))) {
                 disruptionEndNs[group] = Math.min(disruptionEndNs[group], nowNs);
@@ -91,7 +91,7 @@ final class ProgressCheck {
         if (layout.listGroups(Role.LEDGER)
                 .allMatch(shard -> isConverged(shard) && topology.isConnected(authorityGroup, shard))) {
             cluster.calls.stream()
-                    .filter(call -> call.getRequest() instanceof Request.OperatorCommand)
+                    .filter(call -> call.getRequest() instanceof SimulatedRequest.OperatorCommand)
                     .forEach(call -> waitUntil(call.getRequest() + " finishes", call::isAnswered));
             cluster.addCount("checks of commands during a fault", 1);
         }
@@ -102,15 +102,15 @@ final class ProgressCheck {
             }
         }
         for (int account = 0; account < data.getAccountCount(); account++) {
-            Request.NewOrder order = cluster.workload.drawSmallestOrder(account);
+            SimulatedRequest.NewOrder order = cluster.workload.drawSmallestOrder(account);
             if (canDecideOrder(order, data)) {
                 verifyRequestIsDecided(order, "orders");
             }
         }
     }
 
-    private void verifySettingIsApplied(Request.OperatorCommand request) {
-        Setting setting = Objects.requireNonNull(Setting.findSetting(request.command()));
+    private void verifySettingIsApplied(SimulatedRequest.OperatorCommand request) {
+        RandomSetting setting = Objects.requireNonNull(RandomSetting.findSetting(request.command()));
         cluster.sendRequest(request);
         IntStream.concat(layout.listGroups(Role.GATEWAY), layout.listGroups(Role.ENGINE))
                 .filter(group -> topology.isConnected(authorityGroup, group))
@@ -120,7 +120,7 @@ final class ProgressCheck {
         cluster.addCount("checks of settings during a fault", 1);
     }
 
-    private void verifyRequestIsDecided(Request request, String kind) {
+    private void verifyRequestIsDecided(SimulatedRequest request, String kind) {
         Call call = cluster.sendRequest(request);
         waitUntil(request + " gets a response", call::isAnswered);
         if (call.getReason() == Reason.CREDIT_UNAVAILABLE || call.getReason() == Reason.ENGINE_UNAVAILABLE) {
@@ -144,7 +144,7 @@ final class ProgressCheck {
         }
     }
 
-    private boolean canDecideOrder(Request.NewOrder order, ReferenceData data) {
+    private boolean canDecideOrder(SimulatedRequest.NewOrder order, ReferenceData data) {
         int gateway = data.getAccountGateway(order.account());
         int engineGroup =
                 layout.getEngineGroup(data.getContract(order.contract()).engine());

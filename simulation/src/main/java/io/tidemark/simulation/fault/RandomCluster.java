@@ -2,7 +2,7 @@ package io.tidemark.simulation.fault;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.wire.Reason;
@@ -13,8 +13,8 @@ import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.server.archive.ArchiveConfig;
 import io.tidemark.simulation.Call;
 import io.tidemark.simulation.PromiseCheck;
-import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.simulation.SimulationConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,7 +68,7 @@ final class RandomCluster {
         return exchange.getCluster().getScheduler();
     }
 
-    Call sendRequest(Request request) {
+    Call sendRequest(SimulatedRequest request) {
         return recordCall(exchange.sendRequest(request));
     }
 
@@ -146,11 +146,11 @@ final class RandomCluster {
                 "simulated seconds",
                 TimeUnit.NANOSECONDS.toSeconds(
                         exchange.getCluster().getScheduler().nanoTime()));
-        for (OrderEvent event : exchange.getEvents()) {
+        for (AuditedEvent event : exchange.getEvents()) {
             addCount(describeOutcome(event.type(), event.reason()), 1);
         }
         for (Call call : calls) {
-            if (call.getRequest() instanceof Request.Transfer transfer) {
+            if (call.getRequest() instanceof SimulatedRequest.Transfer transfer) {
                 addCount(describeOutcome(transfer.type(), call.getReason()), 1);
             }
         }

@@ -11,8 +11,8 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.simulation.Call;
-import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulatedRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -29,7 +29,7 @@ final class RandomWorkload {
 
     private final RandomGenerator random;
     private final ReferenceData data;
-    private final List<Supplier<Request>> weightedGenerators = new ArrayList<>();
+    private final List<Supplier<SimulatedRequest>> weightedGenerators = new ArrayList<>();
     private final SimulatedExchange exchange;
     private final List<Call> recentOrders = new ArrayList<>();
     private final List<Call> accountAdditions = new ArrayList<>();
@@ -58,7 +58,7 @@ final class RandomWorkload {
     }
 
     void enableOperatorCommands() {
-        addGenerator(1, () -> new Request.OperatorCommand("change-" + ++lastId, drawCommand()));
+        addGenerator(1, () -> new SimulatedRequest.OperatorCommand("change-" + ++lastId, drawCommand()));
     }
 
     void enableSettingChanges() {
@@ -66,50 +66,51 @@ final class RandomWorkload {
         addGenerator(1, this::drawOrderSizeChange);
     }
 
-    Request.OperatorCommand drawTokenChange() {
+    SimulatedRequest.OperatorCommand drawTokenChange() {
         String member = data.getMember(random.nextInt(data.getMemberCount())).name();
         String tokenHash = HexFormat.of().toHexDigits(random.nextLong()).repeat(4);
-        return new Request.OperatorCommand("change-" + ++lastId, new Command.SetMemberToken(member, tokenHash));
+        return new SimulatedRequest.OperatorCommand(
+                "change-" + ++lastId, new Command.SetMemberToken(member, tokenHash));
     }
 
-    Request.OperatorCommand drawOrderSizeChange() {
+    SimulatedRequest.OperatorCommand drawOrderSizeChange() {
         String product = data.getProduct(random.nextInt(data.getProductCount())).name();
-        return new Request.OperatorCommand(
+        return new SimulatedRequest.OperatorCommand(
                 "change-" + ++lastId, new Command.SetMaxOrderQuantity(product, random.nextInt(1, 2 * maxQuantity + 1)));
     }
 
     /** Draws an opening order for one lot that does not rest. */
-    Request.NewOrder drawSmallestOrder(int account) {
+    SimulatedRequest.NewOrder drawSmallestOrder(int account) {
         int contract = random.nextInt(data.getContractCount());
-        return new Request.NewOrder(
+        return new SimulatedRequest.NewOrder(
                 account, ++lastId, contract, Side.BUY, Effect.OPEN, 1, Messages.NO_PRICE, TimeInForce.IOC);
     }
 
-    Request createSmallestWithdrawal(int member) {
-        return new Request.Transfer(TransferType.WITHDRAW, member, ++lastId, 1);
+    SimulatedRequest createSmallestWithdrawal(int member) {
+        return new SimulatedRequest.Transfer(TransferType.WITHDRAW, member, ++lastId, 1);
     }
 
     Call sendRequest() {
         recentOrders.removeIf(call -> call.isAnswered() && call.getReason() != Reason.NONE);
-        Request request = recentOrders.isEmpty()
+        SimulatedRequest request = recentOrders.isEmpty()
                 ? drawOrder()
                 : weightedGenerators
                         .get(random.nextInt(weightedGenerators.size()))
                         .get();
         Call call = exchange.sendRequest(request);
-        if (request instanceof Request.NewOrder) {
+        if (request instanceof SimulatedRequest.NewOrder) {
             recentOrders.add(call);
             if (recentOrders.size() > recentOrderCount) {
                 recentOrders.remove(random.nextInt(recentOrderCount));
             }
-        } else if (request instanceof Request.OperatorCommand change
+        } else if (request instanceof SimulatedRequest.OperatorCommand change
                 && change.command() instanceof Command.AddAccounts) {
             accountAdditions.add(call);
         }
         return call;
     }
 
-    private void addGenerator(int weight, Supplier<Request> generator) {
+    private void addGenerator(int weight, Supplier<SimulatedRequest> generator) {
         weightedGenerators.addAll(Collections.nCopies(weight, generator));
     }
 
@@ -117,13 +118,13 @@ final class RandomWorkload {
         return random.nextInt(5) == 0 ? 0 : random.nextInt(1, maxWeight + 1);
     }
 
-    private Request drawOrder() {
+    private SimulatedRequest drawOrder() {
         int contract = random.nextInt(data.getContractCount());
         Effect closingEffect = random.nextBoolean() ? Effect.CLOSE : Effect.AUTO;
         boolean isImmediate = random.nextDouble() < immediateProbability;
         int addedAccountCount =
                 (int) accountAdditions.stream().filter(Call::isAnswered).count();
-        return new Request.NewOrder(
+        return new SimulatedRequest.NewOrder(
                 random.nextInt(data.getAccountCount() + addedAccountCount),
                 ++lastId,
                 contract,
@@ -134,29 +135,29 @@ final class RandomWorkload {
                 isImmediate ? TimeInForce.IOC : TimeInForce.DAY);
     }
 
-    private Request drawCancel() {
-        Request.NewOrder order = drawRecentOrder();
+    private SimulatedRequest drawCancel() {
+        SimulatedRequest.NewOrder order = drawRecentOrder();
         if (random.nextInt(4) > 0) {
             recentOrders.removeIf(call -> call.getRequest().equals(order));
         }
-        return new Request.Cancel(order.account(), order.orderId());
+        return new SimulatedRequest.Cancel(order.account(), order.orderId());
     }
 
-    private Request drawReplace() {
-        Request.NewOrder order = drawRecentOrder();
+    private SimulatedRequest drawReplace() {
+        SimulatedRequest.NewOrder order = drawRecentOrder();
         long price = random.nextBoolean() && order.price() != Messages.NO_PRICE
                 ? order.price()
                 : drawPrice(order.contract(), priceRangeTicks);
-        return new Request.Replace(order.account(), order.orderId(), drawQuantity(), price);
+        return new SimulatedRequest.Replace(order.account(), order.orderId(), drawQuantity(), price);
     }
 
-    private Request drawMark() {
+    private SimulatedRequest drawMark() {
         int contract = random.nextInt(data.getContractCount());
-        return new Request.SetMark(contract, drawPrice(contract, 80));
+        return new SimulatedRequest.SetMark(contract, drawPrice(contract, 80));
     }
 
-    private Request drawTransfer(TransferType type) {
-        return new Request.Transfer(
+    private SimulatedRequest drawTransfer(TransferType type) {
+        return new SimulatedRequest.Transfer(
                 type,
                 random.nextInt(data.getMemberCount()),
                 ++lastId,
@@ -184,8 +185,8 @@ final class RandomWorkload {
         };
     }
 
-    private Request.NewOrder drawRecentOrder() {
-        return (Request.NewOrder)
+    private SimulatedRequest.NewOrder drawRecentOrder() {
+        return (SimulatedRequest.NewOrder)
                 recentOrders.get(random.nextInt(recentOrders.size())).getRequest();
     }
 

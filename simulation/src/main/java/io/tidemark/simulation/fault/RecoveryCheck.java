@@ -1,6 +1,6 @@
 package io.tidemark.simulation.fault;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
@@ -15,12 +15,12 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.simulation.Call;
-import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.workload.history.HistoryType;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -72,12 +72,12 @@ final class RecoveryCheck {
     }
 
     private void cancelLiveOrders() {
-        Set<Request> cancels = new LinkedHashSet<>();
-        for (OrderEvent event : exchange.getEvents()) {
+        Set<SimulatedRequest> cancels = new LinkedHashSet<>();
+        for (AuditedEvent event : exchange.getEvents()) {
             if (event.type() == HistoryType.ACCEPTED) {
-                cancels.add(new Request.Cancel(event.account(), event.orderId()));
+                cancels.add(new SimulatedRequest.Cancel(event.account(), event.orderId()));
             } else if (event.type() == HistoryType.CANCELLED) {
-                cancels.remove(new Request.Cancel(event.account(), event.orderId()));
+                cancels.remove(new SimulatedRequest.Cancel(event.account(), event.orderId()));
             }
         }
         cancels.forEach(exchange::sendRequest);
@@ -169,7 +169,8 @@ final class RecoveryCheck {
     /** Repeats every mark as an operator's, so that no loss that trades have reversed is withheld from a withdrawal. */
     private void confirmMarks() {
         for (int contract = 0; contract < exchange.getReferenceData().getContractCount(); contract++) {
-            var request = new Request.SetMark(contract, exchange.getLedger(0).getMark(contract));
+            var request =
+                    new SimulatedRequest.SetMark(contract, exchange.getLedger(0).getMark(contract));
             checkEqual("response to " + request, exchange.executeRequest(request), Reason.NONE);
         }
         exchange.waitUntilQuiescent();
@@ -182,10 +183,10 @@ final class RecoveryCheck {
             checkEqual("answer to a deposit", transferFunds(TransferType.DEPOSIT, member, 1_000_000_000), Reason.NONE);
         }
         exchange.runFor(Duration.ofSeconds(1));
-        Set<Reason> validAnswers =
+        Set<Reason> validResponses =
                 EnumSet.of(Reason.NONE, Reason.MEMBER_POSITION_LIMIT, Reason.GROUP_POSITION_LIMIT, Reason.KILL_SWITCH);
         for (int account = 0; account < data.getAccountCount(); account++) {
-            var order = new Request.NewOrder(
+            var order = new SimulatedRequest.NewOrder(
                     account,
                     ++lastId,
                     account % data.getContractCount(),
@@ -194,15 +195,15 @@ final class RecoveryCheck {
                     1,
                     Messages.NO_PRICE,
                     TimeInForce.IOC);
-            Reason answer = exchange.executeRequest(order);
+            Reason response = exchange.executeRequest(order);
             Invariant.check(
-                    validAnswers.contains(answer),
-                    "a healthy cluster gives no false reject, but answered " + answer + " to " + order);
+                    validResponses.contains(response),
+                    "a healthy cluster gives no false reject, but answered " + response + " to " + order);
         }
     }
 
     private void verifyReplicaState(SimulatedNode<StateMachine> node) {
-        int group = NodeIds.getGroup(node.getId());
+        int group = ReplicaIds.getGroup(node.getId());
         exchange.waitUntil(
                 "node " + node.getId() + " catches up",
                 () -> node.isRunning()
@@ -219,7 +220,7 @@ final class RecoveryCheck {
     private long computeCash(int member) {
         long cash = openingBooks.referenceData().getMember(member).equityCents();
         for (Call call : calls) {
-            if (call.getRequest() instanceof Request.Transfer transfer
+            if (call.getRequest() instanceof SimulatedRequest.Transfer transfer
                     && transfer.member() == member
                     && call.getReason() == Reason.NONE) {
                 cash += transfer.getSignedAmountCents();
@@ -229,7 +230,7 @@ final class RecoveryCheck {
     }
 
     private Reason transferFunds(TransferType type, int member, long amountCents) {
-        return exchange.executeRequest(new Request.Transfer(type, member, ++lastId, amountCents));
+        return exchange.executeRequest(new SimulatedRequest.Transfer(type, member, ++lastId, amountCents));
     }
 
     private static byte[] serializeState(StateMachine stateMachine) {

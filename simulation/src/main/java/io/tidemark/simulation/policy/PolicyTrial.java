@@ -2,7 +2,7 @@ package io.tidemark.simulation.policy;
 
 import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AllocationDecoder;
@@ -32,7 +32,7 @@ public final class PolicyTrial {
     private final UnreplicatedExchange exchange;
     private final ReferenceData referenceData;
     private final FalseRejectCounter falseRejectCounter;
-    private final Consumer<OrderEvent> eventListener;
+    private final Consumer<AuditedEvent> eventListener;
     private final Histogram responseLatenciesNs = new Histogram(3);
     private final Long2LongHashMap sendTimesNs = new Long2LongHashMap(-1);
     private final long startNs;
@@ -56,7 +56,7 @@ public final class PolicyTrial {
         }
     }
 
-    private PolicyTrial(Workload workload, Duration commitTime, Consumer<OrderEvent> eventListener) {
+    private PolicyTrial(Workload workload, Duration commitTime, Consumer<AuditedEvent> eventListener) {
         this.eventListener = eventListener;
         referenceData = workload.exchange().referenceData();
         falseRejectCounter = new FalseRejectCounter(workload.exchange());
@@ -64,7 +64,7 @@ public final class PolicyTrial {
         startNs = exchange.getTimeNs();
     }
 
-    public static PolicyTrial runTrial(Workload workload, Duration commitTime, Consumer<OrderEvent> eventListener) {
+    public static PolicyTrial runTrial(Workload workload, Duration commitTime, Consumer<AuditedEvent> eventListener) {
         PolicyTrial trial = new PolicyTrial(workload, commitTime, eventListener);
         trial.playTape(workload.tape());
         return trial;
@@ -134,7 +134,7 @@ public final class PolicyTrial {
         Invariant.check(sendTimesNs.isEmpty(), "every order has a response", sendTimesNs.size());
     }
 
-    private void recordEvent(OrderEvent event) {
+    private void recordEvent(AuditedEvent event) {
         if (event.type() == HistoryType.ACCEPTED || event.type() == HistoryType.REJECTED) {
             responseLatenciesNs.recordValue(
                     exchange.getTimeNs() - sendTimesNs.remove(toKey(event.account(), event.orderId())));

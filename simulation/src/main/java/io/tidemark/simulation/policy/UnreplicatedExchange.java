@@ -1,6 +1,6 @@
 package io.tidemark.simulation.policy;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.engine.Engine;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
@@ -14,7 +14,7 @@ import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
-import io.tidemark.simulation.Request;
+import io.tidemark.simulation.SimulatedRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,7 +74,7 @@ final class UnreplicatedExchange {
         long nextRequestId = CLIENT_ID;
         boolean hasApplied;
 
-        Group(int index, OpeningAllocation opening, AllocationPolicy policy, Consumer<OrderEvent> eventListener) {
+        Group(int index, OpeningAllocation opening, AllocationPolicy policy, Consumer<AuditedEvent> eventListener) {
             this.index = index;
             int roleIndex = layout.getIndexInRole(index);
             var decoder = new AccountEventDecoder();
@@ -88,7 +88,7 @@ final class UnreplicatedExchange {
                             policy,
                             this,
                             (position, member, buffer, offset, length) -> eventListener.accept(
-                                    OrderEvent.fromMessage(Messages.wrapDecoder(decoder, buffer, offset))));
+                                    AuditedEvent.fromMessage(Messages.wrapDecoder(decoder, buffer, offset))));
                 case ENGINE ->
                     new Engine(roleIndex, layout, exchange, opening, policy, this, (clientId, requestId, reason) -> {});
                 case LEDGER ->
@@ -154,7 +154,7 @@ final class UnreplicatedExchange {
     }
 
     /** Returns an exchange whose gateways accept orders. {@code commitTime} is the median time of one commit. */
-    UnreplicatedExchange(Exchange exchange, Duration commitTime, Consumer<OrderEvent> eventListener) {
+    UnreplicatedExchange(Exchange exchange, Duration commitTime, Consumer<AuditedEvent> eventListener) {
         this.exchange = exchange;
         commitTimeNs = commitTime.toNanos();
         layout = new GroupLayout(
@@ -175,10 +175,10 @@ final class UnreplicatedExchange {
         return nowNs;
     }
 
-    void sendRequest(Request request) {
+    void sendRequest(SimulatedRequest request) {
         Group group = groups.get(request.getGroup(exchange.referenceData(), layout));
         byte[] command = request.encodeMessage();
-        if (!(request instanceof Request.Transfer)) {
+        if (!(request instanceof SimulatedRequest.Transfer)) {
             byte[] header = Messages.encode(
                     new RequestBatchEncoder(),
                     batch -> batch.clientId(CLIENT_ID).firstRequestId(group.nextRequestId++));

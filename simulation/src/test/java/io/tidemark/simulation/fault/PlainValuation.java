@@ -1,6 +1,6 @@
 package io.tidemark.simulation.fault;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
@@ -22,7 +22,7 @@ final class PlainValuation {
     private final ReferenceData data;
     private final PortfolioCalculator calculator;
     private final PlainMarks marks;
-    private final Map<Long, List<OrderEvent>> unappliedFillsByTrade = new TreeMap<>();
+    private final Map<Long, List<AuditedEvent>> unappliedFillsByTrade = new TreeMap<>();
     private final long[] anchorNumbers;
     private long anchorCount;
 
@@ -96,20 +96,20 @@ final class PlainValuation {
     }
 
     /** Fills from different gateways arrive in any order, so they wait for {@link #applyTrades}. */
-    void addFill(OrderEvent fill) {
+    void addFill(AuditedEvent fill) {
         unappliedFillsByTrade
                 .computeIfAbsent(fill.tradeId(), tradeId -> new ArrayList<>())
                 .add(fill);
     }
 
     void applyTrades() {
-        for (List<OrderEvent> sides : unappliedFillsByTrade.values()) {
-            for (OrderEvent fill : sides) {
+        for (List<AuditedEvent> sides : unappliedFillsByTrade.values()) {
+            for (AuditedEvent fill : sides) {
                 long lots = fill.side() == Side.BUY ? fill.quantity() : -fill.quantity();
                 getBook(fill.account(), fill.contract()).addLots(fill.contract(), lots, fill.price());
             }
             recordLowestProfits();
-            OrderEvent first = sides.get(0);
+            AuditedEvent first = sides.get(0);
             marks.addTrade(first.account(), sides.get(1).account(), first.contract(), first.price(), first.quantity());
         }
         unappliedFillsByTrade.clear();

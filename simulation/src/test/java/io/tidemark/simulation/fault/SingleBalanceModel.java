@@ -2,7 +2,7 @@ package io.tidemark.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.CloseCalculator;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
@@ -16,7 +16,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
-import io.tidemark.simulation.Request;
+import io.tidemark.simulation.SimulatedRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,30 +97,31 @@ final class SingleBalanceModel {
         }
     }
 
-    Reason predictAnswer(Request request) {
+    Reason predictResponse(SimulatedRequest request) {
         mayPassUnfunded = false;
-        if (request instanceof Request.NewOrder order) {
+        if (request instanceof SimulatedRequest.NewOrder order) {
             return predictNewOrder(order);
-        } else if (request instanceof Request.OrderRequest change && !orderById.containsKey(change.orderId())) {
+        } else if (request instanceof SimulatedRequest.OrderRequest change
+                && !orderById.containsKey(change.orderId())) {
             return Reason.UNKNOWN_ORDER;
-        } else if (request instanceof Request.Replace replace) {
+        } else if (request instanceof SimulatedRequest.Replace replace) {
             return predictReplace(replace, orderById.get(replace.orderId()));
-        } else if (request instanceof Request.Transfer transfer && transfer.type() == TransferType.WITHDRAW) {
+        } else if (request instanceof SimulatedRequest.Transfer transfer && transfer.type() == TransferType.WITHDRAW) {
             return checkFunds(transfer.member(), transfer.amountCents() + computeUnconfirmedFunds(transfer.member()));
         }
         return Reason.NONE;
     }
 
-    void applySuccess(Request request) {
-        if (request instanceof Request.SetMark mark) {
+    void applySuccess(SimulatedRequest request) {
+        if (request instanceof SimulatedRequest.SetMark mark) {
             valuation.setOperatorMark(mark.contract(), mark.price());
-        } else if (request instanceof Request.Transfer transfer) {
+        } else if (request instanceof SimulatedRequest.Transfer transfer) {
             cash[transfer.member()] += transfer.getSignedAmountCents();
         }
     }
 
     /** Applies the events that one request caused. */
-    void applyEvents(List<OrderEvent> events) {
+    void applyEvents(List<AuditedEvent> events) {
         events.forEach(this::applyEvent);
         valuation.applyTrades();
     }
@@ -131,7 +132,7 @@ final class SingleBalanceModel {
                 - Math.min(cash[member], markedEquity - valuation.computeUnconfirmedGain(member));
     }
 
-    private void applyEvent(OrderEvent event) {
+    private void applyEvent(AuditedEvent event) {
         Order order = orderById.get(event.orderId());
         switch (event.type()) {
             case ACCEPTED -> {
@@ -189,7 +190,7 @@ final class SingleBalanceModel {
         return cash[member] + MarginMath.roundDownToCents(profit);
     }
 
-    private Reason predictNewOrder(Request.NewOrder order) {
+    private Reason predictNewOrder(SimulatedRequest.NewOrder order) {
         boolean isBuy = order.side() == Side.BUY;
         if (order.effect() != Effect.OPEN
                 && order.quantity() <= countUnreservedLots(order.account(), order.contract(), !isBuy)) {
@@ -204,7 +205,7 @@ final class SingleBalanceModel {
         return checkCredit(order.account(), order.contract(), isBuy, order.quantity(), order.quantity() * lotMargin);
     }
 
-    private Reason predictReplace(Request.Replace replace, Order order) {
+    private Reason predictReplace(SimulatedRequest.Replace replace, Order order) {
         if (replace.quantity() <= order.filledLots()) {
             return Reason.INVALID_QUANTITY;
         }
@@ -283,7 +284,7 @@ final class SingleBalanceModel {
         return lotMargin + Math.max(0, -MarginMath.roundDownToCents(gain) - lotMargin / 2);
     }
 
-    private long computeLotFreeze(OrderEvent event, long openLots, long ownLots) {
+    private long computeLotFreeze(AuditedEvent event, long openLots, long ownLots) {
         boolean isBuy = event.side() == Side.BUY;
         return event.effect() == Effect.OPEN
                 ? computeOpeningFreeze(event.contract(), isBuy, event.price())
@@ -357,7 +358,7 @@ final class SingleBalanceModel {
                 : MarginMath.selectFreezePrice(price, calculator.getMark(contract));
     }
 
-    private void putVersion(OrderEvent event, long filledLots, long freezePrice, long lotMargin) {
+    private void putVersion(AuditedEvent event, long filledLots, long freezePrice, long lotMargin) {
         boolean isOpening = event.effect() == Effect.OPEN;
 
         orderById.put(

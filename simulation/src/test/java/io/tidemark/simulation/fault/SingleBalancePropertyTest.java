@@ -6,8 +6,8 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.simulation.Call;
-import io.tidemark.simulation.Request;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.simulation.SimulationConfig;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -35,16 +35,16 @@ class SingleBalancePropertyTest {
 
         for (int step = 0; step < 200; step++) {
             Call call = workload.sendRequest();
-            Request request = call.getRequest();
+            SimulatedRequest request = call.getRequest();
             String context = "seed " + seed + ", step " + step + ", " + request;
             int eventCount = exchange.getEvents().size();
             exchange.waitUntil(context, call::isAnswered);
-            Reason answer = call.getReason();
-            Reason expected = model.predictAnswer(request);
-            assertThat(answer).as(context).isIn(expected, model.mayPassUnfunded() ? Reason.NONE : expected);
+            Reason response = call.getReason();
+            Reason expected = model.predictResponse(request);
+            assertThat(response).as(context).isIn(expected, model.mayPassUnfunded() ? Reason.NONE : expected);
 
             exchange.runFor(CORRECTION_CYCLE);
-            if (answer == Reason.NONE) {
+            if (response == Reason.NONE) {
                 model.applySuccess(request);
             }
             model.applyEvents(exchange.getEvents().stream().skip(eventCount).toList());

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitPolicy;
 import io.tidemark.protocol.wire.Reason;
@@ -31,7 +31,7 @@ class AllocationPolicyTest {
     /** A response from the slice then takes about 18 ms, and a refill 36 ms. */
     private static final Duration SLOW_COMMIT_TIME = Duration.ofMillis(12);
 
-    private final List<OrderEvent> events = new ArrayList<>();
+    private final List<AuditedEvent> events = new ArrayList<>();
 
     @ParameterizedTest
     @EnumSource(names = {"ORDINARY", "PRICE_MOVE", "OPENING_BURST"})
@@ -103,7 +103,7 @@ class AllocationPolicyTest {
 
         assertThat(events)
                 .filteredOn(event -> event.type() == HistoryType.REJECTED)
-                .extracting(OrderEvent::reason)
+                .extracting(AuditedEvent::reason)
                 .hasSizeGreaterThan(500)
                 .containsOnly(Reason.INSUFFICIENT_FUNDS);
         // A growing queue reaches 500 ms, the shortest lifetime of a quote.

@@ -18,7 +18,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.replication.log.store.CommittedLogReader;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.systemtests.FixClient;
 import io.tidemark.systemtests.TestCluster;
 import java.io.IOException;
@@ -113,7 +113,7 @@ class FixtureRecorder {
     }
 
     private static boolean areAllLogsTrimmed(ClusterDirectory directory) throws IOException {
-        for (NodeConfig node : directory.topology().nodes()) {
+        for (ReplicaDefinition node : directory.topology().nodes()) {
             if (new CommittedLogReader(node.dataDirectory()).getSnapshotIndex() == 0) {
                 return false;
             }

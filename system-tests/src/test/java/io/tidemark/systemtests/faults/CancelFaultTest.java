@@ -9,7 +9,7 @@ import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.systemtests.TestCluster;
 import io.tidemark.systemtests.faults.TightExchange.Trader;
 import io.tidemark.workload.history.HistoryRow;
@@ -87,7 +87,7 @@ class CancelFaultTest {
         for (Fault fault : Fault.values()) {
             run.awaitProgress();
             int gateway = run.random.nextInt(TightExchange.GATEWAY_COUNT);
-            List<NodeConfig> leader =
+            List<ReplicaDefinition> leader =
                     run.cluster.awaitLeaderAndFollowers(gateway).subList(0, 1);
             fault.injectFault(run, leader);
             TimeUnit.MICROSECONDS.sleep(2 * LOSS_TIMEOUT_US);
@@ -105,7 +105,7 @@ class CancelFaultTest {
         for (Fault fault : List.of(Fault.PAUSE, Fault.KILL, Fault.ISOLATION, Fault.OUTBOUND_PARTITION)) {
             run.awaitProgress();
             int gateway = run.random.nextInt(TightExchange.GATEWAY_COUNT);
-            List<NodeConfig> replicas = run.cluster.listReplicas(gateway);
+            List<ReplicaDefinition> replicas = run.cluster.listReplicas(gateway);
             fault.injectFault(run, replicas);
             long lostUs = run.client.getTimeUs();
             bans.add(new TradingBan(

@@ -35,7 +35,7 @@ final class Depositor {
         assertThat(sendOrders()).doesNotContain(Reason.NONE);
     }
 
-    /** Deposits, orders on every gateway one second after sending that, and withdraws. The verifier judges the answers. */
+    /** Deposits, orders on every gateway one second after sending that, and withdraws. The verifier judges the responses. */
     void useDeposit() throws Exception {
         Supplier<Reason> deposit = sendTransfer(TransferType.DEPOSIT);
         Thread.sleep(USABLE_AFTER_MS);
@@ -50,9 +50,9 @@ final class Depositor {
         return client.sendTransfer(type, TightExchange.DEPOSITOR, ++lastId, DEPOSIT_CENTS);
     }
 
-    /** Returns the answers to one order for one lot on each gateway, at a price at which no order rests. */
+    /** Returns the responses to one order for one lot on each gateway, at a price at which no order rests. */
     private List<Reason> sendOrders() {
-        List<Supplier<Reason>> answers = IntStream.range(0, TightExchange.GATEWAY_COUNT)
+        List<Supplier<Reason>> responses = IntStream.range(0, TightExchange.GATEWAY_COUNT)
                 .mapToObj(gateway -> client.sendOrder(new Order(
                         TightExchange.DEPOSITOR + "-" + gateway,
                         ++lastId,
@@ -63,6 +63,6 @@ final class Depositor {
                         Effect.OPEN,
                         TimeInForce.IOC)))
                 .toList();
-        return answers.stream().map(Supplier::get).toList();
+        return responses.stream().map(Supplier::get).toList();
     }
 }

@@ -2,7 +2,7 @@ package io.tidemark.systemtests.faults;
 
 import io.tidemark.cli.cluster.PartitionProxy;
 import io.tidemark.cli.cluster.PartitionProxy.Partition;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +30,7 @@ enum Fault {
         return compareTo(DELETED_DISK) < 0;
     }
 
-    void injectFault(FaultRun run, List<NodeConfig> nodes) throws Exception {
+    void injectFault(FaultRun run, List<ReplicaDefinition> nodes) throws Exception {
         FaultyCluster cluster = run.cluster;
         switch (this) {
             case KILL -> cluster.sendSignal("KILL", nodes);
@@ -55,7 +55,7 @@ enum Fault {
                 }
             }
             case FULL_DISK -> {
-                for (NodeConfig node : cluster.listOneNodeOfEachProcess(nodes)) {
+                for (ReplicaDefinition node : cluster.listOneNodeOfEachProcess(nodes)) {
                     cluster.failWrites(node);
                 }
             }
@@ -63,13 +63,13 @@ enum Fault {
     }
 
     /** Returns when all nodes are ready again. */
-    void repairFault(FaultRun run, List<NodeConfig> nodes) throws Exception {
+    void repairFault(FaultRun run, List<ReplicaDefinition> nodes) throws Exception {
         switch (this) {
             case PAUSE -> run.cluster.sendSignal("CONT", nodes);
             case ISOLATION, PEER_PARTITION, INBOUND_PARTITION, OUTBOUND_PARTITION ->
                 run.cluster.setPartition(Partition.NONE);
             default -> {
-                for (NodeConfig node : run.cluster.listOneNodeOfEachProcess(nodes)) {
+                for (ReplicaDefinition node : run.cluster.listOneNodeOfEachProcess(nodes)) {
                     run.cluster.startNode(node);
                 }
             }
@@ -77,8 +77,8 @@ enum Fault {
         run.cluster.awaitAllReady();
     }
 
-    private Partition createPartition(List<NodeConfig> nodes) {
-        Set<Integer> inside = nodes.stream().map(NodeConfig::id).collect(Collectors.toSet());
+    private Partition createPartition(List<ReplicaDefinition> nodes) {
+        Set<Integer> inside = nodes.stream().map(ReplicaDefinition::id).collect(Collectors.toSet());
         return (source, target) -> inside.contains(source) != inside.contains(target)
                 && switch (this) {
                     case PEER_PARTITION -> source != PartitionProxy.CLIENT && target != PartitionProxy.CLIENT;

@@ -15,7 +15,7 @@ import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.protocol.wire.UserRole;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.systemtests.TestCluster;
 import io.tidemark.systemtests.faults.TightExchange.Trader;
 import io.tidemark.verifier.Findings;
@@ -85,7 +85,7 @@ final class FaultRun implements AutoCloseable {
     }
 
     /** Injects {@code fault} into a minority of each group, which must not stop the trading, and repairs it. */
-    void tradeThroughFault(Fault fault, List<NodeConfig> nodes) throws Exception {
+    void tradeThroughFault(Fault fault, List<ReplicaDefinition> nodes) throws Exception {
         fault.injectFault(this, nodes);
         awaitProgress();
         fault.repairFault(this, nodes);
@@ -107,7 +107,7 @@ final class FaultRun implements AutoCloseable {
     }
 
     /** Copies the disks of running nodes as a snapshot of their volumes would. */
-    void saveDisks(List<NodeConfig> nodes) throws Exception {
+    void saveDisks(List<ReplicaDefinition> nodes) throws Exception {
         cluster.sendSignal("STOP", nodes);
         for (Path original : cluster.listDirectories(nodes)) {
             Disks.replaceWithCopy(original, directory.resolve(original.getFileName()));
@@ -115,7 +115,7 @@ final class FaultRun implements AutoCloseable {
         cluster.sendSignal("CONT", nodes);
     }
 
-    void restoreDisks(List<NodeConfig> nodes) throws IOException {
+    void restoreDisks(List<ReplicaDefinition> nodes) throws IOException {
         for (Path original : cluster.listDirectories(nodes)) {
             Disks.replaceWithCopy(directory.resolve(original.getFileName()), original);
         }
@@ -216,11 +216,11 @@ final class FaultRun implements AutoCloseable {
     }
 
     private List<Reason> transferAvailable(TransferType type, List<MemberFigures> members, long extraCents) {
-        List<Supplier<Reason>> answers = members.stream()
+        List<Supplier<Reason>> responses = members.stream()
                 .map(member -> client.sendTransfer(
                         type, member.member(), trading.allocateId(), member.available() + extraCents))
                 .toList();
-        return answers.stream().map(Supplier::get).toList();
+        return responses.stream().map(Supplier::get).toList();
     }
 
     private List<MemberFigures> listMembers() throws IOException {

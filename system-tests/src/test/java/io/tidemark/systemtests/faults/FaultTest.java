@@ -12,7 +12,7 @@ import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.systemtests.TestCluster;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -111,11 +111,12 @@ class FaultTest {
     @Test
     void tradingContinuesWithoutTheLinksBetweenAllLeaders() throws Exception {
         // With shared processes, the link is that between the first gateway's leader and one of its followers.
-        List<NodeConfig> ends = run.cluster.hasSharedProcesses()
+        List<ReplicaDefinition> ends = run.cluster.hasSharedProcesses()
                 ? run.cluster.awaitLeaderAndFollowers(GATEWAY).subList(0, 2)
                 : selectReplicas(group -> 0);
-        List<Integer> endIds =
-                run.cluster.listAffectedNodes(ends).stream().map(NodeConfig::id).toList();
+        List<Integer> endIds = run.cluster.listAffectedNodes(ends).stream()
+                .map(ReplicaDefinition::id)
+                .toList();
         long reclaimCount = run.countReclaims();
 
         run.cluster.setPartition((source, target) -> endIds.contains(source) && endIds.contains(target));
@@ -128,10 +129,10 @@ class FaultTest {
         run.cluster.setPartition(Partition.NONE);
     }
 
-    /** The requests are applied but their answers are lost, so the client sends them again, to new leaders. */
+    /** The requests are applied but their responses are lost, so the client sends them again, to new leaders. */
     @Test
     void requestsWhoseAnswersAreLostApplyOnce() throws Exception {
-        List<NodeConfig> leaders = selectReplicas(group -> 0);
+        List<ReplicaDefinition> leaders = selectReplicas(group -> 0);
         run.cluster.setPartition((source, target) -> target == PartitionProxy.CLIENT);
         run.awaitUnansweredRequests(300);
         Fault.PAUSE.injectFault(run, leaders);
@@ -146,7 +147,7 @@ class FaultTest {
     @Test
     void eventsThatFollowersDeliveredSurviveTheLossOfTheLeadersDisk() throws Exception {
         int gateway = FaultyCluster.DISTANT_GROUP;
-        List<NodeConfig> leader;
+        List<ReplicaDefinition> leader;
         run.cluster.setDistantDelayMs(SLOW_HOP_MS);
         try {
             // Only a new term measures the network again.
@@ -175,7 +176,7 @@ class FaultTest {
     @EnabledIfSystemProperty(named = "faultSeconds", matches = "[0-9]+")
     void depositIsUsableAfterOneSecondAcrossALedgerFailover() throws Exception {
         run.depositor.sendUnfundedOrders();
-        List<NodeConfig> leader = run.cluster
+        List<ReplicaDefinition> leader = run.cluster
                 .awaitLeaderAndFollowers(run.cluster.layout.getShardGroup(0))
                 .subList(0, 1);
         Fault.KILL.injectFault(run, leader);
@@ -189,16 +190,16 @@ class FaultTest {
     void replicasWithFailedDisksAreRebuiltAndThenCompleteAMajority() throws Exception {
         List<Fault> faults =
                 List.of(Fault.OLD_DISK, Fault.DAMAGED_DISK, Fault.FULL_DISK, Fault.DAMAGED_DISK, Fault.DELETED_DISK);
-        List<NodeConfig> rebuiltNodes = selectReplicas(group -> group % 2);
-        for (NodeConfig node : rebuiltNodes) {
+        List<ReplicaDefinition> rebuiltNodes = selectReplicas(group -> group % 2);
+        for (ReplicaDefinition node : rebuiltNodes) {
             faults.get(node.getGroup()).injectFault(run, List.of(node));
         }
         run.awaitProgress();
         run.cluster.commands.startMissingNodes();
 
-        List<NodeConfig> otherNodes = new ArrayList<>();
-        for (NodeConfig rebuilt : rebuiltNodes) {
-            List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(rebuilt.getGroup());
+        List<ReplicaDefinition> otherNodes = new ArrayList<>();
+        for (ReplicaDefinition rebuilt : rebuiltNodes) {
+            List<ReplicaDefinition> replicas = run.cluster.awaitLeaderAndFollowers(rebuilt.getGroup());
             replicas.remove(rebuilt);
             otherNodes.add(replicas.get(0));
         }
@@ -209,7 +210,7 @@ class FaultTest {
     @EnumSource(names = {"OLD_DISK", "DAMAGED_DISK", "FULL_DISK", "DELETED_DISK"})
     @DisabledIf("hasProcessForEachReplica")
     void sharedProcessWithAFailedDiskIsRebuiltAndThenCompletesAMajority(Fault fault) throws Exception {
-        List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(GATEWAY);
+        List<ReplicaDefinition> replicas = run.cluster.awaitLeaderAndFollowers(GATEWAY);
         run.tradeThroughFault(fault, replicas.subList(0, 1));
         run.tradeThroughFault(Fault.PAUSE, replicas.subList(1, 2));
     }
@@ -217,9 +218,9 @@ class FaultTest {
     /** A and B acknowledge orders that C lacks. Both die, and B returns with an old disk. */
     @Test
     void replicaWithAnOldDiskFormsNoMajorityWithOneThatIsBehind() throws Exception {
-        List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(GATEWAY);
-        NodeConfig replicaA = replicas.get(0);
-        NodeConfig replicaB = replicas.get(1);
+        List<ReplicaDefinition> replicas = run.cluster.awaitLeaderAndFollowers(GATEWAY);
+        ReplicaDefinition replicaA = replicas.get(0);
+        ReplicaDefinition replicaB = replicas.get(1);
         run.saveDisks(List.of(replicaB));
         Fault.ISOLATION.injectFault(run, List.of(replicas.get(2)));
         run.awaitProgress();
@@ -237,16 +238,16 @@ class FaultTest {
     @Test
     @EnabledIf("canAffordManyRestarts")
     void survivorsRestartWithoutALostNodeOnlyOnceItIsDeclared() throws Exception {
-        List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(run.cluster.layout.getShardGroup(0));
-        NodeConfig lostNode = replicas.get(0);
-        List<NodeConfig> survivors = replicas.subList(1, 3);
+        List<ReplicaDefinition> replicas = run.cluster.awaitLeaderAndFollowers(run.cluster.layout.getShardGroup(0));
+        ReplicaDefinition lostNode = replicas.get(0);
+        List<ReplicaDefinition> survivors = replicas.subList(1, 3);
         Fault.DELETED_DISK.injectFault(run, List.of(lostNode));
         Fault.KILL.injectFault(run, List.of(survivors.get(0)));
         run.cluster.startNode(survivors.get(0));
         assertGroupStaysWithoutLeader(survivors.get(0));
 
         Fault.TERMINATE.injectFault(run, survivors);
-        for (NodeConfig survivor : survivors) {
+        for (ReplicaDefinition survivor : survivors) {
             run.cluster.startNode(
                     survivor,
                     "--lost-node",
@@ -259,7 +260,7 @@ class FaultTest {
     @Test
     @EnabledIf("hasProcessForEachReplica")
     void leaderRebuildsBothFollowers() throws Exception {
-        List<NodeConfig> followers = run.cluster
+        List<ReplicaDefinition> followers = run.cluster
                 .awaitLeaderAndFollowers(run.cluster.layout.getEngineGroup(0))
                 .subList(1, 3);
         Fault.DELETED_DISK.injectFault(run, followers);
@@ -302,7 +303,7 @@ class FaultTest {
     @Test
     @EnabledIf("canAffordManyRestarts")
     void backupRestoresEveryOrderAndBalance() throws Exception {
-        List<NodeConfig> nodes = run.cluster.listNodes();
+        List<ReplicaDefinition> nodes = run.cluster.listNodes();
         String figures = run.awaitIdleFigures();
         run.saveDisks(nodes);
         try (var operator = OperatorClient.connect(run.cluster.commands.createOperatorConfig())) {
@@ -323,8 +324,8 @@ class FaultTest {
     /** One member floods the gateway and does not read its drop copy, while a follower falls behind the retained log. */
     @Test
     void floodAndSlowClientBlockNobodyAndAFollowerCatchesUp() throws Exception {
-        List<NodeConfig> replicas = run.cluster.awaitLeaderAndFollowers(GATEWAY);
-        List<NodeConfig> follower = replicas.subList(1, 2);
+        List<ReplicaDefinition> replicas = run.cluster.awaitLeaderAndFollowers(GATEWAY);
+        List<ReplicaDefinition> follower = replicas.subList(1, 2);
         ClientConfig config = run.cluster.commands.createMemberConfig(TightExchange.FLOODER);
         CompletableFuture<Boolean> isReading = new CompletableFuture<>();
         Queue<Long> sequences = new ConcurrentLinkedQueue<>();
@@ -369,18 +370,18 @@ class FaultTest {
     private static void sendFlood(MemberClient flooder, long firstOrderId) {
         long endOrderId = firstOrderId + FLOOD_ORDER_COUNT;
         for (long batchStart = firstOrderId; batchStart < endOrderId; batchStart += FLOOD_BATCH_SIZE) {
-            List<CompletableFuture<OrderEvent>> answers = LongStream.range(
+            List<CompletableFuture<OrderEvent>> responses = LongStream.range(
                             batchStart, Math.min(batchStart + FLOOD_BATCH_SIZE, endOrderId))
                     .mapToObj(orderId -> flooder.placeOrder(
                             Order.createMarket(TightExchange.FLOODER, orderId, "FIXED-0", Side.BUY, 1)))
                     .toList();
-            assertThat(answers).allMatch(answer -> answer.join().isRejection());
+            assertThat(responses).allMatch(response -> response.join().isRejection());
         }
     }
 
     /** Returns one replica of each group. {@code rankOfGroup} gives 0 for the leader, and 1 or 2 for a follower. */
-    private static List<NodeConfig> selectReplicas(IntUnaryOperator rankOfGroup) throws Exception {
-        List<NodeConfig> nodes = new ArrayList<>();
+    private static List<ReplicaDefinition> selectReplicas(IntUnaryOperator rankOfGroup) throws Exception {
+        List<ReplicaDefinition> nodes = new ArrayList<>();
         for (int group = 0; group < run.cluster.layout.getGroupCount(); group++) {
             nodes.add(run.cluster.awaitLeaderAndFollowers(group).get(rankOfGroup.applyAsInt(group)));
         }
@@ -389,8 +390,8 @@ class FaultTest {
     }
 
     /** Watches for several election timeouts. A slow machine can only make this miss a bug, not report a false one. */
-    private static void assertGroupStaysWithoutLeader(NodeConfig restartedNode) throws Exception {
-        run.cluster.awaitAnswer(restartedNode);
+    private static void assertGroupStaysWithoutLeader(ReplicaDefinition restartedNode) throws Exception {
+        run.cluster.awaitResponse(restartedNode);
         for (int i = 0; i < 15; i++) {
             Thread.sleep(100);
             assertThat(run.cluster.queryLeaders()).doesNotContainKey(restartedNode.getGroup());

@@ -11,10 +11,10 @@ import io.tidemark.client.core.NodeProbe;
 import io.tidemark.client.core.NodeStatus;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.config.ClusterPlan;
-import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.ReplicaPlacement;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.systemtests.ForkPorts;
@@ -86,11 +86,11 @@ final class FaultyCluster implements AutoCloseable {
         commands.startMissingNodes();
     }
 
-    List<NodeConfig> listNodes() {
+    List<ReplicaDefinition> listNodes() {
         return commands.getDirectory().topology().nodes();
     }
 
-    List<NodeConfig> listReplicas(int group) {
+    List<ReplicaDefinition> listReplicas(int group) {
         return listNodes().stream().filter(node -> node.getGroup() == group).toList();
     }
 
@@ -104,7 +104,7 @@ final class FaultyCluster implements AutoCloseable {
         return listProcesses(listNodes()).size() < listNodes().size();
     }
 
-    List<ProcessConfig> listProcesses(List<NodeConfig> nodes) {
+    List<ProcessConfig> listProcesses(List<ReplicaDefinition> nodes) {
         return nodes.stream()
                 .map(node -> commands.getDirectory().topology().getProcessOf(node.id()))
                 .distinct()
@@ -112,7 +112,7 @@ final class FaultyCluster implements AutoCloseable {
     }
 
     /** Returns {@code nodes} and the replicas that share their processes. */
-    List<NodeConfig> listAffectedNodes(List<NodeConfig> nodes) {
+    List<ReplicaDefinition> listAffectedNodes(List<ReplicaDefinition> nodes) {
         return listProcesses(nodes).stream()
                 .flatMap(process -> process.listReplicaIds().stream())
                 .map(listNodes()::get)
@@ -120,16 +120,16 @@ final class FaultyCluster implements AutoCloseable {
     }
 
     /** Returns one replica of each process of {@code nodes}. */
-    List<NodeConfig> listOneNodeOfEachProcess(List<NodeConfig> nodes) {
+    List<ReplicaDefinition> listOneNodeOfEachProcess(List<ReplicaDefinition> nodes) {
         return listProcesses(nodes).stream()
                 .map(process -> listNodes().get(process.listReplicaIds().get(0)))
                 .toList();
     }
 
     /** Returns all directories of the processes of {@code nodes}. */
-    List<Path> listDirectories(List<NodeConfig> nodes) {
+    List<Path> listDirectories(List<ReplicaDefinition> nodes) {
         return Stream.concat(
-                        listAffectedNodes(nodes).stream().map(NodeConfig::dataDirectory),
+                        listAffectedNodes(nodes).stream().map(ReplicaDefinition::dataDirectory),
                         listProcesses(nodes).stream()
                                 .filter(ProcessConfig::isShared)
                                 .map(ProcessConfig::dataDirectory))
@@ -142,8 +142,8 @@ final class FaultyCluster implements AutoCloseable {
     }
 
     /** Waits for a leader, and returns it followed by its two followers. */
-    List<NodeConfig> awaitLeaderAndFollowers(int group) throws Exception {
-        List<NodeConfig> replicas = new ArrayList<>(listReplicas(group));
+    List<ReplicaDefinition> awaitLeaderAndFollowers(int group) throws Exception {
+        List<ReplicaDefinition> replicas = new ArrayList<>(listReplicas(group));
         TestCluster.waitUntil(layout.getGroupName(group) + " has a leader", () -> {
             Collections.rotate(replicas, 1);
             NodeStatus leader = queryLeaders().get(group);
@@ -169,9 +169,9 @@ final class FaultyCluster implements AutoCloseable {
     }
 
     /** Sends {@code signal}, such as {@code STOP}, to all {@code nodes} at once. */
-    void sendSignal(String signal, List<NodeConfig> nodes) throws Exception {
+    void sendSignal(String signal, List<ReplicaDefinition> nodes) throws Exception {
         List<ProcessHandle> processes = new ArrayList<>();
-        for (NodeConfig node : listOneNodeOfEachProcess(nodes)) {
+        for (ReplicaDefinition node : listOneNodeOfEachProcess(nodes)) {
             processes.add(getHandle(node));
         }
         Signals.sendSignal(signal, processes);
@@ -182,7 +182,7 @@ final class FaultyCluster implements AutoCloseable {
     }
 
     /** Makes the node's writes fail as on a full disk, by a limit on the file size, and waits until it has stopped. */
-    void failWrites(NodeConfig node) throws Exception {
+    void failWrites(ReplicaDefinition node) throws Exception {
         ProcessHandle process = getHandle(node);
         long sizeLimit = Files.size(getProcess(node).getLogFile())
                 + 2_048L * listAffectedNodes(List.of(node)).size();
@@ -201,12 +201,12 @@ final class FaultyCluster implements AutoCloseable {
     }
 
     /** Starts {@code tidemark node} without waiting for it. */
-    void startNode(NodeConfig node, String... nodeOptions) throws IOException {
+    void startNode(ReplicaDefinition node, String... nodeOptions) throws IOException {
         getProcess(node).start(List.of(), List.of(nodeOptions));
     }
 
     /** Waits until the process of {@code node} answers, ready or not. */
-    void awaitAnswer(NodeConfig node) throws Exception {
+    void awaitResponse(ReplicaDefinition node) throws Exception {
         TestCluster.waitUntil(
                 node.name() + " answers",
                 () -> probe.queryStatuses(STATUS_TIMEOUT).get(node.id()).isPresent());
@@ -215,7 +215,7 @@ final class FaultyCluster implements AutoCloseable {
     /** Fails at once if a node has stopped by itself, which a restart by {@code cluster start} would hide. */
     void awaitAllReady() throws Exception {
         TestCluster.waitUntil("all nodes are ready", () -> {
-            for (NodeConfig node : listNodes()) {
+            for (ReplicaDefinition node : listNodes()) {
                 getHandle(node);
             }
             return probe.queryStatuses(STATUS_TIMEOUT).stream()
@@ -249,14 +249,14 @@ final class FaultyCluster implements AutoCloseable {
     }
 
     private static boolean isDistant(int node) {
-        return node != PartitionProxy.CLIENT && NodeIds.getGroup(node) == DISTANT_GROUP;
+        return node != PartitionProxy.CLIENT && ReplicaIds.getGroup(node) == DISTANT_GROUP;
     }
 
-    private NodeProcess getProcess(NodeConfig node) {
+    private NodeProcess getProcess(ReplicaDefinition node) {
         return new NodeProcess(commands.getDirectory(), node);
     }
 
-    private ProcessHandle getHandle(NodeConfig node) throws IOException {
+    private ProcessHandle getHandle(ReplicaDefinition node) throws IOException {
         NodeProcess process = getProcess(node);
         return process.findProcess()
                 .orElseThrow(() -> new AssertionError(node.name() + " has stopped; see " + process.getLogFile()));

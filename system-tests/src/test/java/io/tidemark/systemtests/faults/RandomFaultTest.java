@@ -1,6 +1,6 @@
 package io.tidemark.systemtests.faults;
 
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.verifier.Findings;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,16 +60,17 @@ class RandomFaultTest {
         SplittableRandom random = run.random.split();
         Fault fault = List.of(Fault.values()).get(random.nextInt(Fault.values().length));
         boolean isOutage = fault.keepsDiskIntact() && random.nextBoolean();
-        List<NodeConfig> nodes = new ArrayList<>();
+        List<ReplicaDefinition> nodes = new ArrayList<>();
         int groupCount = run.cluster.layout.getGroupCount();
         // A shared process has replicas of other groups too, so more than one could be a majority.
         long faultyGroupCount = run.cluster.hasSharedProcesses() ? 1 : random.nextLong(1, groupCount);
         random.ints(faultyGroupCount, 0, groupCount).distinct().forEach(group -> {
-            List<NodeConfig> replicas = new ArrayList<>(run.cluster.listReplicas(group));
+            List<ReplicaDefinition> replicas = new ArrayList<>(run.cluster.listReplicas(group));
             Collections.rotate(replicas, random.nextInt(replicas.size()));
             nodes.addAll(replicas.subList(0, isOutage ? random.nextInt(2, 4) : 1));
         });
-        System.out.println(fault + " of " + nodes.stream().map(NodeConfig::name).toList());
+        System.out.println(
+                fault + " of " + nodes.stream().map(ReplicaDefinition::name).toList());
         if (isOutage) {
             fault.injectFault(run, nodes);
             Thread.sleep(random.nextInt(3) == 0 ? random.nextInt(5_000, 14_000) : random.nextInt(1_000));

@@ -301,7 +301,7 @@ final class RecordingClient implements CoreListener, AutoCloseable {
         return newCore;
     }
 
-    /** Returns a function that waits for the answer. */
+    /** Returns a function that waits for the response. */
     private Supplier<Reason> recordRequest(Map<String, Object> fields, long requestId) {
         assertThat(requestId).isNotEqualTo(ClientCore.QUEUE_FULL);
         var request = new PendingRequest(new HashMap<>(fields), new CompletableFuture<>());

@@ -38,7 +38,7 @@ public record HistoryRow(
     /** Equals the protocol's {@code NO_PRICE}. */
     public static final long ABSENT = Long.MIN_VALUE;
 
-    /** Returns the sent row of a tape row, or the received row of an answer that is not an account event. */
+    /** Returns the sent row of a tape row, or the received row of a response that is not an account event. */
     public static HistoryRow fromTape(
             Tape tape,
             int row,

@@ -57,7 +57,7 @@ public enum HistoryType {
         return valueOf(action.name());
     }
 
-    public static HistoryType fromAnswer(Action action, boolean isRejected) {
+    public static HistoryType fromResponse(Action action, boolean isRejected) {
         return switch (action) {
             case NEW -> isRejected ? REJECTED : ACCEPTED;
             case CANCEL -> isRejected ? CANCEL_REJECTED : CANCELLED;

@@ -35,22 +35,22 @@ public final class ClosedLoopReplay implements ReplayTarget.Listener {
         playTape(tape, target, directory.getLayout().getGroupCount(), shouldStop);
     }
 
-    /** Plays the rows of the first {@code laneCount} lanes of any target. */
-    public static void playTape(Tape tape, ReplayTarget target, int laneCount, BooleanSupplier shouldStop)
+    /** Plays the rows of the first {@code connectionCount} connections of any target. */
+    public static void playTape(Tape tape, ReplayTarget target, int connectionCount, BooleanSupplier shouldStop)
             throws IOException {
         var listener = new ClosedLoopReplay();
         var random = new SplittableRandom(0);
         try (ReplayTarget.Driver driver =
-                target.openDriver(IntStream.range(0, laneCount).toArray(), listener)) {
+                target.openDriver(IntStream.range(0, connectionCount).toArray(), listener)) {
             int row = 0;
             while (row < tape.getRowCount() && !shouldStop.getAsBoolean()) {
                 // Mostly small windows, so that the code that runs once for each log entry becomes hot too.
                 int windowBits = random.nextInt(random.nextInt(MAX_WINDOW_BITS + 1) + 1);
                 int endRow = Math.min(tape.getRowCount(), listener.answeredCount + (1 << windowBits));
                 for (; row < endRow; row++) {
-                    if (target.getLane(row) == ReplayTarget.NO_LANE) {
+                    if (target.getConnection(row) == ReplayTarget.NO_CONNECTION) {
                         listener.answeredCount++;
-                    } else if (!driver.sendRow(target.getLane(row), row)) {
+                    } else if (!driver.sendRow(target.getConnection(row), row)) {
                         break;
                     }
                 }

@@ -52,9 +52,9 @@ final class ClusterDriver implements ReplayTarget.Driver, CoreListener {
         this.recordedAccounts = recordedAccounts;
         this.listener = listener;
         tapeAccounts = routes.listAccounts();
-        sentRows = new IntArrayList[target.getLaneCount()];
-        firstRequestIds = new long[target.getLaneCount()];
-        eventPositions = new long[target.getLaneCount()];
+        sentRows = new IntArrayList[target.getConnectionCount()];
+        firstRequestIds = new long[target.getConnectionCount()];
+        eventPositions = new long[target.getConnectionCount()];
         core = target.createCore(this);
         layout = core.getLayout();
         for (int group : groups) {
@@ -72,19 +72,19 @@ final class ClusterDriver implements ReplayTarget.Driver, CoreListener {
     }
 
     @Override
-    public boolean sendRow(int lane, int row) {
-        if (lane == routes.getUnroutableLane()) {
+    public boolean sendRow(int connection, int row) {
+        if (connection == routes.getUnroutableConnection()) {
             return unroutableRows.addInt(row);
         }
-        long requestId = routes.sendRow(core, lane, row);
+        long requestId = routes.sendRow(core, connection, row);
         if (requestId == ClientCore.QUEUE_FULL) {
             return false;
         }
-        if (layout.getRole(lane) == Role.LEDGER) {
+        if (layout.getRole(connection) == Role.LEDGER) {
             transferRows.put(requestId, row);
         } else {
-            firstRequestIds[lane] = requestId - sentRows[lane].size();
-            sentRows[lane].addInt(row);
+            firstRequestIds[connection] = requestId - sentRows[connection].size();
+            sentRows[connection].addInt(row);
         }
         return true;
     }

@@ -55,7 +55,7 @@ public final class ClusterReplay {
         directory = NodeProbe.fetchDirectory(operatorConfig);
     }
 
-    /** Returns when every request is answered and the resulting fills are delivered, or after the answer timeout. */
+    /** Returns when every request is answered and the resulting fills are delivered, or after the response timeout. */
     public ReplayReport playTape(
             Tape tape, ReplayOptions options, @Nullable Path historyFile, Replay.ProgressListener progress)
             throws IOException, InterruptedException {
@@ -149,7 +149,7 @@ public final class ClusterReplay {
     private Map<Integer, Counters> queryCounters(OperatorClient operator, ReplayOptions options) {
         Map<Integer, Counters> countersByGroup = new ConcurrentHashMap<>();
         CompletableFuture.allOf(IntStream.range(0, directory.getLayout().getShardGroup(0))
-                        .filter(options::includesLane)
+                        .filter(options::includesConnection)
                         .mapToObj(group -> operator.call(group, new AdminRequest.GetCounters(), COUNTERS_TIMEOUT)
                                 .thenAccept(counters -> countersByGroup.put(group, counters)))
                         .toArray(CompletableFuture<?>[]::new))

@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** A Tidemark cluster as the target of a replay. Each group is a lane. */
+/** A Tidemark cluster as the target of a replay. Each group is a connection. */
 final class ClusterTarget implements ReplayTarget {
     private final Directory directory;
     private final ClientConfig operatorConfig;
@@ -27,7 +27,7 @@ final class ClusterTarget implements ReplayTarget {
     private final TapeRoutes routes;
     private final int maxRowCount;
     private final boolean awaitsFills;
-    private final int[] rowCountsByLane;
+    private final int[] rowCountsByConnection;
     private final BitSet knownAccounts = new BitSet();
     private volatile Map<Integer, Long> finalEventPositions = Map.of();
 
@@ -44,7 +44,7 @@ final class ClusterTarget implements ReplayTarget {
         this.operatorConfig = operatorConfig;
         this.maxRowCount = maxRowCount;
         routes = new TapeRoutes(tape, directory);
-        rowCountsByLane = LanePlan.countRowsByLane(tape, this);
+        rowCountsByConnection = ConnectionPlan.countRowsByConnection(tape, this);
         directory.listAccounts().forEach(account -> knownAccounts.set(account.index()));
         selectTokens(memberTokens)
                 .forEach((gateway, tokens) ->
@@ -52,20 +52,20 @@ final class ClusterTarget implements ReplayTarget {
     }
 
     @Override
-    public int getLaneCount() {
-        return routes.getUnroutableLane() + 1;
+    public int getConnectionCount() {
+        return routes.getUnroutableConnection() + 1;
     }
 
     @Override
-    public int getLane(int row) {
-        return row < maxRowCount ? routes.getLane(row) : NO_LANE;
+    public int getConnection(int row) {
+        return row < maxRowCount ? routes.getConnection(row) : NO_CONNECTION;
     }
 
     @Override
-    public Driver openDriver(int[] lanes, Listener listener) throws IOException {
-        int[] groups = IntStream.of(lanes)
-                .filter(lane -> lane != routes.getUnroutableLane())
-                .filter(group -> rowCountsByLane[group] > 0 || gatewayConfigs.containsKey(group))
+    public Driver openDriver(int[] connections, Listener listener) throws IOException {
+        int[] groups = IntStream.of(connections)
+                .filter(connection -> connection != routes.getUnroutableConnection())
+                .filter(group -> rowCountsByConnection[group] > 0 || gatewayConfigs.containsKey(group))
                 .toArray();
         var driver = new ClusterDriver(this, routes, groups, (BitSet) knownAccounts.clone(), listener);
         driver.awaitSessions();
@@ -87,8 +87,8 @@ final class ClusterTarget implements ReplayTarget {
                 listener);
     }
 
-    int getRowCount(int lane) {
-        return rowCountsByLane[lane];
+    int getRowCount(int connection) {
+        return rowCountsByConnection[connection];
     }
 
     long getFinalEventPosition(int group) {

@@ -41,7 +41,7 @@ final class EchoNode implements Closeable {
     private static final FramedConnection.Limits LIMITS =
             new FramedConnection.Limits(SessionProtocol.MAX_REQUEST_FRAME_LENGTH, Integer.MAX_VALUE);
     private static final int EVENT_LENGTH = Messages.HEADER_LENGTH + AccountEventEncoder.BLOCK_LENGTH;
-    /** The answers cycle through these, whatever the request, so that every branch of the receiver is compiled. */
+    /** The responses cycle through these, whatever the request, so that every branch of the receiver is compiled. */
     private static final EventType[] EVENT_TYPES = {
         EventType.ACCEPTED, EventType.REJECTED, EventType.CANCELLED, EventType.FILLED
     };
@@ -91,7 +91,7 @@ final class EchoNode implements Closeable {
     private void serveKey(SelectionKey key) {
         try {
             if (key.attachment() instanceof FramedConnection connection) {
-                connection.poll((buffer, offset, length) -> answerFrame(connection, buffer, offset, length));
+                connection.poll((buffer, offset, length) -> responseFrame(connection, buffer, offset, length));
                 connection.flush();
             } else {
                 FramedConnection accepted = FramedConnection.accept(listener.accept(), null, selector, LIMITS);
@@ -102,7 +102,7 @@ final class EchoNode implements Closeable {
         }
     }
 
-    private boolean answerFrame(FramedConnection client, UnsafeBuffer buffer, int offset, int length) {
+    private boolean responseFrame(FramedConnection client, UnsafeBuffer buffer, int offset, int length) {
         switch (Messages.getTemplateId(buffer, offset)) {
             case RequestBatchDecoder.TEMPLATE_ID -> sendEvents(client, encodeEvents(buffer, offset, length));
             case LogonDecoder.TEMPLATE_ID -> {

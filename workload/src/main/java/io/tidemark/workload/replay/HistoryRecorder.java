@@ -27,7 +27,7 @@ final class HistoryRecorder implements Closeable {
     private static final int SENT = 0;
     private static final int RESULT = 1;
     private static final int EVENT = 2;
-    /** A request, its answer and its share of the fills, divided by the spool's spill threshold. */
+    /** A request, its response and its share of the fills, divided by the spool's spill threshold. */
     private static final int MEMORY_BYTES_PER_ROW = 80;
 
     private static final int CHUNK_LENGTH = 256 << 10;
@@ -101,7 +101,7 @@ final class HistoryRecorder implements Closeable {
         Action action = tape.getAction(row);
         Reason reason = kind == SENT ? Reason.NONE : Reason.get(readEnumValue());
         HistoryType type =
-                kind == SENT ? HistoryType.fromAction(action) : HistoryType.fromAnswer(action, reason != Reason.NONE);
+                kind == SENT ? HistoryType.fromAction(action) : HistoryType.fromResponse(action, reason != Reason.NONE);
         return HistoryRow.fromTape(tape, row, type, reason, timeUs, scheduledUs, this::findMemberName);
     }
 

@@ -17,7 +17,7 @@ public enum LatencyKind {
     /** Until the request was queued: the part of every other latency that the load generator itself caused. */
     SEND;
 
-    static LatencyKind fromAnswer(Action action, boolean isRejected) {
+    static LatencyKind fromResponse(Action action, boolean isRejected) {
         return switch (action) {
             case NEW -> isRejected ? REJECT : ACCEPT;
             case CANCEL -> CANCEL;

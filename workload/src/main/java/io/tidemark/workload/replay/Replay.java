@@ -53,12 +53,12 @@ public final class Replay {
             throw new InvalidInputException("at speed " + options.speed() + " the tape lasts more than "
                     + MAX_DURATION.toDays() + " days; time_us counts from the start of the replay");
         }
-        var plan = new LanePlan(tape, target, options);
+        var plan = new ConnectionPlan(tape, target, options);
         int threadCount =
                 options.threadCount() > 0 ? options.threadCount() : selectThreadCount(plan.getRowCount(), durationNs);
-        for (LanePlan.Share share : plan.splitLanes(threadCount)) {
+        for (ConnectionPlan.Share share : plan.splitConnections(threadCount)) {
             HistoryRecorder recorder = history == null ? null : history.addRecorder(tape, options, share.rows.length);
-            workers.add(new ReplayWorker(tape, target, options, share.lanes.toIntArray(), share.rows, recorder));
+            workers.add(new ReplayWorker(tape, target, options, share.connections.toIntArray(), share.rows, recorder));
         }
     }
 

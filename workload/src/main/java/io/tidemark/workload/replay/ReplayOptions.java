@@ -14,20 +14,20 @@ import org.jspecify.annotations.Nullable;
  * @param speed divides the times of the tape
  * @param threadCount 0 to derive it from the request rate and the number of cores
  * @param sendInterval the least time between two sends of a thread, which trades latency for fewer packets
- * @param answerTimeout how long the replay waits for a further answer after the last row
+ * @param responseTimeout how long the replay waits for a further answer after the last row
  * @param startTime when time 0 of the tape is due, or null for as soon as possible
- * @param partitionIndex the replay plays the lanes whose number modulo {@code partitionCount} equals this
+ * @param partitionIndex the replay plays the connections whose number modulo {@code partitionCount} equals this
  */
 public record ReplayOptions(
         double speed,
         int threadCount,
         Duration sendInterval,
-        Duration answerTimeout,
+        Duration responseTimeout,
         @Nullable Instant startTime,
         int partitionIndex,
         int partitionCount) {
     /** Longer than the ledger's timeout for a withdrawal. */
-    public static final int DEFAULT_ANSWER_TIMEOUT_SECONDS = 35;
+    public static final int DEFAULT_RESPONSE_TIMEOUT_SECONDS = 35;
 
     public ReplayOptions {
         if (!(speed > 0 && Double.isFinite(speed))) {
@@ -35,18 +35,18 @@ public record ReplayOptions(
         }
         Bounds.checkRange("thread count", threadCount, 0, 256);
         Bounds.checkRange("send interval in microseconds", TimeUnit.MICROSECONDS.convert(sendInterval), 0, 100_000);
-        Bounds.checkRange("answer timeout in seconds", answerTimeout.toSeconds(), 0, 86_400);
+        Bounds.checkRange("answer timeout in seconds", responseTimeout.toSeconds(), 0, 86_400);
         Bounds.checkRange("partition count", partitionCount, 1, 1_024);
         Bounds.checkRange("partition index", partitionIndex, 0, partitionCount - 1L);
     }
 
     public static ReplayOptions create(double speed, int threadCount) {
         return new ReplayOptions(
-                speed, threadCount, Duration.ZERO, Duration.ofSeconds(DEFAULT_ANSWER_TIMEOUT_SECONDS), null, 0, 1);
+                speed, threadCount, Duration.ZERO, Duration.ofSeconds(DEFAULT_RESPONSE_TIMEOUT_SECONDS), null, 0, 1);
     }
 
-    boolean includesLane(int lane) {
-        return lane != ReplayTarget.NO_LANE && lane % partitionCount == partitionIndex;
+    boolean includesConnection(int connection) {
+        return connection != ReplayTarget.NO_CONNECTION && connection % partitionCount == partitionIndex;
     }
 
     /** Returns when {@code row} is due, counted from the start of the replay. */
@@ -55,6 +55,7 @@ public record ReplayOptions(
     }
 
     public ReplayOptions withStartTime(Instant time) {
-        return new ReplayOptions(speed, threadCount, sendInterval, answerTimeout, time, partitionIndex, partitionCount);
+        return new ReplayOptions(
+                speed, threadCount, sendInterval, responseTimeout, time, partitionIndex, partitionCount);
     }
 }

@@ -117,9 +117,9 @@ public final class ReplayReport {
     }
 
     /** Both times count from the start of the replay. {@code reason} is {@code NONE} unless it is a rejection. */
-    void recordAnswer(Action action, Reason reason, long scheduledNs, long nowNs) {
+    void recordResponse(Action action, Reason reason, long scheduledNs, long nowNs) {
         boolean isRejected = reason != Reason.NONE;
-        getLatency(LatencyKind.fromAnswer(action, isRejected)).recordLatency(scheduledNs, nowNs);
+        getLatency(LatencyKind.fromResponse(action, isRejected)).recordLatency(scheduledNs, nowNs);
         if (isRejected) {
             (action == Action.NEW ? orderRejects : otherRejects).incrementAndGet(reason);
         }

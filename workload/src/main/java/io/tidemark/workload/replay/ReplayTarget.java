@@ -6,17 +6,17 @@ import java.io.Closeable;
 import java.io.IOException;
 
 /**
- * The system that a tape is played against. Its requests travel in lanes, such as the connection to one gateway. A
- * lane keeps the order of its rows and belongs to one thread, and its back pressure delays no other lane.
+ * The system that a tape is played against. Its requests travel in connections, such as the connection to one gateway. A
+ * connection keeps the order of its rows and belongs to one thread, and its back pressure delays no other connection.
  */
 public interface ReplayTarget {
-    /** The lane of a row that is not played. */
-    int NO_LANE = -1;
+    /** The connection of a row that is not played. */
+    int NO_CONNECTION = -1;
 
     /** The connections of one replay thread. Only that thread calls. */
     interface Driver extends Closeable {
         /** Queues the request in {@code row}. Returns false for back pressure, and the row is offered again. */
-        boolean sendRow(int lane, int row) throws IOException;
+        boolean sendRow(int connection, int row) throws IOException;
 
         /**
          * Writes the queued requests and passes any answers to the listener. It may wait for answers until {@code
@@ -30,7 +30,7 @@ public interface ReplayTarget {
         }
     }
 
-    /** Receives a driver's answers. */
+    /** Receives a driver's responses. */
     interface Listener {
         /** The {@code row} of an event that answers no request of this replay. */
         int NO_ROW = -1;
@@ -41,13 +41,13 @@ public interface ReplayTarget {
         void onResult(int row, Reason reason);
     }
 
-    int getLaneCount();
+    int getConnectionCount();
 
-    /** Returns the lane of a tape row, or {@link #NO_LANE}. Any thread may call. */
-    int getLane(int row);
+    /** Returns the connection of a tape row, or {@link #NO_CONNECTION}. Any thread may call. */
+    int getConnection(int row);
 
-    /** Connects {@code lanes}, and returns when they are ready. Called on the replay thread. */
-    Driver openDriver(int[] lanes, Listener listener) throws IOException;
+    /** Connects {@code connections}, and returns when they are ready. Called on the replay thread. */
+    Driver openDriver(int[] connections, Listener listener) throws IOException;
 
     /** Called once every request is answered, while the drivers still poll. Returns when no more events will follow. */
     default void awaitQuiescence() throws IOException {}

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
-/** One thread of a replay: sends the rows of its lanes when they are due, and records the answers. */
+/** One thread of a replay: sends the rows of its connections when they are due, and records the responses. */
 final class ReplayWorker implements ReplayTarget.Listener {
     private static final long IDLE_POLL_NS = TimeUnit.MILLISECONDS.toNanos(5);
     /** Bounds the time between two polls while the thread is behind its schedule. */
@@ -35,11 +35,11 @@ final class ReplayWorker implements ReplayTarget.Listener {
     private final Tape tape;
     private final ReplayTarget target;
     private final ReplayOptions options;
-    private final int[] lanes;
+    private final int[] connections;
     private final int[] rows;
     private final @Nullable HistoryRecorder history;
     private final BitSet answeredRows;
-    /** By lane, the rows that are due but met back pressure. */
+    /** By connection, the rows that are due but met back pressure. */
     private final IntArrayQueue[] backlogs;
 
     private int backlogRowCount;
@@ -50,18 +50,19 @@ final class ReplayWorker implements ReplayTarget.Listener {
             Tape tape,
             ReplayTarget target,
             ReplayOptions options,
-            int[] lanes,
+            int[] connections,
             int[] rows,
             @Nullable HistoryRecorder history) {
         this.tape = tape;
         this.target = target;
         this.options = options;
-        this.lanes = lanes;
+        this.connections = connections;
         this.rows = rows;
         this.history = history;
         answeredRows = new BitSet(tape.getRowCount());
-        backlogs =
-                Stream.generate(IntArrayQueue::new).limit(target.getLaneCount()).toArray(IntArrayQueue[]::new);
+        backlogs = Stream.generate(IntArrayQueue::new)
+                .limit(target.getConnectionCount())
+                .toArray(IntArrayQueue[]::new);
         report.addCount(Count.REQUESTS, rows.length);
         report.addCount(
                 Count.ORDERS,
@@ -72,14 +73,14 @@ final class ReplayWorker implements ReplayTarget.Listener {
 
     /** Both futures give a value of {@code System.nanoTime}. Cancelling {@code drainDeadline} aborts the run. */
     ReplayReport run(CompletableFuture<Long> start, CompletableFuture<Long> drainDeadline) throws IOException {
-        try (Driver driver = target.openDriver(lanes, this)) {
+        try (Driver driver = target.openDriver(connections, this)) {
             connected.complete(true);
             pollUntil(driver, start::isDone);
             startNs = start.join();
             while (nextRowIndex < rows.length && !drainDeadline.isDone()) {
                 playDueRows(driver);
             }
-            awaitAnswers(driver, drainDeadline);
+            awaitResponses(driver, drainDeadline);
             played.complete(getAnsweredCount() == rows.length);
             pollUntil(driver, drainDeadline::isDone);
             pollUntil(driver, () -> System.nanoTime() - drainDeadline.join() >= 0 || driver.isDrained());
@@ -98,7 +99,7 @@ final class ReplayWorker implements ReplayTarget.Listener {
         long nowNs = System.nanoTime();
         EventType type = event.eventType();
         if (row != NO_ROW) {
-            recordAnswer(row, type == EventType.CANCELLED ? Reason.NONE : event.reason(), nowNs);
+            recordResponse(row, type == EventType.CANCELLED ? Reason.NONE : event.reason(), nowNs);
         } else if (type == EventType.FILLED) {
             report.addCount(Count.FILLS, 1);
         }
@@ -110,18 +111,18 @@ final class ReplayWorker implements ReplayTarget.Listener {
     @Override
     public void onResult(int row, Reason reason) {
         long nowNs = System.nanoTime();
-        if (recordAnswer(row, reason, nowNs) && history != null) {
+        if (recordResponse(row, reason, nowNs) && history != null) {
             history.recordResult(nowNs, row, reason);
         }
     }
 
-    private boolean recordAnswer(int row, Reason reason, long nowNs) {
+    private boolean recordResponse(int row, Reason reason, long nowNs) {
         if (answeredRows.get(row)) {
             return false;
         }
         answeredRows.set(row);
         answeredCount.lazySet(answeredCount.get() + 1);
-        report.recordAnswer(tape.getAction(row), reason, options.getScheduledNs(tape, row), nowNs - startNs);
+        report.recordResponse(tape.getAction(row), reason, options.getScheduledNs(tape, row), nowNs - startNs);
         return true;
     }
 
@@ -138,9 +139,9 @@ final class ReplayWorker implements ReplayTarget.Listener {
             if (waitNs > 0) {
                 break;
             }
-            int lane = target.getLane(row);
-            if (!backlogs[lane].isEmpty() || !trySendRow(driver, lane, row, nowNs)) {
-                backlogs[lane].addInt(row);
+            int connection = target.getConnection(row);
+            if (!backlogs[connection].isEmpty() || !trySendRow(driver, connection, row, nowNs)) {
+                backlogs[connection].addInt(row);
                 backlogRowCount++;
             }
         }
@@ -155,17 +156,17 @@ final class ReplayWorker implements ReplayTarget.Listener {
     }
 
     private void sendBacklogs(Driver driver, long nowNs) throws IOException {
-        for (int lane : lanes) {
-            IntArrayQueue backlog = backlogs[lane];
-            while (!backlog.isEmpty() && trySendRow(driver, lane, backlog.peekInt(), nowNs)) {
+        for (int connection : connections) {
+            IntArrayQueue backlog = backlogs[connection];
+            while (!backlog.isEmpty() && trySendRow(driver, connection, backlog.peekInt(), nowNs)) {
                 backlog.removeInt();
                 backlogRowCount--;
             }
         }
     }
 
-    private boolean trySendRow(Driver driver, int lane, int row, long nowNs) throws IOException {
-        if (!driver.sendRow(lane, row)) {
+    private boolean trySendRow(Driver driver, int connection, int row, long nowNs) throws IOException {
+        if (!driver.sendRow(connection, row)) {
             return false;
         }
         sendLatency.recordLatency(options.getScheduledNs(tape, row), nowNs - startNs);
@@ -175,15 +176,16 @@ final class ReplayWorker implements ReplayTarget.Listener {
         return true;
     }
 
-    private void awaitAnswers(Driver driver, Future<?> abortSignal) throws IOException {
-        long lastAnswerNs = System.nanoTime();
+    private void awaitResponses(Driver driver, Future<?> abortSignal) throws IOException {
+        long lastResponseNs = System.nanoTime();
         while (getAnsweredCount() < rows.length
-                && System.nanoTime() - lastAnswerNs < options.answerTimeout().toNanos()
+                && System.nanoTime() - lastResponseNs
+                        < options.responseTimeout().toNanos()
                 && !abortSignal.isDone()) {
             long previousCount = getAnsweredCount();
             playDueRows(driver);
             if (getAnsweredCount() != previousCount) {
-                lastAnswerNs = System.nanoTime();
+                lastResponseNs = System.nanoTime();
             }
         }
     }

@@ -19,46 +19,46 @@ final class TapeRoutes {
     private static final int UNKNOWN = -1;
 
     private final Tape tape;
-    private final int unroutableLane;
+    private final int unroutableConnection;
     private final int[] accounts;
-    private final int[] accountLanes;
+    private final int[] accountConnections;
     private final int[] members;
-    private final int[] memberLanes;
+    private final int[] memberConnections;
     private final int[] contracts;
-    private final int[] contractLanes;
+    private final int[] contractConnections;
 
     TapeRoutes(Tape tape, Directory directory) {
         this.tape = tape;
         GroupLayout layout = directory.getLayout();
-        unroutableLane = layout.getGroupCount();
+        unroutableConnection = layout.getGroupCount();
         accounts = mapNames(tape.getAccountNames(), directory::findAccount, Directory.Account::index, UNKNOWN);
-        accountLanes =
-                mapNames(tape.getAccountNames(), directory::findAccount, Directory.Account::gateway, unroutableLane);
+        accountConnections = mapNames(
+                tape.getAccountNames(), directory::findAccount, Directory.Account::gateway, unroutableConnection);
         members = mapNames(tape.getMemberNames(), directory::findMember, Directory.Member::index, UNKNOWN);
-        memberLanes = mapNames(
+        memberConnections = mapNames(
                 tape.getMemberNames(),
                 directory::findMember,
                 (Directory.Member member) -> layout.getShardGroup(layout.getOwnerShard(member.index())),
-                unroutableLane);
+                unroutableConnection);
         contracts = mapNames(tape.getContractNames(), directory::findContract, Directory.Contract::index, UNKNOWN);
-        contractLanes = mapNames(
+        contractConnections = mapNames(
                 tape.getContractNames(),
                 directory::findContract,
                 (Directory.Contract contract) -> layout.getEngineGroup(contract.engine()),
-                unroutableLane);
+                unroutableConnection);
     }
 
-    /** Returns the lane after the last group. It takes the rows whose unknown name leaves them without a group. */
-    int getUnroutableLane() {
-        return unroutableLane;
+    /** Returns the connection after the last group. It takes the rows whose unknown name leaves them without a group. */
+    int getUnroutableConnection() {
+        return unroutableConnection;
     }
 
-    /** Returns the group that serves {@code row}, or {@link #getUnroutableLane}. */
-    int getLane(int row) {
+    /** Returns the group that serves {@code row}, or {@link #getUnroutableConnection}. */
+    int getConnection(int row) {
         return switch (tape.getAction(row)) {
-            case NEW, CANCEL, REPLACE -> accountLanes[tape.getAccount(row)];
-            case DEPOSIT, WITHDRAW -> memberLanes[tape.getMember(row)];
-            case MARK -> contractLanes[tape.getContract(row)];
+            case NEW, CANCEL, REPLACE -> accountConnections[tape.getAccount(row)];
+            case DEPOSIT, WITHDRAW -> memberConnections[tape.getMember(row)];
+            case MARK -> contractConnections[tape.getContract(row)];
         };
     }
 
@@ -69,7 +69,7 @@ final class TapeRoutes {
                 .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
-    /** Returns why a row in the unroutable lane is rejected. */
+    /** Returns why a row in the unroutable connection is rejected. */
     Reason getUnroutableReason(int row) {
         return switch (tape.getAction(row)) {
             case NEW, CANCEL, REPLACE -> Reason.UNKNOWN_ACCOUNT;

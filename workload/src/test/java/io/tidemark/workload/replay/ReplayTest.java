@@ -33,32 +33,32 @@ class ReplayTest {
     private final Tape tape = new Tape();
     private final List<Integer> sentRows = new CopyOnWriteArrayList<>();
     private IntPredicate canSend = row -> true;
-    private IntPredicate canAnswer = row -> true;
+    private IntPredicate canRespond = row -> true;
 
-    /** Even rows are in lane 0 and accepted; odd rows are in lane 1 and rejected. Every answer is given twice. */
+    /** Even rows are in connection 0 and accepted; odd rows are in connection 1 and rejected. Every answer is given twice. */
     private final ReplayTarget target = new ReplayTarget() {
         @Override
-        public int getLaneCount() {
+        public int getConnectionCount() {
             return 2;
         }
 
         @Override
-        public int getLane(int row) {
+        public int getConnection(int row) {
             return row % 2;
         }
 
         @Override
-        public Driver openDriver(int[] lanes, Listener listener) {
+        public Driver openDriver(int[] connections, Listener listener) {
             Queue<Integer> pendingRows = new ArrayDeque<>();
             return new Driver() {
                 @Override
-                public boolean sendRow(int lane, int row) {
+                public boolean sendRow(int connection, int row) {
                     return canSend.test(row) && sentRows.add(row) && pendingRows.addAll(List.of(row, row));
                 }
 
                 @Override
                 public void poll(long deadlineNs) {
-                    while (!pendingRows.isEmpty() && canAnswer.test(pendingRows.peek())) {
+                    while (!pendingRows.isEmpty() && canRespond.test(pendingRows.peek())) {
                         int row = pendingRows.remove();
                         listener.onResult(row, row % 2 == 0 ? Reason.NONE : Reason.INSUFFICIENT_FUNDS);
                     }
@@ -79,7 +79,7 @@ class ReplayTest {
 
     @Test
     void rowsAreSentWithoutAnswersAndLatencyCountsFromTheSchedule() throws Exception {
-        canAnswer = row -> sentRows.size() == ROW_COUNT;
+        canRespond = row -> sentRows.size() == ROW_COUNT;
 
         ReplayReport report = Replay.playTape(tape, target, ReplayOptions.create(1, 2));
 
@@ -89,7 +89,7 @@ class ReplayTest {
     }
 
     @Test
-    void backPressureKeepsALaneInOrderAndDoesNotDelayAnother() throws Exception {
+    void backPressureKeepsAConnectionInOrderAndDoesNotDelayAnother() throws Exception {
         canSend = row -> row % 2 == 1 || sentRows.size() >= ROW_COUNT / 2;
 
         ReplayReport report = Replay.playTape(tape, target, ReplayOptions.create(1, 1));
@@ -100,7 +100,7 @@ class ReplayTest {
 
     @Test
     void requestsWithoutAnAnswerAreCountedAfterTheTimeout() throws Exception {
-        canAnswer = row -> row < ROW_COUNT - 3;
+        canRespond = row -> row < ROW_COUNT - 3;
 
         ReplayReport report = Replay.playTape(tape, target, createOptions(0, 1));
 
@@ -109,7 +109,7 @@ class ReplayTest {
 
     @Test
     void failureOfOneThreadEndsTheReplay() {
-        canAnswer = row -> false;
+        canRespond = row -> false;
         canSend = row -> Objects.checkIndex(row, ROW_COUNT - 1) >= 0;
 
         assertThatThrownBy(() -> Replay.playTape(tape, target, ReplayOptions.create(10, 2)))

@@ -1,6 +1,6 @@
 package io.tidemark.replication.log.raft;
 
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.raft.wire.VoteKind;
 import io.tidemark.replication.log.raft.wire.VoteRequestDecoder;
@@ -29,7 +29,7 @@ final class Election {
     private final Recovery recovery;
     private final VoteRequestEncoder requestEncoder = new VoteRequestEncoder();
     private final VoteResponseEncoder responseEncoder = new VoteResponseEncoder();
-    private final VoteResult[] votes = new VoteResult[NodeIds.REPLICA_COUNT];
+    private final VoteResult[] votes = new VoteResult[ReplicaIds.REPLICA_COUNT];
     private @Nullable VoteKind phase;
     private long nonce;
     private long nextRequestNs;
@@ -142,7 +142,7 @@ final class Election {
             }
             isUnanimous &= votes[replica] != VoteResult.REFUSED || recovery.isLost(replica);
         }
-        return recoveredVoteCount > NodeIds.REPLICA_COUNT / 2 || isUnanimous;
+        return recoveredVoteCount > ReplicaIds.REPLICA_COUNT / 2 || isUnanimous;
     }
 
     /** A candidate whose log is ahead of a pending record has received entries after the end of that exclusion. */
@@ -165,7 +165,7 @@ final class Election {
 
     private long computeNextOwnTerm() {
         long nextTerm = context.getTerm() + 1;
-        return nextTerm + Math.floorMod(context.self - nextTerm, NodeIds.REPLICA_COUNT);
+        return nextTerm + Math.floorMod(context.self - nextTerm, ReplicaIds.REPLICA_COUNT);
     }
 
     private VoteResult getGrantingResult() {

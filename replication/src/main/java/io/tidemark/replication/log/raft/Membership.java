@@ -2,7 +2,7 @@ package io.tidemark.replication.log.raft;
 
 import static io.tidemark.replication.log.LogConfig.NO_REPLICA;
 
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.raft.wire.ExclusionUpdateEncoder;
 import io.tidemark.replication.log.store.Exclusion;
 import io.tidemark.replication.log.store.Exclusion.Phase;
@@ -28,8 +28,8 @@ final class Membership {
     private final Pipeline pipeline;
     private final ExclusionUpdateEncoder updateEncoder = new ExclusionUpdateEncoder();
     private final long maxSilentHeartbeatCount;
-    private final long[] silentHeartbeatCounts = new long[NodeIds.REPLICA_COUNT];
-    private final @Nullable Exclusion[] syncedRecords = new Exclusion[NodeIds.REPLICA_COUNT];
+    private final long[] silentHeartbeatCounts = new long[ReplicaIds.REPLICA_COUNT];
+    private final @Nullable Exclusion[] syncedRecords = new Exclusion[ReplicaIds.REPLICA_COUNT];
     private int excludedFollower = NO_REPLICA;
     private long exclusionIndex;
 

@@ -1,6 +1,6 @@
 package io.tidemark.replication.log.raft;
 
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.raft.wire.ProbeDecoder;
 import io.tidemark.replication.log.raft.wire.ProbeEncoder;
 import java.util.Arrays;
@@ -26,7 +26,7 @@ final class PeerMonitor {
 
     private final long nonce;
     private final ProbeEncoder encoder = new ProbeEncoder();
-    private final Peer[] peers = new Peer[NodeIds.REPLICA_COUNT];
+    private final Peer[] peers = new Peer[ReplicaIds.REPLICA_COUNT];
     private long nextRoundNs;
 
     PeerMonitor(RaftContext context, LocalDelays localDelays, long nowNs) {

@@ -2,7 +2,7 @@ package io.tidemark.replication.log.raft;
 
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.NodeEnvironment;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.store.SegmentStore;
 import io.tidemark.replication.log.store.SnapshotStore;
@@ -34,7 +34,7 @@ final class RaftContext {
     final LeadershipHistory history = new LeadershipHistory();
     final TermClock termClock = new TermClock(this);
     final RandomGenerator random;
-    final MessageSender sender;
+    final RaftSender sender;
     final TermStore terms;
     final SnapshotStore snapshots;
     final SegmentStore log;
@@ -44,13 +44,13 @@ final class RaftContext {
         this.config = config;
         logger = LoggerFactory.getLogger(config.name());
         sharesProcess = environment.walWriter() != null;
-        self = NodeIds.getReplica(node);
-        peers = new int[] {(self + 1) % NodeIds.REPLICA_COUNT, (self + 2) % NodeIds.REPLICA_COUNT};
+        self = ReplicaIds.getReplica(node);
+        peers = new int[] {(self + 1) % ReplicaIds.REPLICA_COUNT, (self + 2) % ReplicaIds.REPLICA_COUNT};
         heartbeatIntervalNs = config.electionTimeoutNs() / HEARTBEATS_PER_TIMEOUT;
         responseTimeoutNs = Math.max(config.electionTimeoutNs(), MIN_RESPONSE_TIMEOUT_NS);
         delays = new DelayHistory(config.electionTimeoutNs());
         random = environment.random();
-        sender = new MessageSender(NodeIds.getGroup(node), environment.network());
+        sender = new RaftSender(ReplicaIds.getGroup(node), environment.network());
         terms = new TermStore(environment.disk());
         snapshots = new SnapshotStore(environment.disk());
         log = new SegmentStore(environment.disk(), snapshots, config, environment.walWriter());

@@ -5,7 +5,7 @@ import static io.tidemark.protocol.Messages.wrapDecoder;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.NodeEnvironment;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.ReplicatedLog;
@@ -190,7 +190,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void onConnected(int node) {
-        int peer = NodeIds.getReplica(node);
+        int peer = ReplicaIds.getReplica(node);
         recovery.requestTerm(peer);
         if (leader != null) {
             leader.onConnected(peer);
@@ -199,7 +199,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void onDisconnected(int node) {
-        int peer = NodeIds.getReplica(node);
+        int peer = ReplicaIds.getReplica(node);
         if (leader != null) {
             leader.onDisconnected(peer);
         } else if (follower != null && follower.getLiveLeader() == peer) {
@@ -213,7 +213,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void onMessage(int node, DirectBuffer buffer, int offset, int length) {
-        int peer = NodeIds.getReplica(node);
+        int peer = ReplicaIds.getReplica(node);
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == TermRequestDecoder.TEMPLATE_ID) {
             recovery.onTermRequest(peer, wrapDecoder(new TermRequestDecoder(), buffer, offset));

@@ -1,6 +1,6 @@
 package io.tidemark.replication.log.raft;
 
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.raft.wire.TermRequestDecoder;
 import io.tidemark.replication.log.raft.wire.TermRequestEncoder;
@@ -30,7 +30,7 @@ final class Recovery {
 
     private final RaftContext context;
     private final long nonce;
-    private final boolean[] hasAnswered = new boolean[NodeIds.REPLICA_COUNT];
+    private final boolean[] hasResponded = new boolean[ReplicaIds.REPLICA_COUNT];
     private final TermRequestEncoder requestEncoder = new TermRequestEncoder();
     private final TermResponseEncoder responseEncoder = new TermResponseEncoder();
     private long nextRequestNs;
@@ -95,7 +95,7 @@ final class Recovery {
     }
 
     void requestTerm(int peer) {
-        if (!hasAnswered[peer]) {
+        if (!hasResponded[peer]) {
             context.sender.beginMessage(requestEncoder).nonce(nonce);
             context.sender.sendMessage(peer);
         }
@@ -107,9 +107,9 @@ final class Recovery {
         context.sender.sendMessage(peer);
     }
 
-    /** Records an answer whose term the caller has already adopted. */
+    /** Records a response whose term the caller has already adopted. */
     void onTermResponse(int peer, TermResponseDecoder response) {
-        hasAnswered[peer] |= response.nonce() == nonce;
+        hasResponded[peer] |= response.nonce() == nonce;
         if (!isTermKnown) {
             context.terms.adoptExclusion(ExclusionCodec.decodeExclusion(response.exclusion()));
             isTermKnown = !isAwaited(context.peers[0]) && !isAwaited(context.peers[1]);
@@ -118,10 +118,10 @@ final class Recovery {
 
     /** A response from {@code replica} refutes an operator's declaration. */
     private boolean isDeclaredLost(int replica) {
-        return replica == context.config.lostReplica() && !hasAnswered[replica];
+        return replica == context.config.lostReplica() && !hasResponded[replica];
     }
 
     private boolean isAwaited(int peer) {
-        return !hasAnswered[peer] && !isLost(peer);
+        return !hasResponded[peer] && !isLost(peer);
     }
 }

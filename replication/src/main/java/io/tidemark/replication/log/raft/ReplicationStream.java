@@ -15,7 +15,7 @@ import io.tidemark.replication.log.store.SegmentStore;
  * leader neither time nor memory.
  */
 final class ReplicationStream {
-    /** The stream id in the answer to a message of an earlier term. */
+    /** The stream id in the response to a message of an earlier term. */
     static final int NO_STREAM_ID = 0;
 
     /** Bounds the time for which one poll serves a follower that is catching up. */

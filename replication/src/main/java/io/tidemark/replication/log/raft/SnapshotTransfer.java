@@ -1,6 +1,6 @@
 package io.tidemark.replication.log.raft;
 
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.raft.wire.SnapshotChunkDecoder;
 import io.tidemark.replication.log.raft.wire.SnapshotChunkEncoder;
 import io.tidemark.replication.log.raft.wire.SnapshotRequestDecoder;
@@ -22,8 +22,8 @@ final class SnapshotTransfer {
     private final NanoClock clock;
     private final SnapshotRequestEncoder requestEncoder = new SnapshotRequestEncoder();
     private final SnapshotChunkEncoder chunkEncoder = new SnapshotChunkEncoder();
-    private final ByteBuffer[] sentChunks = new ByteBuffer[NodeIds.REPLICA_COUNT];
-    private final boolean[] isReading = new boolean[NodeIds.REPLICA_COUNT];
+    private final ByteBuffer[] sentChunks = new ByteBuffer[ReplicaIds.REPLICA_COUNT];
+    private final boolean[] isReading = new boolean[ReplicaIds.REPLICA_COUNT];
     private final byte[] receivedChunk = new byte[CHUNK_LENGTH];
     private boolean isVerifying;
     private int source;

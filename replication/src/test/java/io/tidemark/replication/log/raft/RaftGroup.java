@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.LogReplayer;
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaConfig;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.replication.simulated.SimulatedCluster;
@@ -45,7 +45,7 @@ final class RaftGroup {
                 groupCount,
                 (node, environment) -> new Replica<>(
                         ReplicaConfig.createDefault(node, groupCount, LogFactory.fromConfig(config.build())),
-                        outbox -> createMachine(NodeIds.getGroup(node)),
+                        outbox -> createMachine(ReplicaIds.getGroup(node)),
                         environment));
     }
 
@@ -110,7 +110,7 @@ final class RaftGroup {
                 .filter(SimulatedNode::isRunning)
                 .allMatch(node -> !node.getReplica().isRecovering()
                         && node.getReplica().getStateMachine().entryCount
-                                == getExpectedHashes(NodeIds.getGroup(node.getId()))
+                                == getExpectedHashes(ReplicaIds.getGroup(node.getId()))
                                         .size()));
     }
 

@@ -3,8 +3,8 @@ package io.tidemark.replication.log.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.replication.NodeIds;
 import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.InlineSyncs;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.Fault;
@@ -89,7 +89,7 @@ class RaftSimulationTest {
                     .setFillsSegments(!sharesProcesses && inlineSyncs != InlineSyncs.ALL)
                     .setStandbyLazy(random.nextInt(4) > 0)
                     .setPreallocatedBytes(sharesProcesses ? 0 : seed % 2 * (64 << 10))
-                    .setPreferredLeader(random.nextInt(NodeIds.REPLICA_COUNT));
+                    .setPreferredLeader(random.nextInt(ReplicaIds.REPLICA_COUNT));
             if (isMembershipVolatile) {
                 config.setElectionTimeoutNs(MILLISECONDS.toNanos(70))
                         .setExclusionDelayNs(MILLISECONDS.toNanos(30 + random.nextInt(70)));
@@ -97,7 +97,7 @@ class RaftSimulationTest {
             group = new RaftGroup(
                     seed, config, random.nextInt(8) == 0 ? random.nextInt(150_000) : 0, sharesProcesses ? 3 : 1);
             if (sharesProcesses) {
-                group.cluster.shareProcesses(NodeIds.REPLICA_COUNT, (32L << 10) << random.nextInt(5));
+                group.cluster.shareProcesses(ReplicaIds.REPLICA_COUNT, (32L << 10) << random.nextInt(5));
             }
             group.cluster.getNetwork().setLatency(random.nextLong(2_000_000), 1L << random.nextInt(10, 24));
             largeCommandPeriod = 1 << random.nextInt(4, 16);
@@ -125,7 +125,7 @@ class RaftSimulationTest {
                     injector.injectFault(faults.get(random.nextInt(faults.size())), 0, durationNs);
                 }
                 if (isMembershipVolatile && random.nextInt(SLOW_HOST_PERIOD) == 0) {
-                    slowDownHost(random.nextInt(2 * NodeIds.REPLICA_COUNT));
+                    slowDownHost(random.nextInt(2 * ReplicaIds.REPLICA_COUNT));
                 }
                 group.cluster.getScheduler().runFor(random.nextLong(1L << random.nextInt(18, 25)));
             }
@@ -135,7 +135,7 @@ class RaftSimulationTest {
 
         /** Restores the speed of all other hosts. */
         private void slowDownHost(int slowReplica) {
-            for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+            for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
                 group.cluster.getNetwork().setSendDelay(replica, replica == slowReplica ? MILLISECONDS.toNanos(20) : 0);
             }
         }
@@ -146,7 +146,7 @@ class RaftSimulationTest {
             group.cluster.startStoppedNodes();
             group.waitForConvergence();
             group.runForMs(1000);
-            for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+            for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
                 assertThat(group.getNode(replica).getStorageFailure()).isNull();
                 assertThat(group.replayDisk(replica)).isEqualTo(group.getCommittedEntryCount());
             }

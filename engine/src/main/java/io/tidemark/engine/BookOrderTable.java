@@ -1,6 +1,6 @@
 package io.tidemark.engine;
 
-import static io.tidemark.engine.OrderPool.NO_SLOT;
+import static io.tidemark.engine.BookOrderPool.NO_SLOT;
 
 import io.tidemark.protocol.base.Invariant;
 import java.io.DataInput;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The live orders, by gateway and order key. A gateway's live keys differ in their low bits, so those select the bucket
  * without a hash function. {@link #addOrder} and {@link #findOrder} return the same view.
  */
-final class OrderTable {
+final class BookOrderTable {
     private static final int MIN_BUCKET_COUNT = 1 << 10;
     private static final int BUCKET_GROWTH_FACTOR = 4;
 
@@ -27,9 +27,9 @@ final class OrderTable {
 
     private static final int MAX_ORDERS_PER_FREE_SLOT = 7;
 
-    private final OrderPool pool;
-    private final Order result;
-    private final Order candidate;
+    private final BookOrderPool pool;
+    private final BookOrder result;
+    private final BookOrder candidate;
 
     /** A bucket holds the slot of its first order. */
     private final int[][] bucketsByGateway;
@@ -38,22 +38,22 @@ final class OrderTable {
     private int orderCount;
     private long lastSequence;
 
-    OrderTable(OrderPool pool, int gatewayCount, int initialCapacity) {
+    BookOrderTable(BookOrderPool pool, int gatewayCount, int initialCapacity) {
         this.pool = pool;
-        result = new Order(pool);
-        candidate = new Order(pool);
+        result = new BookOrder(pool);
+        candidate = new BookOrder(pool);
         int bucketCount = Math.max(MIN_BUCKET_COUNT, 2 * initialCapacity / gatewayCount);
         bucketsByGateway = new int[gatewayCount][BitUtil.findNextPositivePowerOfTwo(bucketCount)];
         orderCountsByGateway = new int[gatewayCount];
     }
 
     /** Returns an order whose other fields the caller sets. */
-    Order addOrder(int gateway, long key) {
+    BookOrder addOrder(int gateway, long key) {
         return insertOrder(gateway, key, pool.takeSlot(), ++lastSequence);
     }
 
     /** Like {@link #addOrder}, with a slot that the pool has handed out. */
-    Order insertOrder(int gateway, long key, int slot, long sequence) {
+    BookOrder insertOrder(int gateway, long key, int slot, long sequence) {
         Invariant.check(findOrder(gateway, key) == null, "orderKey is not in use", gateway, key);
         if (++orderCountsByGateway[gateway] > bucketsByGateway[gateway].length / 2) {
             growBuckets(gateway);
@@ -68,7 +68,7 @@ final class OrderTable {
     }
 
     @Nullable
-    Order findOrder(int gateway, long key) {
+    BookOrder findOrder(int gateway, long key) {
         for (int slot = getFirstInBucket(gateway, key); slot != NO_SLOT; slot = result.getNextInBucket()) {
             if (result.moveTo(slot).getKey() == key) {
                 return result;
@@ -83,7 +83,7 @@ final class OrderTable {
     }
 
     /** The order, except for its sequence number, stays readable until the next {@link #addOrder}. */
-    void removeOrder(Order order) {
+    void removeOrder(BookOrder order) {
         int[] buckets = bucketsByGateway[order.getGateway()];
         int bucket = toBucket(buckets, order.getKey());
         if (buckets[bucket] == order.getSlot()) {
@@ -106,16 +106,16 @@ final class OrderTable {
      * Returns a new view of each order that passes {@code filter}, by gateway and key, which does not depend on the
      * table's history.
      */
-    List<Order> selectOrders(Predicate<Order> filter) {
-        List<Order> selection = new ArrayList<>();
+    List<BookOrder> selectOrders(Predicate<BookOrder> filter) {
+        List<BookOrder> selection = new ArrayList<>();
         for (int[] buckets : bucketsByGateway) {
             visitOrders(buckets, order -> {
                 if (filter.test(order)) {
-                    selection.add(new Order(pool).moveTo(order.getSlot()));
+                    selection.add(new BookOrder(pool).moveTo(order.getSlot()));
                 }
             });
         }
-        selection.sort(Comparator.comparingInt(Order::getGateway).thenComparingLong(Order::getKey));
+        selection.sort(Comparator.comparingInt(BookOrder::getGateway).thenComparingLong(BookOrder::getKey));
         return selection;
     }
 
@@ -123,7 +123,7 @@ final class OrderTable {
         return orderCountsByGateway[gateway];
     }
 
-    void renewSequence(Order order) {
+    void renewSequence(BookOrder order) {
         order.setSequence(++lastSequence);
     }
 
@@ -158,7 +158,7 @@ final class OrderTable {
     }
 
     /** {@code visitor} may link the order to another bucket. */
-    private void visitOrders(int[] buckets, Consumer<Order> visitor) {
+    private void visitOrders(int[] buckets, Consumer<BookOrder> visitor) {
         for (int firstSlot : buckets) {
             for (int slot = firstSlot; slot != NO_SLOT; ) {
                 slot = candidate.moveTo(slot).getNextInBucket();
@@ -173,7 +173,7 @@ final class OrderTable {
         bucketsByGateway[gateway] = grownBuckets;
     }
 
-    private static void linkToBucket(Order order, int[] buckets) {
+    private static void linkToBucket(BookOrder order, int[] buckets) {
         int bucket = toBucket(buckets, order.getKey());
         order.setNextInBucket(buckets[bucket]);
         buckets[bucket] = order.getSlot();

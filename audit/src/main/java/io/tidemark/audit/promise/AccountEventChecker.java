@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The events of one account. Checks that they are numbered without gaps and that every order goes through a possible
  * life cycle, and keeps a digest of each event so that two records of the stream can be compared.
  */
-public final class EventStream {
+public final class AccountEventChecker {
     /** A fill, and the Unix time of the gateway's log entry that produced its event. */
     public record LoggedFill(long tradeId, long timeUs) {}
 
@@ -29,7 +29,7 @@ public final class EventStream {
     private final LongArrayList fixOrderIds = new LongArrayList();
 
     /** {@code knowsAllOrders} is false if orders from before {@code firstSequence} may be live and are not restored. */
-    public EventStream(String accountName, long firstSequence, boolean knowsAllOrders) {
+    public AccountEventChecker(String accountName, long firstSequence, boolean knowsAllOrders) {
         this.accountName = accountName;
         this.firstSequence = firstSequence;
         this.knowsAllOrders = knowsAllOrders;
@@ -40,7 +40,7 @@ public final class EventStream {
     }
 
     /** Adds an order that was accepted before the first sequence number. */
-    public TrackedOrder restoreOrder(OrderEvent acceptance, long filledLots) {
+    public TrackedOrder restoreOrder(AuditedEvent acceptance, long filledLots) {
         TrackedOrder order = new TrackedOrder(acceptance);
         order.filledLots = filledLots;
         orders.put(acceptance.orderId(), order);
@@ -52,7 +52,7 @@ public final class EventStream {
     }
 
     /** Checks the next event. Returns the order that it changed, or null for a rejection and for an unknown order. */
-    public @Nullable TrackedOrder addEvent(OrderEvent event) {
+    public @Nullable TrackedOrder addEvent(AuditedEvent event) {
         if (event.sequence() != getNextSequence()) {
             throw createViolation(
                     Promise.EVENT_ORDER, event, "arrived where sequence " + getNextSequence() + " was expected");
@@ -65,7 +65,7 @@ public final class EventStream {
         };
     }
 
-    public void recordFillTime(OrderEvent fill, long timeUs) {
+    public void recordFillTime(AuditedEvent fill, long timeUs) {
         loggedFills.addLong(fill.sequence());
         loggedFills.addLong(fill.tradeId());
         loggedFills.addLong(timeUs);
@@ -82,7 +82,7 @@ public final class EventStream {
     }
 
     /** Checks that this stream, which a client received, is part of the stream that the log produces. */
-    public void checkAgainstLog(EventStream logged) {
+    public void checkAgainstLog(AccountEventChecker logged) {
         if (getNextSequence() > logged.getNextSequence()) {
             throw new Violation(
                     Promise.DURABILITY,
@@ -100,7 +100,7 @@ public final class EventStream {
     }
 
     /** Returns a violation whose evidence names {@code event} and continues with {@code problem}. */
-    public Violation createViolation(Promise promise, OrderEvent event, String problem) {
+    public Violation createViolation(Promise promise, AuditedEvent event, String problem) {
         return new Violation(
                 promise,
                 "event %d of account %s (%s, order %d) %s"
@@ -108,7 +108,7 @@ public final class EventStream {
                                 event.sequence(), accountName, Codes.getCode(event.type()), event.orderId(), problem));
     }
 
-    private TrackedOrder acceptOrder(OrderEvent event) {
+    private TrackedOrder acceptOrder(AuditedEvent event) {
         LongArrayList ids = event.orderId() < 0 ? fixOrderIds : clientOrderIds;
         long id = Math.abs(event.orderId());
         // Ids grow in the order sent, but an order that its engine decides is accepted after later ones.
@@ -123,7 +123,7 @@ public final class EventStream {
         return restoreOrder(event, 0);
     }
 
-    private @Nullable TrackedOrder changeOrder(OrderEvent event) {
+    private @Nullable TrackedOrder changeOrder(AuditedEvent event) {
         TrackedOrder order = orders.get(event.orderId());
         if (order == null && !knowsAllOrders) {
             return null;

@@ -3,7 +3,7 @@ package io.tidemark.model.protocol;
 import java.util.List;
 
 /** The size of a protocol model. A configuration overrides the defaults, which are the smallest useful values. */
-final class Bounds {
+final class SearchBounds {
     /** One for each shard. */
     List<Resource> resources = List.of(Resource.POSITION_LIMIT);
 

@@ -2,12 +2,12 @@ package io.tidemark.simulation.fault;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Which groups run and which can communicate under a set of faults. It is derived from the faults alone. */
-record Topology(GroupLayout layout, List<LongFault> faults) {
+record SimulatedTopology(GroupLayout layout, List<LongFault> faults) {
 
     enum Link {
         CONNECTED,
@@ -31,7 +31,7 @@ record Topology(GroupLayout layout, List<LongFault> faults) {
         if (cuts.stream().anyMatch(cut -> !cut.isOfSingleNodes())) {
             return Link.CUT;
         }
-        return cuts.isEmpty() || countBlockedRoutes(group, otherGroup) < NodeIds.REPLICA_COUNT
+        return cuts.isEmpty() || countBlockedRoutes(group, otherGroup) < ReplicaIds.REPLICA_COUNT
                 ? Link.CONNECTED
                 : Link.UNDEFINED;
     }

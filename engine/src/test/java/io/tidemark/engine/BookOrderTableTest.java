@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class OrderTableTest {
+class BookOrderTableTest {
     private record Entry(int gateway, long key, long price) {}
 
     @Test
     void findsExactlyTheLiveOrdersWhileThePoolAndTheBucketsGrow() {
-        var orders = new OrderTable(new OrderPool(0), 2, 0);
+        var orders = new BookOrderTable(new BookOrderPool(0), 2, 0);
         var random = new SplittableRandom(1);
         List<Entry> expected = new ArrayList<>();
         for (long step = 1; step <= 20_000; step++) {

@@ -2,7 +2,7 @@ package io.tidemark.replication.log.raft;
 
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.raft.wire.AppendRejectedEncoder;
@@ -10,7 +10,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Encodes messages for the peers. A message that the network refuses is dropped: every request is repeated. */
-final class MessageSender {
+final class RaftSender {
     private static final int MAX_HEADERS_LENGTH = 1024;
 
     private final int group;
@@ -20,7 +20,7 @@ final class MessageSender {
     private int headerLength;
     private boolean hasUnflushedMessages;
 
-    MessageSender(int group, Network network) {
+    RaftSender(int group, Network network) {
         this.group = group;
         this.network = network;
     }
@@ -37,7 +37,7 @@ final class MessageSender {
 
     /** Sends the message at the end of this loop iteration, so that it shares a packet with any that follows. */
     void queueMessage(int replica) {
-        network.send(NodeIds.getNode(group, replica), buffer, 0, headerLength);
+        network.send(ReplicaIds.getNode(group, replica), buffer, 0, headerLength);
     }
 
     /** Sends the message, followed by the first {@code bodyLength} bytes of {@code body}. */
@@ -60,6 +60,6 @@ final class MessageSender {
 
     private boolean sendBuffer(int replica, int length) {
         hasUnflushedMessages = true;
-        return network.send(NodeIds.getNode(group, replica), buffer, 0, length);
+        return network.send(ReplicaIds.getNode(group, replica), buffer, 0, length);
     }
 }

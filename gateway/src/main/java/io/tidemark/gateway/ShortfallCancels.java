@@ -13,7 +13,7 @@ import java.util.TreeSet;
  * in any order, and narrows the range that holds the lowest rank to cancel. Opening orders rank above closes, and newer ones
  * above older ones. So no pass sorts, and a pass can be split into steps.
  */
-final class Shortfall {
+final class ShortfallCancels {
     private static final int BUCKET_COUNT = 1 << 11;
 
     /** The cents of the orders from {@link #lowRank} up to {@link #highRank}, in equal ranges of ranks. */
@@ -33,7 +33,7 @@ final class Shortfall {
     private long highRank;
     private long centsBelowLowRank;
 
-    Shortfall(long maxFrozen, int epoch, long numberBound) {
+    ShortfallCancels(long maxFrozen, int epoch, long numberBound) {
         this.maxFrozen = maxFrozen;
         this.epoch = epoch;
         this.numberBound = numberBound;
@@ -98,9 +98,9 @@ final class Shortfall {
         Snapshots.writeEach(output, closingAccounts, output::writeInt);
     }
 
-    static Shortfall readSnapshot(DataInput input) throws IOException {
+    static ShortfallCancels readSnapshot(DataInput input) throws IOException {
         int epoch = input.readInt();
-        var shortfall = new Shortfall(input.readLong(), epoch, input.readLong());
+        var shortfall = new ShortfallCancels(input.readLong(), epoch, input.readLong());
         shortfall.lowRank = input.readLong();
         shortfall.highRank = input.readLong();
         shortfall.centsBelowLowRank = input.readLong();

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** The undecided requests of one account, in order of arrival. A cancel finds those of its order in constant time. */
-final class RequestQueue {
+final class ParkedQueue {
     private final Set<Request> requests = new LinkedHashSet<>();
 
     /** A {@code HashMap} keeps colliding keys in a tree, so chosen order ids cannot slow it. */

@@ -8,8 +8,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** The pool of {@link PendingRequest}s, and the operations on an order's list of them. */
-final class PendingRequests {
+/** The pool of {@link UnconfirmedRequest}s, and the operations on an order's list of them. */
+final class UnconfirmedRequests {
     static final int MAX_COUNT_PER_ORDER = 1 << 10;
     private static final int MAX_COUNT = 1 << 19;
 
@@ -19,13 +19,13 @@ final class PendingRequests {
 
     private static final int INITIAL_FREE_COUNT = 1 << 9;
 
-    private @Nullable PendingRequest firstFree;
+    private @Nullable UnconfirmedRequest firstFree;
     private int count;
     private int lateCount;
 
-    PendingRequests() {
+    UnconfirmedRequests() {
         for (int index = 0; index < INITIAL_FREE_COUNT; index++) {
-            addToFreeList(new PendingRequest());
+            addToFreeList(new UnconfirmedRequest());
         }
     }
 
@@ -44,8 +44,9 @@ final class PendingRequests {
     }
 
     /** Appends a request that freezes nothing. */
-    PendingRequest appendRequest(Order order, PendingRequest.Kind kind, long requestId, int quantity, long price) {
-        PendingRequest pending = firstFree != null ? firstFree : new PendingRequest();
+    UnconfirmedRequest appendRequest(
+            Order order, UnconfirmedRequest.Kind kind, long requestId, int quantity, long price) {
+        UnconfirmedRequest pending = firstFree != null ? firstFree : new UnconfirmedRequest();
         firstFree = pending.next;
         count++;
         lateCount += isLate(kind) ? 1 : 0;
@@ -59,7 +60,7 @@ final class PendingRequests {
         pending.provisionalCents = 0;
         pending.next = null;
 
-        PendingRequest first = order.firstPending;
+        UnconfirmedRequest first = order.firstPending;
         if (first == null) {
             first = pending;
             first.listLength = 0;
@@ -73,8 +74,8 @@ final class PendingRequests {
     }
 
     /** Removes the order's oldest request, which stays readable until the next {@link #appendRequest}. */
-    PendingRequest removeFirst(Order order) {
-        PendingRequest pending = order.firstPending;
+    UnconfirmedRequest removeFirst(Order order) {
+        UnconfirmedRequest pending = order.firstPending;
         if (pending == null) {
             throw Invariant.createViolation("order " + order.key + " has a pending request");
         }
@@ -92,7 +93,7 @@ final class PendingRequests {
     void writeSnapshot(DataOutput output, OrderTable orders) throws IOException {
         output.writeInt(count);
         for (Order order : orders.listOrders()) {
-            for (PendingRequest pending = order.firstPending; pending != null; pending = pending.next) {
+            for (UnconfirmedRequest pending = order.firstPending; pending != null; pending = pending.next) {
                 output.writeLong(order.key);
                 output.writeUTF(pending.kind.name());
                 output.writeLong(pending.requestId);
@@ -109,8 +110,9 @@ final class PendingRequests {
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
         Snapshots.readEach(input, () -> {
             Order order = orders.getByKey(input.readLong());
-            PendingRequest.Kind kind = PendingRequest.Kind.valueOf(input.readUTF());
-            PendingRequest pending = appendRequest(order, kind, input.readLong(), input.readInt(), input.readLong());
+            UnconfirmedRequest.Kind kind = UnconfirmedRequest.Kind.valueOf(input.readUTF());
+            UnconfirmedRequest pending =
+                    appendRequest(order, kind, input.readLong(), input.readInt(), input.readLong());
             pending.freezePrice = input.readLong();
             pending.lotMargin = input.readLong();
             if (Snapshots.getVersion(input) >= 2) {
@@ -120,15 +122,15 @@ final class PendingRequests {
         });
     }
 
-    private static boolean isLate(PendingRequest.Kind kind) {
-        return kind == PendingRequest.Kind.LATE_REPLACE || kind == PendingRequest.Kind.LATE_CANCEL;
+    private static boolean isLate(UnconfirmedRequest.Kind kind) {
+        return kind == UnconfirmedRequest.Kind.LATE_REPLACE || kind == UnconfirmedRequest.Kind.LATE_CANCEL;
     }
 
     private static int getListLength(Order order) {
         return order.firstPending == null ? 0 : order.firstPending.listLength;
     }
 
-    private void addToFreeList(PendingRequest pending) {
+    private void addToFreeList(UnconfirmedRequest pending) {
         pending.next = firstFree;
         firstFree = pending;
     }

@@ -17,20 +17,20 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts whose home is this gateway, and their members. */
-final class AccountTable {
+final class AccountStates {
     private final int gateway;
     private final GroupLayout layout;
     private final ExchangeSettings settings;
     private final Holder holder;
     private final LimitSlices limits;
     private final List<AccountState> accounts = new ArrayList<>();
-    private final Map<Integer, MemberState> members = new TreeMap<>();
+    private final Map<Integer, GatewayMember> members = new TreeMap<>();
     private final Map<Integer, Integer> limitRowsByGroup = new HashMap<>();
 
     /** By exchange-wide index, with null for the accounts of other gateways. */
     private AccountState[] accountsByIndex = {};
 
-    AccountTable(int gateway, GroupLayout layout, ExchangeSettings settings, Holder holder) {
+    AccountStates(int gateway, GroupLayout layout, ExchangeSettings settings, Holder holder) {
         this.gateway = gateway;
         this.layout = layout;
         this.settings = settings;
@@ -74,12 +74,12 @@ final class AccountTable {
 
     /** Returns the member, or null if it has no account on this gateway. */
     @Nullable
-    MemberState findMember(int member) {
+    GatewayMember findMember(int member) {
         return members.get(member);
     }
 
     /** Returns the members in index order. */
-    Collection<MemberState> getMembers() {
+    Collection<GatewayMember> getMembers() {
         return members.values();
     }
 
@@ -115,7 +115,7 @@ final class AccountTable {
             output.writeLong(account.lastSequence);
             output.writeLong(account.lastOrderId);
         }
-        for (MemberState member : members.values()) {
+        for (GatewayMember member : members.values()) {
             output.writeLong(member.frozen);
             output.writeLong(member.checkCount);
             output.writeLong(member.missCount);
@@ -130,7 +130,7 @@ final class AccountTable {
             account.lastSequence = input.readLong();
             account.lastOrderId = input.readLong();
         }
-        for (MemberState member : members.values()) {
+        for (GatewayMember member : members.values()) {
             member.frozen = input.readLong();
             member.checkCount = input.readLong();
             member.missCount = input.readLong();
@@ -139,8 +139,8 @@ final class AccountTable {
     }
 
     private void addAccount(int index, int memberIndex, int group) {
-        MemberState member = members.computeIfAbsent(
-                memberIndex, owner -> new MemberState(owner, layout.getOwnerShard(owner), limits.addRow(), holder));
+        GatewayMember member = members.computeIfAbsent(
+                memberIndex, owner -> new GatewayMember(owner, layout.getOwnerShard(owner), limits.addRow(), holder));
         int groupLimitRow =
                 group == ReferenceData.NO_GROUP ? 0 : limitRowsByGroup.computeIfAbsent(group, owner -> limits.addRow());
         AccountState account = new AccountState(index, member, group, layout.getOwnerShard(group), groupLimitRow);

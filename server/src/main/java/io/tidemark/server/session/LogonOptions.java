@@ -6,9 +6,9 @@ import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
 
 /** The validated fields of an {@code OpenSession}. */
-record SessionOptions(long clientId, long resumePosition, boolean isDropCopy, boolean cancelsOnDisconnect) {
-    static SessionOptions parse(OpenSessionDecoder message) throws ProtocolViolationException {
-        return new SessionOptions(
+record LogonOptions(long clientId, long resumePosition, boolean isDropCopy, boolean cancelsOnDisconnect) {
+    static LogonOptions parse(OpenSessionDecoder message) throws ProtocolViolationException {
+        return new LogonOptions(
                 checkRange("clientId", message.clientId(), 1, SessionProtocol.MAX_CLIENT_ID),
                 checkRange("resumePosition", message.resumePosition(), SessionProtocol.LATEST_POSITION, Long.MAX_VALUE),
                 checkRange("dropCopy", message.dropCopyRaw(), 0, 1) == 1,

@@ -11,7 +11,7 @@ import java.util.Set;
 import org.agrona.collections.IntArrayList;
 
 /** A member's cash, and its profit and requirement at one {@link Valuation}. Money is in cents. */
-final class MemberState {
+final class LedgerMember {
     final int index;
 
     /** In ascending order. */
@@ -33,7 +33,7 @@ final class MemberState {
     long withdrawals;
     long fillCount;
 
-    MemberState(int index, long openingCash, Valuation valuation) {
+    LedgerMember(int index, long openingCash, Valuation valuation) {
         this.index = index;
         this.openingCash = openingCash;
         this.valuation = valuation;

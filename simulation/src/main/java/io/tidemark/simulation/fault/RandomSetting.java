@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param condition tests a group's reference data and its token hashes by member
  */
-record Setting(String name, BiPredicate<ReferenceData, UnaryOperator<@Nullable String>> condition) {
+record RandomSetting(String name, BiPredicate<ReferenceData, UnaryOperator<@Nullable String>> condition) {
 
     /** Returns what {@code command} sets, or null if it is of another kind. */
-    static @Nullable Setting findSetting(Command command) {
+    static @Nullable RandomSetting findSetting(Command command) {
         if (command instanceof Command.SetMemberToken token) {
-            return new Setting(
+            return new RandomSetting(
                     "token of " + token.member(),
                     (data, tokenHashes) -> token.tokenHash().equals(tokenHashes.apply(token.member())));
         } else if (command instanceof Command.SetMarginRate rate) {
@@ -41,8 +41,8 @@ record Setting(String name, BiPredicate<ReferenceData, UnaryOperator<@Nullable S
         return condition.test(engine.getReferenceData(), engine::findTokenHash);
     }
 
-    private static Setting createForProduct(String term, String product, Predicate<Product> condition) {
-        return new Setting(
+    private static RandomSetting createForProduct(String term, String product, Predicate<Product> condition) {
+        return new RandomSetting(
                 term + " of " + product,
                 (data, tokenHashes) -> condition.test(data.getProduct(data.requireProduct(product))));
     }

@@ -2,7 +2,7 @@ package io.tidemark.server.config;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.replication.NodeIds;
+import io.tidemark.replication.ReplicaIds;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node of the topology.
  *
- * @param id its number in {@link NodeIds}
+ * @param id its number in {@link ReplicaIds}
  * @param name its group's name and a replica letter, such as {@code gateway-3-b}
  * @param address where clients and peers reach it
  * @param fixAddress present only on a gateway that serves FIX
  * @param bindHost the local address of its listeners
  */
-public record NodeConfig(
+public record ReplicaDefinition(
         int id,
         String name,
         Endpoint address,
@@ -28,7 +28,7 @@ public record NodeConfig(
     private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|::1|127(\\.[0-9]{1,3}){3}");
 
     public static String formatName(GroupLayout layout, int node) {
-        return layout.getGroupName(NodeIds.getGroup(node)) + "-" + (char) ('a' + NodeIds.getReplica(node));
+        return layout.getGroupName(ReplicaIds.getGroup(node)) + "-" + (char) ('a' + ReplicaIds.getReplica(node));
     }
 
     /** Decides by the text alone, so that the result is the same on every host and needs no name service. */
@@ -42,7 +42,7 @@ public record NodeConfig(
     }
 
     public int getGroup() {
-        return NodeIds.getGroup(id);
+        return ReplicaIds.getGroup(id);
     }
 
     /** Returns the local address on which to listen for connections to {@code endpoint}. */

@@ -8,18 +8,18 @@ import java.util.function.LongFunction;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Puts a session's messages in sequence, applies each once, and answers the administrative ones. */
-final class SessionProtocol {
+final class FixSessionProtocol {
     private final SessionTable sessions;
     private final SessionLifecycle lifecycle;
-    private final MessageSender sender;
+    private final FixSender sender;
     private final Rejects rejects;
     private final OrderRequests orderRequests;
     private final LongFunction<ConnectionListener> connections;
 
-    SessionProtocol(
+    FixSessionProtocol(
             SessionTable sessions,
             SessionLifecycle lifecycle,
-            MessageSender sender,
+            FixSender sender,
             Rejects rejects,
             OrderRequests orderRequests,
             LongFunction<ConnectionListener> connections) {

@@ -16,11 +16,11 @@ import org.agrona.DirectBuffer;
  * Loads what the gateways' next messages will touch into the processor's cache. Each loop follows one more reference, so
  * its cache misses overlap. It changes no state. {@code journal/hot-groups.md} has the gain.
  */
-final class OrderPrefetcher extends WindowPrefetcher {
+final class BookOrderPrefetcher extends WindowPrefetcher {
 
-    private final OrderPool pool;
-    private final Order candidate;
-    private final OrderTable orders;
+    private final BookOrderPool pool;
+    private final BookOrder candidate;
+    private final BookOrderTable orders;
     private final BookPrefetcher bookPrefetcher;
     private final PlaceOrderDecoder place = new PlaceOrderDecoder();
     private final RemoveOrderDecoder remove = new RemoveOrderDecoder();
@@ -36,9 +36,9 @@ final class OrderPrefetcher extends WindowPrefetcher {
     private final int[] neighbourSlots = new int[2 * WINDOW_LENGTH];
     private int neighbourCount;
 
-    OrderPrefetcher(OrderPool pool, OrderTable orders, Books books, ExchangeSettings settings) {
+    BookOrderPrefetcher(BookOrderPool pool, BookOrderTable orders, Books books, ExchangeSettings settings) {
         this.pool = pool;
-        candidate = new Order(pool);
+        candidate = new BookOrder(pool);
         bookPrefetcher = new BookPrefetcher(pool, books, settings);
         this.orders = orders;
     }
@@ -90,7 +90,7 @@ final class OrderPrefetcher extends WindowPrefetcher {
     private long loadCandidates() {
         long sum = 0;
         for (int index = 0; index < searchCount; index++) {
-            sum += Order.loadFields(pool, candidateSlots[index]);
+            sum += BookOrder.loadFields(pool, candidateSlots[index]);
         }
         return sum;
     }
@@ -102,7 +102,7 @@ final class OrderPrefetcher extends WindowPrefetcher {
             if (candidate.moveTo(candidateSlots[index]).getKey() == keys[index]) {
                 neighbourSlots[neighbourCount++] = candidate.getPrevious();
                 neighbourSlots[neighbourCount++] = candidate.getNext();
-            } else if (candidate.getNextInBucket() != OrderPool.NO_SLOT) {
+            } else if (candidate.getNextInBucket() != BookOrderPool.NO_SLOT) {
                 candidateSlots[remainingCount] = candidate.getNextInBucket();
                 keys[remainingCount++] = keys[index];
             }
@@ -113,7 +113,7 @@ final class OrderPrefetcher extends WindowPrefetcher {
     private long loadNeighbours() {
         long sum = 0;
         for (int index = 0; index < neighbourCount; index++) {
-            sum += Order.loadLinks(pool, neighbourSlots[index]);
+            sum += BookOrder.loadLinks(pool, neighbourSlots[index]);
         }
         return sum;
     }

@@ -5,7 +5,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
 
 /** Numbers and stores the messages of all sessions, at the time of the current log entry. */
-final class MessageSender {
+final class FixSender {
     private final FieldWriter body = new FieldWriter();
     private long logTimeNs;
     private long wallTimeMs;

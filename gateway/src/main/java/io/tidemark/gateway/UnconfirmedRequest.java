@@ -3,7 +3,7 @@ package io.tidemark.gateway;
 import org.jspecify.annotations.Nullable;
 
 /** A cancel or replace of a live order that is answered when the engine reports. Instances are pooled. */
-final class PendingRequest {
+final class UnconfirmedRequest {
     enum Kind {
         /** A replace that was sent to the engine: an unconfirmed version of the order. */
         AMENDMENT,
@@ -27,7 +27,7 @@ final class PendingRequest {
     long provisionalCents;
 
     @Nullable
-    PendingRequest next;
+    UnconfirmedRequest next;
 
     boolean isAtEngine() {
         return kind == Kind.AMENDMENT || kind == Kind.REFUSED_REPLACE;
@@ -35,5 +35,5 @@ final class PendingRequest {
 
     // Valid only in an order's first request.
     int listLength;
-    PendingRequest last = this;
+    UnconfirmedRequest last = this;
 }

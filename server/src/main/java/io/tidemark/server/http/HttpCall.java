@@ -21,7 +21,7 @@ import org.apache.hc.core5.http.HttpEntity;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP request that has matched a route and passed its access check. */
-public final class Request {
+public final class HttpCall {
     public static final int MAX_BODY_LENGTH = AdminCodec.MAX_REQUEST_LENGTH;
 
     private static final String BEARER_PREFIX = "Bearer ";
@@ -30,7 +30,7 @@ public final class Request {
     private final Matcher path;
     private final @Nullable Principal principal;
 
-    Request(ClassicHttpRequest message, Matcher path, @Nullable Principal principal) {
+    HttpCall(ClassicHttpRequest message, Matcher path, @Nullable Principal principal) {
         this.message = message;
         this.path = path;
         this.principal = principal;

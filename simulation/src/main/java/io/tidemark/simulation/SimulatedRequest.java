@@ -18,7 +18,7 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
 
 /** What a simulated client can ask for. Accounts, members and contracts are indexes; units are those of the wire. */
-public sealed interface Request {
+public sealed interface SimulatedRequest {
     /** Returns the replica group that answers. */
     int getGroup(ReferenceData referenceData, GroupLayout layout);
 
@@ -26,7 +26,7 @@ public sealed interface Request {
     byte[] encodeMessage();
 
     /** A request that an account's gateway answers with an event. */
-    sealed interface OrderRequest extends Request {
+    sealed interface OrderRequest extends SimulatedRequest {
         int account();
 
         long orderId();
@@ -82,7 +82,7 @@ public sealed interface Request {
         }
     }
 
-    record SetMark(int contract, long price) implements Request {
+    record SetMark(int contract, long price) implements SimulatedRequest {
         @Override
         public int getGroup(ReferenceData referenceData, GroupLayout layout) {
             return layout.getEngineGroup(referenceData.getContract(contract).engine());
@@ -96,7 +96,7 @@ public sealed interface Request {
         }
     }
 
-    record Transfer(TransferType type, int member, long transferId, long amountCents) implements Request {
+    record Transfer(TransferType type, int member, long transferId, long amountCents) implements SimulatedRequest {
         public long getSignedAmountCents() {
             return type == TransferType.DEPOSIT ? amountCents : -amountCents;
         }
@@ -119,7 +119,7 @@ public sealed interface Request {
     }
 
     /** Is answered once the change is in force everywhere, or with {@code INVALID_FIELD} if it is rejected. */
-    record OperatorCommand(String key, Command command) implements Request {
+    record OperatorCommand(String key, Command command) implements SimulatedRequest {
         @Override
         public int getGroup(ReferenceData referenceData, GroupLayout layout) {
             return layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD);

@@ -8,10 +8,10 @@ import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
- * A movable view of one record of an {@link OrderPool}: a live order at the engine. Each owner of a view says how long it
+ * A movable view of one record of an {@link BookOrderPool}: a live order at the engine. Each owner of a view says how long it
  * stays at an order. {@link #moveTo} checks the bounds for all fields.
  */
-final class Order {
+final class BookOrder {
     static final int RECORD_LENGTH = 96;
 
     // The offsets of the fields.
@@ -38,20 +38,20 @@ final class Order {
     private static final int CANCELS_ON_DISCONNECT = 87;
     private static final int SEQUENCE = 88;
 
-    private final OrderPool pool;
+    private final BookOrderPool pool;
     private long[] chunk;
     private long offset;
     private int slot;
 
-    Order(OrderPool pool) {
+    BookOrder(BookOrderPool pool) {
         this.pool = pool;
-        chunk = pool.getChunk(OrderPool.NO_SLOT);
-        moveTo(OrderPool.NO_SLOT);
+        chunk = pool.getChunk(BookOrderPool.NO_SLOT);
+        moveTo(BookOrderPool.NO_SLOT);
     }
 
-    Order moveTo(int slot) {
+    BookOrder moveTo(int slot) {
         chunk = pool.getChunk(slot);
-        offset = OrderPool.toOffset(slot);
+        offset = BookOrderPool.toOffset(slot);
         this.slot = slot;
         return this;
     }
@@ -61,18 +61,18 @@ final class Order {
     }
 
     /** For prefetching: reads the start, the middle and the end of a record, and returns a meaningless sum. */
-    static int loadFields(OrderPool pool, int slot) {
+    static int loadFields(BookOrderPool pool, int slot) {
         long[] chunk = pool.getChunk(slot);
-        long offset = OrderPool.toOffset(slot);
+        long offset = BookOrderPool.toOffset(slot);
         return UnsafeApi.getInt(chunk, offset)
                 + UnsafeApi.getInt(chunk, offset + DEADLINE_NS)
                 + UnsafeApi.getInt(chunk, offset + SEQUENCE);
     }
 
     /** For prefetching: reads the links within the price level, and returns a meaningless sum. */
-    static int loadLinks(OrderPool pool, int slot) {
+    static int loadLinks(BookOrderPool pool, int slot) {
         long[] chunk = pool.getChunk(slot);
-        long offset = OrderPool.toOffset(slot);
+        long offset = BookOrderPool.toOffset(slot);
         return UnsafeApi.getInt(chunk, offset + PREVIOUS) + UnsafeApi.getInt(chunk, offset + NEXT);
     }
 
@@ -98,7 +98,7 @@ final class Order {
         UnsafeApi.putLong(getChunk(), offset + KEY, key);
     }
 
-    /** Returns a slot. Owned by {@link OrderTable}. */
+    /** Returns a slot. Owned by {@link BookOrderTable}. */
     int getNextInBucket() {
         return UnsafeApi.getInt(getChunk(), offset + NEXT_IN_BUCKET);
     }
@@ -266,7 +266,7 @@ final class Order {
         UnsafeApi.putBoolean(getChunk(), offset + CANCELS_ON_DISCONNECT, cancelsOnDisconnect);
     }
 
-    /** Returns a number that is higher for an order that arrived or lost its priority later. Owned by {@link OrderTable}. */
+    /** Returns a number that is higher for an order that arrived or lost its priority later. Owned by {@link BookOrderTable}. */
     long getSequence() {
         return UnsafeApi.getLong(getChunk(), offset + SEQUENCE);
     }
@@ -300,8 +300,8 @@ final class Order {
         output.writeBoolean(cancelsOnDisconnect());
     }
 
-    static Order readSnapshot(DataInput input, OrderTable orders) throws IOException {
-        Order order = Snapshots.getVersion(input) >= 2
+    static BookOrder readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
+        BookOrder order = Snapshots.getVersion(input) >= 2
                 ? orders.insertOrder(input.readInt(), input.readLong(), input.readInt(), input.readLong())
                 : orders.addOrder(input.readInt(), input.readLong());
         order.setPrice(input.readLong());

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A member that has accounts on this gateway. */
-final class MemberState {
+final class GatewayMember {
     final int index;
 
     /** The ledger shard that lends its funds and limits. */
@@ -36,7 +36,7 @@ final class MemberState {
     private final Holder holder;
     private @Nullable Slice funds;
 
-    MemberState(int index, int shard, int limitRow, Holder holder) {
+    GatewayMember(int index, int shard, int limitRow, Holder holder) {
         this.index = index;
         this.shard = shard;
         this.limitRow = limitRow;

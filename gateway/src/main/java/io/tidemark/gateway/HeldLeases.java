@@ -23,7 +23,7 @@ import org.agrona.DirectBuffer;
  * <p>Operators' changes complete without a fenced gateway, so a new epoch takes no order until shard 0's first grant has
  * <em>confirmed</em> it. Those changes precede the grant in the channel, and shard 0 awaits the gateway for later ones.
  */
-final class Leases {
+final class HeldLeases {
     private static final long RENEWAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final GroupLayout layout;
@@ -45,7 +45,7 @@ final class Leases {
     /** The most real time that the log time omits before the current entry, if that is a leader's first. */
     private long maxOmittedNs;
 
-    Leases(GroupLayout layout, Outbox outbox, MessageWriter writer) {
+    HeldLeases(GroupLayout layout, Outbox outbox, MessageWriter writer) {
         this.layout = layout;
         this.outbox = outbox;
         this.writer = writer;

@@ -7,7 +7,7 @@ import java.io.IOException;
 import org.agrona.MutableDirectBuffer;
 
 /** The retained suffix of a byte stream, contiguous in memory and addressed by stream position. */
-public final class ByteQueue {
+public final class ChannelBuffer {
     private static final int MAX_LENGTH = 1 << 29;
     private static final int MAX_IDLE_CAPACITY = 8 << 20;
     private static final int PREFETCH_BLOCK_LENGTH = 512;
@@ -19,9 +19,9 @@ public final class ByteQueue {
     private long startPosition;
     private long endPosition;
 
-    public ByteQueue() {}
+    public ChannelBuffer() {}
 
-    ByteQueue(long position) {
+    ChannelBuffer(long position) {
         firstBytePosition = position;
         startPosition = position;
         endPosition = position;

@@ -1,10 +1,10 @@
 package io.tidemark.replication;
 
 /** Numbers the nodes of a cluster from 0, group by group. */
-public final class NodeIds {
+public final class ReplicaIds {
     public static final int REPLICA_COUNT = 3;
 
-    private NodeIds() {}
+    private ReplicaIds() {}
 
     public static int getNode(int group, int replica) {
         return group * REPLICA_COUNT + replica;

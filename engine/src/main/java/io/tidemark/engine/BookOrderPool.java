@@ -12,7 +12,7 @@ import org.agrona.UnsafeApi;
  * The records of orders, by slot, in arrays that hold no references. As linked objects, they paused a busy engine for up
  * to 250 ms in each garbage collection ({@code journal/hot-groups.md}). The pool grows by one small chunk at a time.
  */
-final class OrderPool {
+final class BookOrderPool {
     /** Its record exists and holds zeros, so prefetching can follow any link without a branch. */
     static final int NO_SLOT = 0;
 
@@ -28,7 +28,7 @@ final class OrderPool {
 
     private int freeSlotCount;
 
-    OrderPool(int initialCapacity) {
+    BookOrderPool(int initialCapacity) {
         chunks = new long[initialCapacity / CHUNK_LENGTH + 1][];
         Arrays.setAll(chunks, index -> createChunk());
         freeSlots = new int[chunks.length * CHUNK_LENGTH];
@@ -36,7 +36,7 @@ final class OrderPool {
 
     /** Returns the offset of a record from the address of its chunk. The whole record lies within any chunk. */
     static long toOffset(int slot) {
-        return BASE_OFFSET + (long) (slot & (CHUNK_LENGTH - 1)) * Order.RECORD_LENGTH;
+        return BASE_OFFSET + (long) (slot & (CHUNK_LENGTH - 1)) * BookOrder.RECORD_LENGTH;
     }
 
     long[] getChunk(int slot) {
@@ -62,7 +62,7 @@ final class OrderPool {
     long loadFreeRecords(int count) {
         long sum = 0;
         for (int index = Math.max(0, freeSlotCount - count); index < freeSlotCount; index++) {
-            sum += Order.loadFields(this, freeSlots[index]);
+            sum += BookOrder.loadFields(this, freeSlots[index]);
         }
         return sum;
     }
@@ -95,6 +95,6 @@ final class OrderPool {
     }
 
     private static long[] createChunk() {
-        return new long[CHUNK_LENGTH * Order.RECORD_LENGTH / Long.BYTES];
+        return new long[CHUNK_LENGTH * BookOrder.RECORD_LENGTH / Long.BYTES];
     }
 }

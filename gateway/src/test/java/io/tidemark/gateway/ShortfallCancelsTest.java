@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class ShortfallTest {
+class ShortfallCancelsTest {
     @Test
     void passesSelectTheSameOrdersAsASort() {
         var random = new SplittableRandom(1);
@@ -28,7 +28,7 @@ class ShortfallTest {
             for (long cents = reserveCents; !expected.isEmpty() && cents + expected.get(0).frozen <= maxFrozen; ) {
                 cents += expected.remove(0).frozen;
             }
-            var shortfall = new Shortfall(maxFrozen, 0, numberBound);
+            var shortfall = new ShortfallCancels(maxFrozen, 0, numberBound);
             int passCount = 0;
             do {
                 passCount++;

@@ -1,6 +1,6 @@
 package io.tidemark.benchmarks.scenario;
 
-import io.tidemark.audit.promise.OrderEvent;
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.client.desk.MemberFigures;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
@@ -12,12 +12,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** The members' figures computed from scratch, from the exchange files and the fills of a history without transfers. */
-final class ExpectedFigures {
+final class ExpectedCorrection {
     private final ReferenceData referenceData;
     private final PositionStore positions;
     private final PortfolioCalculator calculator;
 
-    ExpectedFigures(Exchange exchange) {
+    ExpectedCorrection(Exchange exchange) {
         referenceData = exchange.referenceData();
         positions = exchange.createPositionStore(account -> true);
         calculator = new PortfolioCalculator(referenceData);
@@ -25,7 +25,7 @@ final class ExpectedFigures {
 
     void addFill(HistoryRow fill) {
         int contract = referenceData.requireContract(fill.contract());
-        OrderEvent.fromRow(fill, referenceData.requireAccount(fill.account()), contract)
+        AuditedEvent.fromRow(fill, referenceData.requireAccount(fill.account()), contract)
                 .applyFill(positions, referenceData);
     }
 

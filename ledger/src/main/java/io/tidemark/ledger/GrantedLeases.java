@@ -23,7 +23,7 @@ import org.agrona.DirectBuffer;
  * Renews the gateways' leases, fences a gateway that stays silent, and reclaims a fenced epoch's credit once every
  * engine's barrier has arrived. Money depends on the barriers alone; the timers decide only when things happen.
  */
-final class Leases {
+final class GrantedLeases {
 
     static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -98,7 +98,7 @@ final class Leases {
 
     private long lastEntryTimeNs;
 
-    Leases(Shard shard) {
+    GrantedLeases(Shard shard) {
         this.shard = shard;
         connectivity = new Connectivity(shard);
         gateways = new GatewayState[shard.layout.gatewayCount()];
@@ -171,7 +171,7 @@ final class Leases {
         for (GatewayState gateway : gateways) {
             // A gateway that can send but not receive cannot use or return its credit, so it counts as silent.
             if (gateway.requestTimeNs != NO_REQUEST && shard.outbox.isResponsive(gateway.index)) {
-                answerRequest(gateway);
+                respondToRequest(gateway);
             }
             if (!isActive(gateway)) {
                 gateway.fenceTimeNs = runningTimeNs + SILENCE_TIMEOUT_NS;
@@ -299,7 +299,7 @@ final class Leases {
         }
     }
 
-    private void answerRequest(GatewayState gateway) {
+    private void respondToRequest(GatewayState gateway) {
         if (gateway.requestedEpoch <= gateway.fencedEpoch) {
             shard.writer.send(
                     gateway.index, shard.writer.begin(new EpochFencedEncoder()).epoch(gateway.fencedEpoch));

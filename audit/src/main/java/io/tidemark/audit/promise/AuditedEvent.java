@@ -11,7 +11,7 @@ import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 
 /** An account event, as a gateway emitted it or as a client recorded it. An absent trade id or amount is 0. */
-public record OrderEvent(
+public record AuditedEvent(
         int account,
         long sequence,
         HistoryType type,
@@ -27,8 +27,8 @@ public record OrderEvent(
         TimeInForce timeInForce,
         long freezePrice) {
 
-    public static OrderEvent fromMessage(AccountEventDecoder event) {
-        return new OrderEvent(
+    public static AuditedEvent fromMessage(AccountEventDecoder event) {
+        return new AuditedEvent(
                 event.account(),
                 event.sequence(),
                 HistoryType.fromEvent(event.eventType()),
@@ -45,8 +45,8 @@ public record OrderEvent(
                 event.freezePrice());
     }
 
-    public static OrderEvent fromRow(HistoryRow row, int account, int contract) {
-        return new OrderEvent(
+    public static AuditedEvent fromRow(HistoryRow row, int account, int contract) {
+        return new AuditedEvent(
                 account,
                 row.sequence(),
                 row.type(),
