@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tidemark-upgrade</artifactId>
   <description>The frozen state machines of release 0.1.0, which replay the log entries that it wrote</description>

@@ -36,7 +36,7 @@ import java.util.List;
 public record NodeSettings(Topology topology, ReplicaDefinition node, int lostReplica) {
 
     /** Raised when a log or a snapshot changes its meaning, so that a node refuses it instead of misreading it. */
-    static final int STATE_MACHINE_VERSION = 3;
+    static final int STATE_MACHINE_VERSION = 4;
 
     /** That of release 0.1.0, whose data this release upgrades. */
     static final int PREVIOUS_STATE_MACHINE_VERSION = 2;

@@ -21,7 +21,7 @@ import org.agrona.DirectBuffer;
  */
 final class EntryFormat {
     /** Names the state machines that give the entry its meaning. Version 1 has no trailer, and is not packed. */
-    static final byte VERSION = 2;
+    static final byte VERSION = 3;
 
     static final byte PREDECESSOR_VERSION = 1;
     static final int IS_FIRST_OFFSET = 1;
