@@ -172,12 +172,21 @@ final class Admission {
     private Reason evaluateClosingOrder(Request request, AccountState account, Reason denial) {
         int lots = (int) request.quantity;
         request.freezePrice = Messages.NO_PRICE;
-        request.lotLoss =
-                computeClosingLoss(account, request.contract, request.isBuy, lots, /* ownLots= */ 0, request.price);
+        long price = contracts.getWorstPrice(request.contract, request.isBuy, request.price);
+        long excess = computeClosingLoss(account, request.contract, request.isBuy, lots, /* ownLots= */ 0, price);
+        request.lotLoss = request.price == Messages.NO_PRICE ? 0 : excess;
         long lossCents = MarginMath.multiplySaturated(lots, request.lotLoss);
         Reason outcome = fundClose(request, account, request.contract, request.isBuy, lots, lossCents, denial);
+        if (lossCents > 0 && outcome != Reason.NONE && outcome != Request.PARKED) {
+            request.lotLoss = 0;
+            outcome = fundClose(request, account, request.contract, request.isBuy, lots, /* lossCents= */ 0, outcome);
+        }
+        if (request.lotLoss < excess) {
+            long tolerance = contracts.computeLoss(request.contract, request.isBuy, price) - excess;
+            price = contracts.computeProtectionPrice(request.contract, request.isBuy, price, tolerance);
+        }
         if (outcome == Reason.NONE) {
-            lifecycle.startOrder(request, account, request.lotLoss, lots, Reason.NONE);
+            lifecycle.startOrder(request, account, price, request.lotLoss, lots, Reason.NONE);
         }
         return outcome;
     }
@@ -264,10 +273,13 @@ final class Admission {
         Reason outcome = denial != Reason.NONE
                 ? denial
                 : credit.acquireCredit(request, account, contract, request.isBuy, lots, cents);
+        long price = request.price == Messages.NO_PRICE
+                ? contracts.computeProtectionPrice(request.contract, request.isBuy, request.price, lotMargin)
+                : request.price;
         if (outcome == Reason.NONE) {
-            lifecycle.startOrder(request, account, lotMargin, request.hasLots ? lots : 0, Reason.NONE);
+            lifecycle.startOrder(request, account, price, lotMargin, request.hasLots ? lots : 0, Reason.NONE);
         } else if (credit.needsLimitVerdict(outcome, account, contract, request.isBuy, lots)) {
-            lifecycle.startOrder(request, account, /* lotMargin= */ 0, /* gatewayQuantity= */ 0, outcome);
+            lifecycle.startOrder(request, account, price, /* lotMargin= */ 0, /* gatewayQuantity= */ 0, outcome);
             return Reason.NONE;
         }
         return outcome;
@@ -282,7 +294,7 @@ final class Admission {
         if (violation != Reason.NONE) {
             return violation;
         }
-        if (order.isBeingCancelled() || order.isImmediateOrCancel) {
+        if (order.isBeingCancelled() || !order.canRest()) {
             pendingRequests.appendRequest(
                     order,
                     UnconfirmedRequest.Kind.LATE_REPLACE,

@@ -85,6 +85,26 @@ final class Contracts {
         return OffMarketLoss.computeLoss(terms.getMarginTerms(contract), isBuy, price, portfolio.getMark(contract));
     }
 
+    /** Returns {@code price}, or the daily limit for a market order. */
+    long getWorstPrice(int contract, boolean isBuy, long price) {
+        if (price != Messages.NO_PRICE) {
+            return price;
+        }
+        return isBuy
+                ? getContract(contract).upperLimit()
+                : getContract(contract).lowerLimit();
+    }
+
+    /** Returns the worst price up to {@code price} at which a lot loses at most {@code maxLoss} cents against the mark. */
+    long computeProtectionPrice(int contract, boolean isBuy, long price, long maxLoss) {
+        return OffMarketLoss.computeProtectionPrice(
+                terms.getMarginTerms(contract),
+                isBuy,
+                getWorstPrice(contract, isBuy, price),
+                getMark(contract),
+                maxLoss);
+    }
+
     /** Checks the price, which is {@link Messages#NO_PRICE} for a market order, and the range of the quantity. */
     Reason validateTerms(int contract, long price, long quantity) {
         if (price != Messages.NO_PRICE) {

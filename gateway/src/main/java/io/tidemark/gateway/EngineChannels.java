@@ -9,6 +9,7 @@ import io.tidemark.protocol.wire.PlaceOrderEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
 import io.tidemark.protocol.wire.RemoveOrdersEncoder;
+import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
 import java.util.function.LongPredicate;
 
@@ -41,10 +42,10 @@ final class EngineChannels {
         return outbox.isResponsive(contracts.getEngineGroup(contract));
     }
 
-    void sendPlace(Order order, Reason refusal) {
+    void sendPlace(Order order, long protectionPrice, Reason refusal) {
         place.getEncoder()
                 .orderKey(order.key)
-                .price(order.price)
+                .price(protectionPrice)
                 .lotMargin(order.lotMargin)
                 .account(order.account)
                 .contract(order.contract)
@@ -52,7 +53,7 @@ final class EngineChannels {
                 .epoch(order.epoch)
                 .side(order.getSide())
                 .effect(order.getEffect())
-                .timeInForce(order.getTimeInForce())
+                .timeInForce(order.canRest() ? TimeInForce.DAY : TimeInForce.IOC)
                 .cancelOnDisconnect(cancelsOnDisconnect.test(order.clientId) ? Flag.TRUE : Flag.FALSE)
                 .gatewayQuantity(order.gatewayQuantity)
                 .refusal(refusal);

@@ -55,6 +55,10 @@ final class Order implements OrderEntry.OrderState {
     boolean isBuy;
     boolean isOpening;
     boolean isMarket;
+
+    /** Whether the engine has a price nearer to the mark than {@link #price}, whose loss is not secured. */
+    boolean isProtected;
+
     boolean isImmediateOrCancel;
 
     /** Whether any version has frozen a loss against the mark. */
@@ -142,6 +146,10 @@ final class Order implements OrderEntry.OrderState {
         return isBuy == isOpening;
     }
 
+    boolean canRest() {
+        return !isImmediateOrCancel && !isProtected;
+    }
+
     int getOpenQuantity() {
         return quantity - filledQuantity;
     }
@@ -180,6 +188,7 @@ final class Order implements OrderEntry.OrderState {
         output.writeBoolean(isBuy);
         output.writeBoolean(isOpening);
         output.writeBoolean(isMarket);
+        output.writeBoolean(isProtected);
         output.writeBoolean(isImmediateOrCancel);
         output.writeLong(cancelRequestId);
         output.writeShort(cancelReason);
@@ -212,6 +221,7 @@ final class Order implements OrderEntry.OrderState {
         isBuy = input.readBoolean();
         isOpening = input.readBoolean();
         isMarket = input.readBoolean();
+        isProtected = Snapshots.getVersion(input) >= 3 && input.readBoolean();
         isImmediateOrCancel = input.readBoolean();
         cancelRequestId = input.readLong();
         cancelReason = input.readShort();

@@ -2,7 +2,6 @@ package io.tidemark.gateway;
 
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
-import io.tidemark.margin.Contract;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
@@ -52,9 +51,16 @@ final class OrderLifecycle {
      * Sends an order to its engine. The caller has taken its funds, and {@code gatewayQuantity} lots of the limits. It is
      * accepted now if those are all of its lots, and otherwise when the engine has covered them.
      *
+     * @param protectionPrice the worst price at which the order may trade
      * @param refusal unless {@code NONE}, the reason to reject the order if it exceeds no limit
      */
-    void startOrder(Request request, AccountState account, long lotMargin, int gatewayQuantity, Reason refusal) {
+    void startOrder(
+            Request request,
+            AccountState account,
+            long protectionPrice,
+            long lotMargin,
+            int gatewayQuantity,
+            Reason refusal) {
         Order order = orders.addOrder(account, request.orderId);
         order.clientId = request.clientId;
         order.contract = request.contract;
@@ -63,7 +69,8 @@ final class OrderLifecycle {
         order.isOpening = request.isOpening;
         order.isImmediateOrCancel = request.isImmediateOrCancel;
         order.isMarket = request.price == Messages.NO_PRICE;
-        order.price = order.isMarket ? getDailyLimit(order) : request.price;
+        order.price = contracts.getWorstPrice(request.contract, request.isBuy, request.price);
+        order.isProtected = protectionPrice != order.price;
         order.freezePrice = request.freezePrice;
         order.lotMargin = lotMargin;
         order.securesLoss = request.lotLoss > 0;
@@ -75,7 +82,7 @@ final class OrderLifecycle {
         order.gatewayLots = order.isOpening ? gatewayQuantity : 0;
         holdExposure(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
         reserves.addReserve(account, request.addedReserve);
-        engines.sendPlace(order, refusal);
+        engines.sendPlace(order, protectionPrice, refusal);
         if (gatewayQuantity == order.quantity) {
             acceptOrder(order, account, request.requestId, order.frozen + request.addedReserve);
         } else {
@@ -106,7 +113,7 @@ final class OrderLifecycle {
 
     /** Has the engine reject a replace in its turn: for a limit if {@code checkedQuantity} exceeds one, else for {@code reason}. */
     void refuseReplace(Request request, Order order, Reason reason, int checkedQuantity) {
-        boolean isLate = order.isBeingCancelled() || order.isImmediateOrCancel;
+        boolean isLate = order.isBeingCancelled() || !order.canRest();
         UnconfirmedRequest replace = pendingRequests.appendRequest(
                 order,
                 isLate ? UnconfirmedRequest.Kind.LATE_REPLACE : UnconfirmedRequest.Kind.REFUSED_REPLACE,
@@ -221,7 +228,10 @@ final class OrderLifecycle {
             events.emitCancelled(account, order, order.cancelRequestId, order.getCancelReason(), releasedCents);
             order.cancelRequestId = 0;
         } else {
-            events.emitCancelled(account, order, 0, report.reason(), releasedCents);
+            boolean isUnfunded =
+                    order.isProtected && report.reason() == Reason.IOC_UNFILLED && !order.isImmediateOrCancel;
+            events.emitCancelled(
+                    account, order, 0, isUnfunded ? Reason.INSUFFICIENT_FUNDS : report.reason(), releasedCents);
         }
         endOrder(order, account);
     }
@@ -324,11 +334,6 @@ final class OrderLifecycle {
                     (long) lots * contracts.getWeight(order.contract),
                     order.epoch);
         }
-    }
-
-    private long getDailyLimit(Order order) {
-        Contract contract = contracts.getContract(order.contract);
-        return order.isBuy ? contract.upperLimit() : contract.lowerLimit();
     }
 
     private static void addFrozen(Order order, AccountState account, long cents) {

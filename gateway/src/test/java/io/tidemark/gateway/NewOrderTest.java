@@ -42,7 +42,9 @@ class NewOrderTest extends GatewayFixture {
         expectEvents("accepted 1 x1 20.00");
         assertThat(getLastEvent().timeInForce()).isEqualTo(TimeInForce.IOC);
         assertThat(getLastEvent().price()).isEqualTo(Messages.NO_PRICE);
-        assertThat(getEngineOrder(1).price).isEqualTo(-150 * Prices.ONE);
+        assertThat(getEngineOrder(1).price)
+                .as("the mark less the frozen margin")
+                .isEqualTo(80 * Prices.ONE);
     }
 
     @Test

@@ -19,6 +19,29 @@ public final class OffMarketLoss {
         return -MarginMath.roundDownToCents(-Math.abs(terms.computeLotValue(price) - terms.computeLotValue(mark)));
     }
 
+    /**
+     * Returns the worst price on the tick, no worse than {@code price}, at which a lot loses at most {@code maxLoss} at
+     * {@code mark}.
+     */
+    public static long computeProtectionPrice(MarginTerms terms, boolean isBuy, long price, long mark, long maxLoss) {
+        if (computeLoss(terms, isBuy, price, mark) <= maxLoss) {
+            return price;
+        }
+        // Lot values are rounded to cents, so a binary search is exact where the inverse formula is not.
+        long tickSize = terms.tickSize();
+        long securedTick = isBuy ? Math.floorDiv(mark, tickSize) : -Math.floorDiv(-mark, tickSize);
+        long unsecuredTick = price / tickSize;
+        while (Math.abs(unsecuredTick - securedTick) != 1) {
+            long middleTick = (securedTick & unsecuredTick) + ((securedTick ^ unsecuredTick) >> 1);
+            if (computeLoss(terms, isBuy, middleTick * tickSize, mark) <= maxLoss) {
+                securedTick = middleTick;
+            } else {
+                unsecuredTick = middleTick;
+            }
+        }
+        return securedTick * tickSize;
+    }
+
     /** Returns the part of {@code loss} that an opening order freezes on top of {@code lotMargin}. */
     public static long computeOpeningExcess(long loss, long lotMargin) {
         return Math.max(0, loss - lotMargin / OPENING_TOLERANCE_DIVISOR);

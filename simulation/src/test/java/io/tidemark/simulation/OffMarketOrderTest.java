@@ -56,7 +56,6 @@ class OffMarketOrderTest extends ScriptedTest {
     @Test
     void closeSecuresItsLossBeyondTheReleasedMargin() {
         assertSucceeds(createSell(COUNTERPARTY, 10, "100"), createBuy(0, 10, "100"));
-        assertResponse(createClosingSell(0, 10, "85"), Reason.INSUFFICIENT_FUNDS);
         var close = createClosingSell(0, 10, "90");
         assertSucceeds(close);
         assertResponse(createReplace(close, 10, "85"), Reason.INSUFFICIENT_FUNDS);
@@ -67,5 +66,16 @@ class OffMarketOrderTest extends ScriptedTest {
 
         assertFunds("0", "0");
         assertThat(exchange.getLedgerFunds(MEMBER).markedEquity()).isZero();
+    }
+
+    @Test
+    void unfundedDayCloseTradesWithinTheReleasedMarginAndDoesNotRest() {
+        assertSucceeds(createSell(COUNTERPARTY, 10, "100"), createBuy(0, 10, "100"));
+        assertSucceeds(createBuy(COUNTERPARTY, 3, "90"), createBuy(COUNTERPARTY, 7, "89"));
+        var close = createClosingSell(0, 10, "85");
+
+        assertSucceeds(close);
+
+        assertThat(describeEvents(close)).containsExactly("accepted 10", "filled 3", "cancelled 7 insufficient_funds");
     }
 }

@@ -81,6 +81,10 @@ abstract class ScriptedTest {
                 account, ++lastId, 0, Side.BUY, Effect.OPEN, quantity, price, TimeInForce.IOC);
     }
 
+    SimulatedRequest.NewOrder createImmediateClose(long quantity, long price) {
+        return new SimulatedRequest.NewOrder(0, ++lastId, 0, Side.SELL, Effect.CLOSE, quantity, price, TimeInForce.IOC);
+    }
+
     static SimulatedRequest createCancel(SimulatedRequest.NewOrder order) {
         return new SimulatedRequest.Cancel(order.account(), order.orderId());
     }

@@ -36,8 +36,12 @@ final class CloseFunding {
         liveCloseCounts.addAndGet(account, count);
     }
 
-    /** Returns the cents that {@code acceptance} must show, which is its own amount wherever the rules allow that. */
-    long computeRequiredCents(AuditedEvent acceptance, PositionStore held) {
+    /**
+     * Returns the cents that {@code acceptance} must show, which is its own amount wherever the rules allow that.
+     *
+     * @param sentPrice the worst price at which the engine lets the close trade
+     */
+    long computeRequiredCents(AuditedEvent acceptance, long sentPrice, PositionStore held) {
         int account = acceptance.account();
         if (liveCloseCounts.get(account) > 0
                 || gateway.isExemptFromCloseFunding(gateway.getReferenceData().getAccountMember(account))) {
@@ -48,8 +52,7 @@ final class CloseFunding {
         boolean isLong = acceptance.side() == Side.SELL;
         long lots = acceptance.quantity();
         long increase = calculator.computeAddedIncrease(held, noCloses, account, contract, isLong, lots);
-        long lotLoss =
-                calculator.computeSecuredLoss(held, noCloses, account, contract, isLong, lots, acceptance.price());
+        long lotLoss = calculator.computeSecuredLoss(held, noCloses, account, contract, isLong, lots, sentPrice);
         boolean mayBeStep = lotLoss == 0 && (lots <= MAX_STEP_LOTS || increase <= MAX_STEP_LOTS * maxLotMargin);
         return mayBeStep && acceptance.amount() == 0 ? 0 : increase + MarginMath.multiplySaturated(lots, lotLoss);
     }

@@ -16,6 +16,7 @@ import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
+import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
@@ -34,11 +35,13 @@ final class GatewayChecker extends GroupChecker {
     private final Int2ObjectHashMap<AccountEventChecker> streams = new Int2ObjectHashMap<>();
     private final AccountEventDecoder eventDecoder = new AccountEventDecoder();
     private final OrderFilledDecoder fillDecoder = new OrderFilledDecoder();
+    private final PlaceOrderDecoder placeDecoder = new PlaceOrderDecoder();
     private ExpectedPositions positions;
     private CloseFunding closeFunding;
     private ReferenceData observedReferenceData;
     private int currentSourceGroup;
     private long currentSpentCents;
+    private long lastSentPrice;
 
     private GatewayCredit credit;
 
@@ -113,6 +116,9 @@ final class GatewayChecker extends GroupChecker {
             observedReferenceData = gateway.getReferenceData();
             credit.observeMarginRates();
         }
+        if (Messages.getTemplateId(buffer, offset) == PlaceOrderDecoder.TEMPLATE_ID) {
+            lastSentPrice = Messages.wrapDecoder(placeDecoder, buffer, offset).price();
+        }
         LotCoverage.CoveredOrder placedOrder = credit.lots.observeMessage(group, buffer, offset);
         if (placedOrder != null) {
             placedOrder.sentReferenceData = observedReferenceData;
@@ -183,7 +189,7 @@ final class GatewayChecker extends GroupChecker {
         } else if (event.type() == HistoryType.ACCEPTED) {
             if (event.quantity()
                     <= positions.store.getLots(event.account(), event.contract(), event.side() == Side.SELL)) {
-                checkFreeze(event, closeFunding.computeRequiredCents(event, positions.store));
+                checkFreeze(event, closeFunding.computeRequiredCents(event, lastSentPrice, positions.store));
             }
             closeFunding.addLiveCloses(event.account(), 1);
         }
