@@ -89,9 +89,7 @@ final class Market {
         tape.addReplace(timeUs, order.account, order.orderId, order.filledLots + openLots, price);
         usage.advanceTime(timeUs);
         getBookSide(order.contract, order.buy).remove(order);
-        if (!order.opening) {
-            releaseOrder(order);
-        }
+        unreserveLots(order, order.openLots);
         order.openLots = openLots;
         order.price = price;
         enterOrder(order, TimeInForce.DAY);
@@ -140,11 +138,8 @@ final class Market {
     }
 
     private void enterOrder(ModelOrder order, TimeInForce timeInForce) {
-        if (order.opening) {
-            usage.freezeOrder(order);
-        } else {
-            unreservedLots.addLots(order.account, order.contract, order.isLongSide(), -order.openLots);
-        }
+        usage.freezeOrder(order);
+        unreserveLots(order, -order.openLots);
         matchOrder(order);
         if (order.openLots > 0 && timeInForce == TimeInForce.DAY) {
             getBookSide(order.contract, order.buy).add(order);
@@ -181,11 +176,14 @@ final class Market {
     }
 
     private void releaseOrder(ModelOrder order) {
-        if (order.opening) {
-            usage.releaseOrder(order);
-        } else {
-            unreservedLots.addLots(order.account, order.contract, order.isLongSide(), order.openLots);
-        }
+        usage.releaseOrder(order);
+        unreserveLots(order, order.openLots);
         order.openLots = 0;
+    }
+
+    private void unreserveLots(ModelOrder order, long lots) {
+        if (!order.opening) {
+            unreservedLots.addLots(order.account, order.contract, order.isLongSide(), lots);
+        }
     }
 }

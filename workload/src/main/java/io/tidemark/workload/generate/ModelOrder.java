@@ -10,6 +10,9 @@ final class ModelOrder {
     long orderId;
     boolean opening;
 
+    /** A quote counts with its full margin even as a close, because a cluster's timing can make it an opening order. */
+    boolean isQuote;
+
     /** The limit price, or {@code Tape.MARKET_PRICE}. */
     long price;
 

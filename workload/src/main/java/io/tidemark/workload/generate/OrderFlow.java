@@ -100,11 +100,12 @@ final class OrderFlow {
 
     private void addRestingOrder(long timeUs, ModelOrder order) {
         boolean quote = pattern.population.isMarketMakerAccount(order.account);
+        order.isQuote = quote;
         order.price = drawRestingPrice(order);
         order.openLots = quote
                 ? pattern.drawQuoteQuantity(timeUs, market.getReferenceData().getAccountMember(order.account), random)
                 : OrderSizes.ORDINARY.drawLots(random);
-        Effect effect = quote ? Effect.OPEN : drawEffect(order);
+        Effect effect = drawEffect(order);
         market.submitOrder(timeUs, order, effect, TimeInForce.DAY);
         long cancelTimeUs = pattern.drawCancelTimeUs(timeUs, order, random);
         if (quote) {
@@ -121,21 +122,24 @@ final class OrderFlow {
         long requoteTimeUs = timeUs + 1 + (long) (meanIntervalUs * -StrictMath.log(1 - random.nextDouble()));
         if (requoteTimeUs < cancelTimeUs) {
             timeline.schedule(requoteTimeUs, nowUs -> {
-                replaceOrder(nowUs, order, Effect.OPEN);
+                replaceOrder(nowUs, order, Effect.AUTO);
                 scheduleRequote(nowUs, cancelTimeUs, order);
             });
         }
     }
 
-    /** Moves the price. Only an order that is certain to be opening changes its quantity too. */
+    /** Only an order that is certain to be opening may grow, because a close needs the position for that. */
     private void replaceOrder(long timeUs, ModelOrder order, Effect effect) {
         if (order.openLots > 0) {
-            long change = effect == Effect.OPEN ? random.nextInt(-2, 3) : 0;
+            long change = Math.min(random.nextInt(-2, 3), effect == Effect.OPEN ? Long.MAX_VALUE : 0);
             market.replaceOrder(timeUs, order, Math.max(1, order.openLots + change), drawRestingPrice(order));
         }
     }
 
     private Effect drawEffect(ModelOrder order) {
+        if (pattern.population.isMarketMakerAccount(order.account)) {
+            return Effect.AUTO;
+        }
         if (random.nextDouble() < OPEN_EFFECT_SHARE) {
             return Effect.OPEN;
         }

@@ -158,13 +158,13 @@ final class Population {
         }
     }
 
-    /** The market makers start the day without positions. */
+    /** A market maker's account carries every contract. */
     private CarriedPositions createPositions(SplittableRandom random) {
         CarriedPositions.Builder builder = CarriedPositions.builder(referenceData);
         BitSet contracts = new BitSet();
-        for (int account = marketMakerAccountCount; account < options.accountCount(); account++) {
+        for (int account = 0; account < options.accountCount(); account++) {
             int positionCount = Math.min(random.nextInt(1, 2 * MEAN_POSITION_COUNT), referenceData.getContractCount());
-            contracts.clear();
+            contracts.set(0, referenceData.getContractCount(), isMarketMakerAccount(account));
             while (contracts.cardinality() < positionCount) {
                 contracts.set(selectPopularContract(random));
             }

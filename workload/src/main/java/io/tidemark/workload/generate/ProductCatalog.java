@@ -69,7 +69,7 @@ final class ProductCatalog {
                 builder.addSpread(getName(product - TEMPLATES.size()), 1, getName(product), 1, "0.7");
             }
         }
-        for (int product = 1; product < options.productCount(); product += 2) {
+        for (int product = 1; product < options.productCount(); product++) {
             builder.addSpread(getName(product - 1), 3, getName(product), 2, "0.35");
         }
     }

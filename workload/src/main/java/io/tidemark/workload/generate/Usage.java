@@ -103,8 +103,11 @@ final class Usage {
         }
     }
 
-    /** Freezes the open lots of an opening order at its current price, in place of its earlier freeze. */
+    /** Freezes the open lots of an opening order or a quote at its current price, in place of its earlier freeze. */
     void freezeOrder(ModelOrder order) {
+        if (!order.opening && !order.isQuote) {
+            return;
+        }
         long freezePrice = referenceData
                 .getContract(order.contract)
                 .selectFreezePrice(order.price, calculator.getMark(order.contract));
@@ -117,7 +120,7 @@ final class Usage {
     }
 
     void applyFill(ModelOrder order, long lots, long price) {
-        if (order.opening) {
+        if (order.frozenLots > 0) {
             order.frozenLots -= lots;
             addFrozenCents(order, -lots * order.lotFreezeCents);
             addFrozenLots(order, -lots);
@@ -171,7 +174,9 @@ final class Usage {
     }
 
     private void addFrozenLots(ModelOrder order, long lots) {
-        addLots(order.account, order.contract, order.buy, lots);
+        if (order.opening) {
+            addLots(order.account, order.contract, order.buy, lots);
+        }
     }
 
     private void addLots(int account, int contract, boolean longSide, long lots) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.csv.ExchangeReader;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.workload.tape.Action;
 import io.tidemark.workload.tape.Tape;
@@ -74,6 +75,20 @@ class WorkloadGeneratorTest {
     }
 
     @Test
+    void marketMakerQuotesWithEffectAutoAgainstAnInventoryThatSpreadsLink() {
+        Workload workload = generate(Scenario.ORDINARY);
+        ReferenceData data = workload.exchange().referenceData();
+        var positions = workload.exchange().positions();
+
+        assertThat(listMarketMakerOrders(workload).mapToObj(workload.tape()::getEffect))
+                .containsOnly(Effect.AUTO);
+        assertThat(positions.getEndRow(0) - positions.getStartRow(0)).isEqualTo(data.getContractCount());
+        assertThat(IntStream.range(1, data.getProductCount()))
+                .allMatch(product -> data.getSpreads().stream()
+                        .anyMatch(spread -> spread.productA() == product - 1 && spread.productB() == product));
+    }
+
+    @Test
     void limitRoomChangesOnlyTheLimitsAndTheDefaultHasNoneForEachGateway() {
         var options = WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY)
                 .gatewayCount(16)
@@ -96,8 +111,8 @@ class WorkloadGeneratorTest {
 
     @Test
     void drainFreezesAboutAnEvenSliceOnOneGatewayWithinFortyMilliseconds() {
-        // One drain is about 30 quotes of heavy-tailed size, so only the mean of several is stable.
-        double meanSliceCount = IntStream.rangeClosed(1, 12)
+        // One drain is about 30 quotes of heavy-tailed size, so only the mean of many is stable.
+        double meanSliceCount = IntStream.rangeClosed(1, 100)
                 .mapToObj(seed ->
                         WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.MARKET_MAKER_DRAIN)
                                 .seed(seed)
