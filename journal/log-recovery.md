@@ -103,3 +103,36 @@ eight rules has a counterexample of 7 to 15 steps.
 `replication/planted-bugs/run` plants four bugs in the real code. `RaftExclusionTest` catches all four. 200 seeds of
 `RaftSimulationTest` with an exclusion delay under 100 ms catch only `count-excluded-follower`: the others need an old disk
 within a particular phase, which is what the model and the scripted tests are for.
+
+## `--lost-node` revived an exclusion
+
+With `--lost-node` added, the model finds a loss of committed entries under the rules of 0.2.0 in 10 steps. With the rules below it holds in
+47,037 states with the quick bounds, and in 1.8 and 8.3 million with the two large ones.
+
+B and C have excluded A. C is declared lost, and A and B commit. Then B returns with an empty disk, and adopts the active record on C's
+disk. To B and C this is the same as a history without the declaration, so no rule can resume in one and wait in the other.
+
+| Option | Verdict |
+|---|---|
+| Refuse `--lost-node C` while A is excluded | Safe against every copy of B's disk, but the group stays down until a third machine exists. Not built. |
+| Trust an active record only on a replica that has kept running | As safe, but the two replicas could never restart together. Not built. |
+| **Trust it on a running replica, or on both disks** | Chosen. It gives up one case: both stop, and one of them loses its disk. |
+
+What remains is a copy of B's disk from that same exclusion, together with C's disk. These are two old disks, and
+`recovery/without-one-obsolete-disk` keeps the counterexample. Two more changes were needed:
+
+- A starting replica saved its peer's record at once, so after a second restart both disks held it. It now saves the record at the end of that step.
+- The declaration overrode the exclusion in memory only, and the new leader could commit before its own record was synced. The
+  declaration now writes a record, which a vote syncs on both disks. That also removed the override.
+
+Our first model let C start at any time. It lost entries in 11 steps: C learned A's record before the survivors' election, and B's after B had
+lost its disk. The option's assertion that C is stopped therefore has to hold until the survivors are ready, as the manual now says.
+
+## A broken link led to an exclusion
+
+A leader excluded a follower that only it could not reach. When that leader stopped, the other two were connected but could not
+commit, and reported ready because they knew a leader. Probes now carry the time since the third replica last echoed one, and a follower is silent
+only if it is silent to both. Readiness now follows commits.
+
+We also made a leader resign when only the excluded replica responds. `exclusionDoesNotEndWithoutPartner` then failed: the campaigns that
+followed spread the pending record, and the group had to wait for all three replicas. We removed that rule.

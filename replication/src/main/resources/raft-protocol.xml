@@ -25,6 +25,9 @@
       <validValue name="GRANTED">1</validValue>
       <validValue name="GRANTED_WHILE_RECOVERING" description="Counts only in a unanimous election">2</validValue>
     </enum>
+    <set name="TermFlags" encodingType="uint8">
+      <choice name="termKnown" description="The sender has checked its term and exclusion record with its peers">0</choice>
+    </set>
     <set name="AppendFlags" encodingType="uint8">
       <choice name="logStart" description="The leader has no earlier entry: on a mismatch, fetch its snapshot">0</choice>
       <choice name="snapshotDue" description="The receiver is to save the next snapshot of the group">1</choice>
@@ -36,6 +39,7 @@
     </set>
     <set name="ProbeFlags" encodingType="uint8">
       <choice name="declinesLeadership" description="An operator has recently moved the leadership away">0</choice>
+      <choice name="commitStalled" description="The sender leads, and has been unable to commit for a second">1</choice>
     </set>
   </types>
 
@@ -48,6 +52,7 @@
     <field name="nonce" id="1" type="int64"/>
     <field name="term" id="2" type="int64"/>
     <field name="exclusion" id="3" type="ExclusionRecord" sinceVersion="2"/>
+    <field name="flags" id="4" type="TermFlags" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="VoteRequest" id="3">
@@ -141,5 +146,7 @@
     <field name="termAgeNs" id="10" type="int64"/>
     <field name="firstPayloadIndex" id="11" type="int64" description="The first entry of that term that is not empty"/>
     <field name="flags" id="12" type="ProbeFlags"/>
+    <field name="thirdSilenceNs" id="13" type="int64" sinceVersion="3"
+           description="The age of the latest probe of the sender that the third replica has echoed"/>
   </sbe:message>
 </sbe:messageSchema>

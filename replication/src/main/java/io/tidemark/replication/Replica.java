@@ -196,6 +196,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return log.getLeaderReplica();
     }
 
+    /** See {@link ReplicatedLog#canGroupCommit}. */
+    public boolean canGroupCommit() {
+        return log.canGroupCommit();
+    }
+
     /** Returns true from a restart until this replica has caught up and counts toward majorities again. */
     public boolean isRecovering() {
         return log.isRecovering();

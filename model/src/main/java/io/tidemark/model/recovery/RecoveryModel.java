@@ -18,15 +18,26 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group under elections, restarts and one disk that returns empty or as an earlier copy. No timer is modelled: a leader may
- * exclude or readmit any follower at any time. A request, its sync and its response are one step, which need not happen.
+ * One group under elections, restarts, {@code --lost-node} and one disk that returns empty or as an earlier copy. No timer is
+ * modelled: a leader may exclude or readmit any follower at any time. A request, its sync and its response are one step,
+ * which need not happen.
  */
 public final class RecoveryModel {
     private static final int ALL_MASK = 0b111;
     private static final int FIRST_TERM = 3;
+    private static final Bounds REJOIN_BOUNDS = new Bounds(1, 1, 4, 0, 0, Scope.RESTRICTED);
+    private static final Bounds LOST_NODE_BOUNDS = new Bounds(2, 0, 0, 0, 1, Scope.AFTER_EXCLUSION);
 
-    /** With {@code isRestricted}, only replica 2 is excluded, and only a disk with an active exclusion is backed up. */
-    private record Bounds(int campaignCount, int entryCount, int recordCount, int restartCount, boolean isRestricted) {}
+    private enum Scope {
+        FULL,
+        /** Only replica 2 is excluded, and only a disk with an active exclusion is backed up. */
+        RESTRICTED,
+        /** In addition, the exclusion of replica 2 is active at the start, and only replica 0 is declared lost. */
+        AFTER_EXCLUSION
+    }
+
+    private record Bounds(
+            int campaignCount, int entryCount, int recordCount, int restartCount, int declarationCount, Scope scope) {}
 
     private record Backup(int replica, Storage storage) {}
 
@@ -34,12 +45,20 @@ public final class RecoveryModel {
 
     private final Model model = new Model();
     private final @Nullable RecoveryRule removedRule;
-    private final boolean isRestricted;
+    private final Scope scope;
     private final List<ReplicaModel> replicas;
     private final Variable remainingCampaigns;
     private final Variable remainingEntries;
     private final Variable remainingRecords;
     private final Variable remainingRestarts;
+    private final Variable remainingDeclarations;
+
+    /** The replica that has lost its disk and has not recovered since. */
+    private final Variable damagedReplica = model.createVariable(NO_REPLICA);
+
+    /** A bit for each replica that was declared lost while it held an active exclusion of a survivor. */
+    private final Variable obsoleteDiskMask = model.createVariable(0);
+
     private final Cell<Boolean> hasLostDisk = model.createCell(false);
     private final Cell<Backup> backup = model.createCell(new Backup(NO_REPLICA, Storage.EMPTY));
     private final Cell<Commit> commit = model.createCell(new Commit(FIRST_TERM, List.of(FIRST_TERM)));
@@ -47,19 +66,28 @@ public final class RecoveryModel {
 
     private RecoveryModel(Bounds bounds, @Nullable RecoveryRule removedRule) {
         this.removedRule = removedRule;
-        isRestricted = bounds.isRestricted;
+        scope = bounds.scope;
         remainingCampaigns = model.createVariable(bounds.campaignCount);
         remainingEntries = model.createVariable(bounds.entryCount);
         remainingRecords = model.createVariable(bounds.recordCount);
         remainingRestarts = model.createVariable(bounds.restartCount);
+        remainingDeclarations = model.createVariable(bounds.declarationCount);
         Storage initialStorage = Storage.EMPTY.withTerm(FIRST_TERM).withLog(List.of(FIRST_TERM));
         replicas = IntStream.range(0, 3)
                 .mapToObj(id -> new ReplicaModel(model, id, initialStorage, id == 0 ? Role.LEADER : Role.FOLLOWER))
                 .toList();
+        if (scope == Scope.AFTER_EXCLUSION) {
+            replicas.get(0).excludedFollower.set(2);
+            replicas.subList(0, 2)
+                    .forEach(replica -> replica.adoptExclusion(new Exclusion(FIRST_TERM, 2, Phase.ACTIVE, 2, 0)));
+        }
         for (ReplicaModel replica : replicas) {
             addFaults(replica);
             addLocalActions(replica);
-            replicas.stream().filter(peer -> peer.id != replica.id).forEach(peer -> addRequests(replica, peer));
+            replicas.stream().filter(peer -> peer.id != replica.id).forEach(peer -> {
+                addRequests(replica, peer);
+                addDeclaration(replica, peer);
+            });
         }
         model.addAssertion(Property.COMMITTED_ENTRY_SURVIVES, this::doLeadersHaveCommittedEntries);
         model.addAssertion(Property.GROUP_RESUMES, this::canElectLeader);
@@ -68,13 +96,21 @@ public final class RecoveryModel {
     /** Returns the protocol in several sizes, and one check for each removed rule. */
     public static List<Check> createChecks() {
         List<Check> checks = new ArrayList<>();
-        checks.add(createCheck("recovery/rejoin", true, new Bounds(1, 1, 4, 0, true), null));
-        checks.add(createCheck("recovery/rejoin-large", false, new Bounds(2, 1, 4, 0, true), null));
-        checks.add(createCheck("recovery/restarts-large", false, new Bounds(1, 1, 4, 2, true), null));
-        checks.add(createCheck("recovery/any-backup-large", false, new Bounds(1, 1, 4, 0, false), null));
-        checks.add(createCheck("recovery/elections-large", false, new Bounds(2, 0, 3, 0, false), null));
+        checks.add(createCheck("recovery/rejoin", true, REJOIN_BOUNDS, null));
+        checks.add(createCheck("recovery/lost-node", true, LOST_NODE_BOUNDS, null));
+        checks.add(createCheck("recovery/rejoin-large", false, new Bounds(2, 1, 4, 0, 0, Scope.RESTRICTED), null));
+        checks.add(createCheck("recovery/restarts-large", false, new Bounds(1, 1, 4, 2, 0, Scope.RESTRICTED), null));
+        checks.add(createCheck("recovery/any-backup-large", false, new Bounds(1, 1, 4, 0, 0, Scope.FULL), null));
+        checks.add(createCheck("recovery/elections-large", false, new Bounds(2, 0, 3, 0, 0, Scope.FULL), null));
+        checks.add(createCheck("recovery/lost-node-large", false, new Bounds(2, 0, 2, 0, 1, Scope.RESTRICTED), null));
+        checks.add(createCheck(
+                "recovery/both-survivors-large", false, new Bounds(2, 1, 0, 1, 2, Scope.AFTER_EXCLUSION), null));
         for (RecoveryRule rule : RecoveryRule.values()) {
-            var bounds = new Bounds(rule == RecoveryRule.REFUSE_VOTE ? 2 : 1, 1, 4, 0, true);
+            Bounds bounds = switch (rule) {
+                case REFUSE_VOTE -> new Bounds(2, 1, 4, 0, 0, Scope.RESTRICTED);
+                case CONFIRM_ACTIVE_RECORD, RECORD_DECLARATION, ONE_OBSOLETE_DISK -> LOST_NODE_BOUNDS;
+                default -> REJOIN_BOUNDS;
+            };
             checks.add(createCheck(Check.formatName("recovery/without-", rule), true, bounds, rule));
         }
         return checks;
@@ -98,17 +134,63 @@ public final class RecoveryModel {
                 replica.id + " is backed up",
                 () -> !hasLostDisk.get()
                         && backup.get().replica == NO_REPLICA
-                        && (!isRestricted || replica.getExclusion().phase() == Phase.ACTIVE),
+                        && (scope == Scope.FULL || replica.getExclusion().phase() == Phase.ACTIVE),
                 () -> backup.set(new Backup(replica.id, replica.storage.get())));
         model.addAction(
                 replica.id + " restarts from its backup, or empty without one",
-                () -> !hasLostDisk.get() && (backup.get().replica == replica.id || backup.get().replica == NO_REPLICA),
+                () -> !hasLostDisk.get()
+                        && (backup.get().replica == replica.id || backup.get().replica == NO_REPLICA)
+                        && isWithinFaultModel(replica, backup.get().storage),
                 () -> {
+                    damagedReplica.set(remainingDeclarations.get() > 0 ? replica.id : NO_REPLICA);
                     replica.storage.set(backup.get().storage);
                     replica.restartProcess();
                     hasLostDisk.set(true);
                     backup.set(new Backup(NO_REPLICA, Storage.EMPTY));
                 });
+    }
+
+    /** The option asserts that {@code lost} is not running, and that the other two disks are intact. */
+    private void addDeclaration(ReplicaModel replica, ReplicaModel lost) {
+        model.addAction(
+                lost.id + " stops, and " + replica.id + " restarts with --lost-node " + lost.id,
+                () -> remainingDeclarations.get() > 0
+                        && (scope != Scope.AFTER_EXCLUSION || lost.id == 0)
+                        && (damagedReplica.get() == NO_REPLICA || damagedReplica.get() == lost.id),
+                () -> {
+                    remainingDeclarations.add(-1);
+                    lost.restartProcess();
+                    replica.restartProcess();
+                    replica.lostPeer.set(lost.id);
+                    if (lost.getExclusion().isActiveFor(getExcludedPeer(lost))) {
+                        obsoleteDiskMask.set(obsoleteDiskMask.get() | 1 << lost.id);
+                    }
+                });
+    }
+
+    /** The assertions of {@code --lost-node} hold until the replica that was given it has recovered. */
+    private boolean isAssertedLost(ReplicaModel replica) {
+        return replicas.stream().anyMatch(peer -> peer.lostPeer.get() == replica.id && !peer.isRecovered.get());
+    }
+
+    private boolean isWithinFaultModel(ReplicaModel replica, Storage restored) {
+        for (ReplicaModel peer : replicas) {
+            boolean trustsDisk = !peer.isRecovered.get() && peer.lostPeer.get() == getThirdReplica(replica.id, peer.id);
+            boolean sharesObsoleteRecord = (obsoleteDiskMask.get() & 1 << peer.id) != 0
+                    && peer.getExclusion().equals(restored.exclusion())
+                    && hasRule(RecoveryRule.ONE_OBSOLETE_DISK);
+            if (peer.id != replica.id && (trustsDisk || sharesObsoleteRecord)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void markRecovered(ReplicaModel replica) {
+        replica.isRecovered.set(true);
+        if (damagedReplica.get() == replica.id) {
+            damagedReplica.set(NO_REPLICA);
+        }
     }
 
     private void addLocalActions(ReplicaModel replica) {
@@ -152,7 +234,7 @@ public final class RecoveryModel {
     private void addRequests(ReplicaModel replica, ReplicaModel peer) {
         model.addAction(
                 replica.id + " learns the term of " + peer.id,
-                () -> replica.hasRole(Role.STARTING),
+                () -> replica.hasRole(Role.STARTING) && !isAssertedLost(replica) && !isAssertedLost(peer),
                 () -> learnTerm(replica, peer));
         model.addAction(
                 replica.id + " requests the vote of " + peer.id,
@@ -175,7 +257,7 @@ public final class RecoveryModel {
         model.addAction(
                 replica.id + " stops sending entries to " + peer.id,
                 () -> remainingRecords.get() > 0
-                        && (!isRestricted || peer.id == 2)
+                        && (scope == Scope.FULL || peer.id == 2)
                         && replica.hasRole(Role.LEADER)
                         && replica.excludedFollower.get() == NO_REPLICA,
                 () -> replica.excludedFollower.set(peer.id));
@@ -186,20 +268,55 @@ public final class RecoveryModel {
     }
 
     private void learnTerm(ReplicaModel replica, ReplicaModel peer) {
+        replica.refuteDeclaration(peer);
+        peer.refuteDeclaration(replica);
         replica.observeTerm(peer.getTerm());
-        if (hasRule(RecoveryRule.USE_LATER_RECORD) || replica.getExclusion().phase() != Phase.ACTIVE) {
-            replica.adoptExclusion(peer.getExclusion());
-        }
         replica.responseMask.set(replica.responseMask.get() | 1 << peer.id);
-        if ((replica.responseMask.get() | 1 << replica.id | getSkippedMask(replica)) == ALL_MASK) {
+        if (peer.getExclusion().isLaterThan(replica.reportedExclusion.get()) && supersedesRecord(peer, replica)) {
+            replica.reportedExclusion.set(peer.getExclusion());
+        }
+        int third = getThirdReplica(replica.id, peer.id);
+        boolean isDeclaredLost = replica.lostPeer.get() == third;
+        if (agreeOnExclusion(replica, peer) || isDeclaredLost || (replica.responseMask.get() & 1 << third) != 0) {
+            replica.adoptExclusion(replica.reportedExclusion.get());
+            Exclusion latest = replica.getExclusion();
+            if (isDeclaredLost
+                    && latest.phase() != Phase.NONE
+                    && latest.replica() != third
+                    && hasRule(RecoveryRule.RECORD_DECLARATION)) {
+                replica.adoptExclusion(new Exclusion(latest.term(), latest.step() + 3, Phase.NONE, NO_REPLICA, 0));
+            }
             replica.changeRole(Role.FOLLOWER);
         }
     }
 
+    private boolean supersedesRecord(ReplicaModel peer, ReplicaModel replica) {
+        return peer.getExclusion().isLaterThan(replica.getExclusion())
+                && (hasRule(RecoveryRule.USE_LATER_RECORD)
+                        || replica.getExclusion().phase() != Phase.ACTIVE);
+    }
+
+    /** Returns whether the response of {@code peer} lets the starting {@code replica} skip the third. */
+    private boolean agreeOnExclusion(ReplicaModel replica, ReplicaModel peer) {
+        Exclusion latest = (supersedesRecord(peer, replica) ? peer : replica).getExclusion();
+        boolean isConfirmed = !peer.hasRole(Role.STARTING)
+                || peer.getExclusion().equals(replica.getExclusion())
+                || !hasRule(RecoveryRule.CONFIRM_ACTIVE_RECORD);
+        return latest.isActiveFor(getThirdReplica(replica.id, peer.id))
+                && isConfirmed
+                && hasRule(RecoveryRule.SKIP_EXCLUDED_REPLICA);
+    }
+
+    private static int getThirdReplica(int replica, int peer) {
+        return 3 - replica - peer;
+    }
+
     private int getSkippedMask(ReplicaModel replica) {
-        Exclusion exclusion = replica.getExclusion();
-        boolean isSkipped = exclusion.phase() == Phase.ACTIVE && hasRule(RecoveryRule.SKIP_EXCLUDED_REPLICA);
-        return isSkipped ? 1 << exclusion.replica() : 0;
+        int excludedPeer = getExcludedPeer(replica);
+        boolean isSkipped =
+                replica.getExclusion().isActiveFor(excludedPeer) && hasRule(RecoveryRule.SKIP_EXCLUDED_REPLICA);
+        return (isSkipped ? 1 << excludedPeer : 0)
+                | (replica.lostPeer.get() == NO_REPLICA ? 0 : 1 << replica.lostPeer.get());
     }
 
     private void startCampaign(ReplicaModel candidate) {
@@ -212,31 +329,33 @@ public final class RecoveryModel {
 
     private void requestVote(ReplicaModel candidate, ReplicaModel voter) {
         voter.observeTerm(candidate.getTerm());
+        voter.adoptExclusion(candidate.getExclusion());
         if (grantsVote(voter, candidate)) {
             countVote(candidate, voter);
         }
         if (isQuorum(candidate, candidate.responseMask.get(), candidate.recoveredVoteMask.get())) {
             candidate.changeRole(Role.LEADER);
-            candidate.isRecovered.set(true);
+            markRecovered(candidate);
             candidate.excludedFollower.set(getExcludedPeer(candidate));
             appendEntry(candidate);
         }
     }
 
-    private static int getExcludedPeer(ReplicaModel replica) {
-        return replica.getExclusion().replica() == replica.id
-                ? NO_REPLICA
-                : replica.getExclusion().replica();
+    private int getExcludedPeer(ReplicaModel replica) {
+        int excluded = replica.getExclusion().replica();
+        boolean isOverridden = !hasRule(RecoveryRule.RECORD_DECLARATION)
+                && replica.lostPeer.get() == getThirdReplica(replica.id, excluded);
+        return excluded == replica.id || isOverridden ? NO_REPLICA : excluded;
     }
 
-    private static void countVote(ReplicaModel candidate, ReplicaModel voter) {
+    private void countVote(ReplicaModel candidate, ReplicaModel voter) {
         candidate.responseMask.set(candidate.responseMask.get() | 1 << voter.id);
         if (isRecoveredVote(voter, candidate)) {
             candidate.recoveredVoteMask.set(candidate.recoveredVoteMask.get() | 1 << voter.id);
         }
     }
 
-    private static boolean isRecoveredVote(ReplicaModel voter, ReplicaModel candidate) {
+    private boolean isRecoveredVote(ReplicaModel voter, ReplicaModel candidate) {
         return voter.isRecovered.get() && voter.id != getExcludedPeer(candidate);
     }
 
@@ -269,7 +388,7 @@ public final class RecoveryModel {
         List<Integer> log = leader.storage.get().log();
         follower.observeTerm(leader.getTerm());
         follower.storage.set(follower.storage.get().withLog(log));
-        follower.isRecovered.set(true);
+        markRecovered(follower);
         if (leader.storage.get().containsLog(commit.get().log)) {
             commit.set(new Commit(Math.max(leader.getTerm(), commit.get().term), log));
         } else {
@@ -339,18 +458,19 @@ public final class RecoveryModel {
                     List<ReplicaModel> others = replicas.stream()
                             .filter(replica -> replica.id != excluded.id)
                             .toList();
-                    return !others.stream()
-                                    .allMatch(replica -> replica.getExclusion().isActiveFor(excluded.id))
+                    Exclusion exclusion = others.get(0).getExclusion();
+                    return !exclusion.isActiveFor(excluded.id)
+                            || !exclusion.equals(others.get(1).getExclusion())
                             || canElectAmong(others);
                 });
     }
 
-    /** A starting replica is judged once it has heard from all other {@code voters}, and an election once pre-votes have spread the latest record. */
+    /** An election is judged once all {@code voters} know their terms, and pre-votes have spread the latest record. */
     private boolean canElectAmong(List<ReplicaModel> voters) {
-        int voterMask = voters.stream().mapToInt(voter -> 1 << voter.id).sum();
         for (ReplicaModel voter : voters) {
             if (voter.hasRole(Role.STARTING)) {
-                return (voterMask & ~(voter.responseMask.get() | 1 << voter.id)) != 0;
+                return voters.size() == replicas.size()
+                        || voters.stream().anyMatch(peer -> peer.id != voter.id && agreeOnExclusion(voter, peer));
             }
         }
         return voters.stream().map(ReplicaModel::getExclusion).distinct().count() > 1

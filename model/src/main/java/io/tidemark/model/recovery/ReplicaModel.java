@@ -38,6 +38,12 @@ final class ReplicaModel {
 
     final Cell<Progress> partnerProgress;
 
+    /** The value of {@code --lost-node}, until a message from that replica refutes it. */
+    final Variable lostPeer;
+
+    /** The latest record that this starting replica has received. */
+    final Cell<Storage.Exclusion> reportedExclusion;
+
     ReplicaModel(Model model, int id, Storage initialStorage, Role initialRole) {
         this.id = id;
         storage = model.createCell(initialStorage);
@@ -47,6 +53,8 @@ final class ReplicaModel {
         recoveredVoteMask = model.createVariable(0);
         excludedFollower = model.createVariable(NO_REPLICA);
         partnerProgress = model.createCell(Progress.NOTHING);
+        lostPeer = model.createVariable(NO_REPLICA);
+        reportedExclusion = model.createCell(Storage.EMPTY.exclusion());
     }
 
     int getTerm() {
@@ -67,6 +75,7 @@ final class ReplicaModel {
         recoveredVoteMask.set(0);
         excludedFollower.set(NO_REPLICA);
         partnerProgress.set(Progress.NOTHING);
+        reportedExclusion.set(Storage.EMPTY.exclusion());
     }
 
     void observeTerm(int term) {
@@ -85,5 +94,12 @@ final class ReplicaModel {
     void restartProcess() {
         changeRole(Role.STARTING);
         isRecovered.set(false);
+        lostPeer.set(NO_REPLICA);
+    }
+
+    void refuteDeclaration(ReplicaModel runningPeer) {
+        if (lostPeer.get() == runningPeer.id) {
+            lostPeer.set(NO_REPLICA);
+        }
     }
 }

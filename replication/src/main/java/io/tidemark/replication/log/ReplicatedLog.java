@@ -51,6 +51,9 @@ public interface ReplicatedLog extends Network.Listener {
     /** Returns the replica (0 to 2) that is believed to lead, or {@link #NO_LEADER}. */
     int getLeaderReplica();
 
+    /** Returns whether this replica knows a leader that has not been unable to commit for the last second. */
+    boolean canGroupCommit();
+
     /** Returns true from a restart until this replica has caught up and counts toward majorities again. */
     boolean isRecovering();
 

@@ -8,7 +8,6 @@ import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.io.Disk;
-import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.server.loop.Worker;
@@ -52,9 +51,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     /** Returns whether the replica has caught up with a leader and its group can accept requests. */
     public boolean isReady() {
         Replica<?> replica = getReplica();
-        return !replica.isReplaying()
-                && replica.getLeaderReplica() != ReplicatedLog.NO_LEADER
-                && replica.getAppliedIndex() > 0;
+        return !replica.isReplaying() && replica.canGroupCommit() && replica.getAppliedIndex() > 0;
     }
 
     public final int getGroup() {

@@ -64,6 +64,10 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
         return kind == Kind.CUT || kind == Kind.ONE_WAY_CUT;
     }
 
+    boolean isCutBetweenReplicas() {
+        return isCut() && isWithinGroup(ReplicaIds.getGroup(nodes.get(0)));
+    }
+
     /** Returns whether the fault concerns at most one node of each group, so that all keep a majority. */
     boolean isOfSingleNodes() {
         return nodes.stream().map(ReplicaIds::getGroup).distinct().count() == nodes.size();

@@ -84,19 +84,27 @@ final class LongFaultRun {
 
     private void changeFaults() {
         if (random.nextInt(MAX_FAULT_COUNT) < faults.size()) {
-            cluster.traceEvent(
-                    "ending " + faults.remove(random.nextInt(faults.size())).describeFault(layout));
+            LongFault fault = faults.remove(random.nextInt(faults.size()));
+            cluster.traceEvent("ending " + fault.describeFault(layout));
+            if (fault.isCutBetweenReplicas() && random.nextBoolean()) {
+                addFault(new LongFault(LongFault.Kind.STOP, fault.nodes(), List.of()));
+                cluster.addCount("stops after a broken link", 1);
+            }
         } else {
             LongFault fault;
             do {
                 fault = LongFault.drawFault(random, cluster.exchange, drawGroup());
             } while (mayCostMajority(fault));
-            waitUntilRecovered(fault);
-            faults.add(fault);
-            cluster.traceEvent("starting " + fault.describeFault(layout));
-            cluster.addCount("long faults", 1);
+            addFault(fault);
         }
         applyFaults();
+    }
+
+    private void addFault(LongFault fault) {
+        waitUntilRecovered(fault);
+        faults.add(fault);
+        cluster.traceEvent("starting " + fault.describeFault(layout));
+        cluster.addCount("long faults", 1);
     }
 
     private int drawGroup() {

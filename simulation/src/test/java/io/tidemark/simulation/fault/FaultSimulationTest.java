@@ -26,6 +26,7 @@ class FaultSimulationTest {
                         "checks of orders during a fault",
                         "checks of settings during a fault",
                         "checks of withdrawals during a fault",
+                        "stops after a broken link",
                         "filled",
                         "replaced",
                         "withdraw",

@@ -22,6 +22,7 @@ final class Leader {
     private final Pipeline pipeline;
     private final FailureDetector quorumDetector;
     private final Membership membership;
+    private final CommitStallDetector stallDetector;
     private final LeaderPlacement placement;
     private final long previousTermStartNs;
     private final long snapshotIntervalBytes;
@@ -45,7 +46,8 @@ final class Leader {
         this.snapshotTransfer = snapshotTransfer;
         pipeline = new Pipeline(context, nowNs);
         quorumDetector = new FailureDetector(context, context.responseTimeoutNs, nowNs);
-        membership = new Membership(context, recovery, pipeline);
+        membership = new Membership(context, recovery, pipeline, monitor);
+        stallDetector = new CommitStallDetector(context, pipeline);
         placement = new LeaderPlacement(context, pipeline, monitor, nowNs);
         previousTermStartNs = context.termClock.startOwnTerm(nowNs);
         nextStandbyBatchNs = nowNs + STANDBY_BATCH_INTERVAL_NS;
@@ -98,6 +100,10 @@ final class Leader {
     /** Returns whether neither follower has responded for a response timeout. */
     boolean hasLostQuorum() {
         return quorumDetector.isExpired();
+    }
+
+    boolean isCommitStalled() {
+        return stallDetector.isStalled();
     }
 
     long poll(long nowNs) {
@@ -174,6 +180,7 @@ final class Leader {
             startHandover(nowNs);
         }
         membership.runHeartbeat(nowNs);
+        stallDetector.runHeartbeat(nowNs);
         assignSnapshot(nowNs);
         pipeline.getPrimary().requestHeartbeatIfIdle(nowNs);
         ReplicationStream standby = pipeline.getStandby();

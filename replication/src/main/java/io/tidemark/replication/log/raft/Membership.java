@@ -26,6 +26,7 @@ final class Membership {
     private final RaftContext context;
     private final Recovery recovery;
     private final Pipeline pipeline;
+    private final PeerMonitor monitor;
     private final ExclusionUpdateEncoder updateEncoder = new ExclusionUpdateEncoder();
     private final long maxSilentHeartbeatCount;
     private final long[] silentHeartbeatCounts = new long[ReplicaIds.REPLICA_COUNT];
@@ -33,10 +34,11 @@ final class Membership {
     private int excludedFollower = NO_REPLICA;
     private long exclusionIndex;
 
-    Membership(RaftContext context, Recovery recovery, Pipeline pipeline) {
+    Membership(RaftContext context, Recovery recovery, Pipeline pipeline, PeerMonitor monitor) {
         this.context = context;
         this.recovery = recovery;
         this.pipeline = pipeline;
+        this.monitor = monitor;
         maxSilentHeartbeatCount = Math.max(1, context.config.exclusionDelayNs() / context.heartbeatIntervalNs);
         int excludedPeer = recovery.getExcludedPeer();
         if (excludedPeer != NO_REPLICA) {
@@ -151,8 +153,10 @@ final class Membership {
         return syncedRecord != null && syncedRecord.isLaterThan(getRecord());
     }
 
+    /** A follower that responds to the partner can elect it if this leader fails, which an exclusion would prevent. */
     private boolean isSilent(int follower) {
-        return silentHeartbeatCounts[follower] > maxSilentHeartbeatCount;
+        return silentHeartbeatCounts[follower] > maxSilentHeartbeatCount
+                && monitor.getReportedSilenceNs(follower) >= context.config.exclusionDelayNs();
     }
 
     private Exclusion getRecord() {

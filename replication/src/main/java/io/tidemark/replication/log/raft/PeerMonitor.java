@@ -42,7 +42,7 @@ final class PeerMonitor {
         return nextRoundNs;
     }
 
-    void runRound(long nowNs) {
+    void runRound(boolean isCommitStalled, long nowNs) {
         localDelays.endRound(nextRoundNs, nowNs);
         // A fixed interval could always miss the periodic stalls of a CPU quota.
         nextRoundNs = nowNs + MEAN_ROUND_NS / 2 + context.random.nextLong(MEAN_ROUND_NS);
@@ -57,10 +57,12 @@ final class PeerMonitor {
                     .echoTimeNs(peer.sendTimeNs)
                     .echoDelayNs(nowNs - peer.receiveTimeNs)
                     .thirdRoundTripNs(getRoundTripNs(context.getThirdReplica(replica)))
+                    .thirdSilenceNs(peers[context.getThirdReplica(replica)].computeSilenceNs(nowNs))
                     .localDelayNs(localDelayNs)
                     .penaltyNs(context.history.getPenaltyNs(nowNs))
                     .flags()
                     .clear()
+                    .commitStalled(isCommitStalled)
                     .declinesLeadership(context.history.declinesLeadership(nowNs));
             context.termClock.encodeOwnTerm(encoder, nowNs);
             context.sender.queueMessage(replica);
@@ -74,12 +76,15 @@ final class PeerMonitor {
         peer.sendTimeNs = probe.sendTimeNs();
         peer.receiveTimeNs = nowNs;
         peer.thirdRoundTripNs = probe.thirdRoundTripNs();
+        peer.thirdSilenceNs = probe.thirdSilenceNs();
+        peer.isCommitStalled = probe.flags().commitStalled();
         peer.localDelayNs = probe.localDelayNs();
         peer.peakDelayNs = Math.max(peer.localDelayNs, peer.peakDelayNs - peer.peakDelayNs / PEAK_DECAY_DIVISOR);
         peer.penaltyNs = probe.penaltyNs();
         peer.declinesLeadership = probe.flags().declinesLeadership();
         // The clock of an earlier process had another origin.
         if (probe.echoNonce() == nonce) {
+            peer.echoTimeNs = probe.echoTimeNs();
             peer.roundTrips.addSample(nowNs - probe.echoTimeNs() - probe.echoDelayNs());
             context.termClock.onProbe(probe);
         }
@@ -88,6 +93,15 @@ final class PeerMonitor {
     boolean hasRecentReport(int replica, long nowNs) {
         Peer peer = peers[replica];
         return peer.hasReported && nowNs - peer.receiveTimeNs < MAX_REPORT_AGE_NS;
+    }
+
+    /** Returns for how long the other peer has had no response from {@code replica}, as of its latest probe. */
+    long getReportedSilenceNs(int replica) {
+        return peers[context.getThirdReplica(replica)].thirdSilenceNs;
+    }
+
+    boolean isCommitStalled(int leader) {
+        return peers[leader].isCommitStalled;
     }
 
     /** Returns the sum of the disk, CPU and network delays of any replica. */
@@ -147,5 +161,12 @@ final class PeerMonitor {
         long peakDelayNs;
         long penaltyNs;
         boolean declinesLeadership;
+        boolean isCommitStalled;
+        long echoTimeNs = Long.MIN_VALUE;
+        long thirdSilenceNs = Long.MAX_VALUE;
+
+        long computeSilenceNs(long nowNs) {
+            return echoTimeNs == Long.MIN_VALUE ? Long.MAX_VALUE : nowNs - echoTimeNs;
+        }
     }
 }

@@ -146,6 +146,13 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean canGroupCommit() {
+        return leader != null
+                ? !leader.isCommitStalled()
+                : getLeaderReplica() != NO_LEADER && !peerMonitor.isCommitStalled(getLeaderReplica());
+    }
+
+    @Override
     public boolean isRecovering() {
         return !recovery.isComplete();
     }
@@ -259,7 +266,7 @@ public final class RaftLog implements ReplicatedLog {
     private void pollMonitor(long nowNs) {
         localDelays.recordSyncProgress(nowNs);
         if (nowNs >= peerMonitor.getNextRoundNs()) {
-            peerMonitor.runRound(nowNs);
+            peerMonitor.runRound(leader != null && leader.isCommitStalled(), nowNs);
             if (leader != null) {
                 leader.reviewPlacement(nowNs);
             }

@@ -22,8 +22,8 @@ import java.util.concurrent.TimeUnit;
  *       the restart. That prefix holds every entry that its earlier acknowledgements have committed or can still commit.
  * </ol>
  *
- * <p>Between the steps its vote counts in a unanimous election only; see {@link Election}. Neither step needs a
- * replica whose exclusion is active in the later of the records of the other two; see {@link Membership}.
+ * <p>Between the steps its vote counts in a unanimous election only; see {@link Election}. Neither step needs a replica whose
+ * exclusion is active (see {@link Membership}), or that an operator has declared lost.
  */
 final class Recovery {
     private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
@@ -33,6 +33,11 @@ final class Recovery {
     private final boolean[] hasResponded = new boolean[ReplicaIds.REPLICA_COUNT];
     private final TermRequestEncoder requestEncoder = new TermRequestEncoder();
     private final TermResponseEncoder responseEncoder = new TermResponseEncoder();
+
+    /** Saved only at the end of the first step, so that this disk never confirms a record that it has merely copied. */
+    private Exclusion latestRecord;
+
+    private int lostReplica;
     private long nextRequestNs;
     private long nextWarningNs;
     private boolean isTermKnown;
@@ -41,6 +46,8 @@ final class Recovery {
     Recovery(RaftContext context, long nowNs) {
         this.context = context;
         nonce = context.random.nextLong();
+        latestRecord = context.terms.getExclusion();
+        lostReplica = context.config.lostReplica();
         nextRequestNs = nowNs;
         nextWarningNs = nowNs + WARNING_INTERVAL_NS;
     }
@@ -56,17 +63,14 @@ final class Recovery {
 
     /** Returns whether the other two replicas can recover without {@code replica}. */
     boolean isLost(int replica) {
-        return isDeclaredLost(replica)
-                || (replica == getExcludedPeer() && context.terms.getExclusion().phase() == Exclusion.Phase.ACTIVE);
+        return replica == lostReplica
+                || (replica != context.self && context.terms.getExclusion().isActiveFor(replica));
     }
 
-    /** Returns the peer with which this replica forms no majority, if any. An operator's declaration about the other peer overrides it. */
+    /** Returns the peer with which this replica forms no majority, if any. */
     int getExcludedPeer() {
         int replica = context.terms.getExclusion().replica();
-        boolean isValid = replica != LogConfig.NO_REPLICA
-                && replica != context.self
-                && !isDeclaredLost(context.getThirdReplica(replica));
-        return isValid ? replica : LogConfig.NO_REPLICA;
+        return replica == context.self ? LogConfig.NO_REPLICA : replica;
     }
 
     /** Ends the second step, once this replica has synced the required prefix of a leader's log. */
@@ -95,33 +99,54 @@ final class Recovery {
     }
 
     void requestTerm(int peer) {
-        if (!hasResponded[peer]) {
+        if (!isTermKnown || peer == lostReplica) {
             context.sender.beginMessage(requestEncoder).nonce(nonce);
             context.sender.sendMessage(peer);
         }
     }
 
     void onTermRequest(int peer, TermRequestDecoder request) {
-        context.sender.beginMessage(responseEncoder).nonce(request.nonce()).term(context.getTerm());
+        refuteDeclaration(peer);
+        context.sender
+                .beginMessage(responseEncoder)
+                .nonce(request.nonce())
+                .term(context.getTerm())
+                .flags()
+                .clear()
+                .termKnown(isTermKnown);
         ExclusionCodec.encodeExclusion(context.terms.getExclusion(), responseEncoder.exclusion());
         context.sender.sendMessage(peer);
     }
 
     /** Records a response whose term the caller has already adopted. */
     void onTermResponse(int peer, TermResponseDecoder response) {
-        hasResponded[peer] |= response.nonce() == nonce;
-        if (!isTermKnown) {
-            context.terms.adoptExclusion(ExclusionCodec.decodeExclusion(response.exclusion()));
-            isTermKnown = !isAwaited(context.peers[0]) && !isAwaited(context.peers[1]);
+        refuteDeclaration(peer);
+        if (isTermKnown || response.nonce() != nonce) {
+            return;
+        }
+        hasResponded[peer] = true;
+        Exclusion peerRecord = ExclusionCodec.decodeExclusion(response.exclusion());
+        latestRecord = peerRecord.isLaterThan(latestRecord) ? peerRecord : latestRecord;
+        // The other two may have ended an exclusion while its holder was declared lost, so one stopped disk proves
+        // none.
+        boolean isConfirmed = response.flags().termKnown() || peerRecord.equals(context.terms.getExclusion());
+        int third = context.getThirdReplica(peer);
+        if (!isAwaited(third) || (isConfirmed && latestRecord.isActiveFor(third))) {
+            isTermKnown = true;
+            boolean excludesSurvivor = third == lostReplica
+                    && latestRecord.phase() != Exclusion.Phase.NONE
+                    && latestRecord.replica() != third;
+            context.terms.adoptExclusion(excludesSurvivor ? latestRecord.createRevocation() : latestRecord);
         }
     }
 
-    /** A response from {@code replica} refutes an operator's declaration. */
-    private boolean isDeclaredLost(int replica) {
-        return replica == context.config.lostReplica() && !hasResponded[replica];
+    private void refuteDeclaration(int runningReplica) {
+        if (runningReplica == lostReplica) {
+            lostReplica = LogConfig.NO_REPLICA;
+        }
     }
 
     private boolean isAwaited(int peer) {
-        return !hasResponded[peer] && !isLost(peer);
+        return !hasResponded[peer] && peer != lostReplica;
     }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RaftExclusionTest {
     private static final int OUTAGE_MS = 10_000;
     private static final long STALLED_SYNC_NS = TimeUnit.HOURS.toNanos(1);
+    private static final long SLOW_SYNC_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final RaftGroup group = RaftGroup.startGroup(LogConfig.builder());
     private final SimulatedNetwork network = group.cluster.getNetwork();
@@ -143,6 +144,81 @@ class RaftExclusionTest {
         third.startProcess();
 
         group.waitForConvergence();
+    }
+
+    /** The third replica returns with its exclusion of the first, which is then the only one with the latest entries. */
+    @ParameterizedTest
+    @CsvSource({"empty,1", "empty,10000", "old,1", "old,10000"})
+    void replicaThatWasDeclaredLostDoesNotReviveItsExclusion(String diskState, int loadDurationMs) {
+        SimulatedDisk.Backup backup = second.getDisk().createBackup();
+        first.crashProcess();
+        group.runLoad(OUTAGE_MS, 100);
+        List.of(second, third).forEach(SimulatedNode::crashProcess);
+        group.config.setLostReplica(third.getId());
+        List.of(first, second).forEach(SimulatedNode::startProcess);
+        group.commitCommand();
+        group.runLoad(loadDurationMs, 100);
+        group.config.setLostReplica(LogConfig.NO_REPLICA);
+        List.of(first, second).forEach(SimulatedNode::losePower);
+        if (diskState.equals("old")) {
+            second.getDisk().restoreBackup(backup);
+        } else {
+            second.getDisk().wipe();
+        }
+
+        for (int start = 0; start < 2; start++) {
+            List.of(second, third).forEach(SimulatedNode::crashProcess);
+            List.of(second, third).forEach(SimulatedNode::startProcess);
+            assertNoLeaderEmerges();
+        }
+
+        first.startProcess();
+        group.waitForConvergence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true"})
+    void groupSurvivesStopOfLeaderAfterBrokenLink(boolean isOutboundBlocked, boolean isInboundBlocked) {
+        if (isOutboundBlocked) {
+            network.blockLink(first.getId(), second.getId());
+        }
+        if (isInboundBlocked) {
+            network.blockLink(second.getId(), first.getId());
+        }
+        group.runLoad(OUTAGE_MS, 100);
+
+        first.getReplica().startHandover();
+        first.wakeUp();
+        group.waitUntil(() -> !first.getReplica().isLeader());
+        first.crashProcess();
+
+        assertThat(group.commitCommand()).isLessThan(1000);
+    }
+
+    @Test
+    void responsesOfExcludedReplicaDoNotMakeTheGroupReady() {
+        network.isolateNode(third.getId());
+        group.runLoad(OUTAGE_MS, 100);
+        second.crashProcess();
+        network.healPartitions();
+
+        group.runForMs(1200);
+
+        assertThat(List.of(first, third)).noneMatch(node -> node.getReplica().canGroupCommit());
+    }
+
+    @Test
+    void everyReplicaReportsWhetherTheGroupCanCommit() {
+        List.of(second, third).forEach(node -> node.getDisk().setLatency(SLOW_SYNC_NS, SLOW_SYNC_NS));
+        group.runLoad(1200, 100);
+        assertThat(group.hasLeader()).isTrue();
+        assertThat(group.cluster.getNodes()).noneMatch(node -> node.getReplica().canGroupCommit());
+
+        second.getDisk().setLatency(100_000, 500_000);
+        group.runLoad(2000, 100);
+        assertThat(group.cluster.getNodes()).allMatch(node -> node.getReplica().canGroupCommit());
+        group.runForMs(OUTAGE_MS);
+        assertThat(group.cluster.getNodes()).allMatch(node -> node.getReplica().canGroupCommit());
     }
 
     /** Only the first and the third replica have the latest entries. */
