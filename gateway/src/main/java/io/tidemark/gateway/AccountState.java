@@ -33,13 +33,26 @@ final class AccountState {
     /** Owned by {@link PositionTable}. */
     int firstPositionRow = PositionTable.NO_ROW;
 
-    /** The open lots of the live closes. Owned by {@link Positions}. */
+    // Owned by Positions: the lots held in all contracts, and the open lots of the live closes.
+    long longLots;
+    long shortLots;
     long closingLots;
 
     // Owned by CloseReserves: the frozen cents, the epoch that lent them, and the amount of the pending claim or 0.
     long closeReserve;
     int closeReserveEpoch;
     long claimedCloseReserve;
+
+    // Owned by CloseReserves. While the reserve is an estimate: the bounds of the live closes, and of those filled
+    // since the search.
+    boolean isReserveEstimated;
+    long liveCloseBound;
+    long filledCloseBound;
+
+    // Owned by CloseSearches.
+    boolean isSearchScheduled;
+    long nextSearchNs;
+    long searchChargeEndNs;
 
     /** Owned by {@link SpreadExits}. */
     boolean isExitingSpread;
@@ -85,6 +98,11 @@ final class AccountState {
         }
         order.previousUndecided = null;
         order.nextUndecided = null;
+    }
+
+    /** Returns false if no close can raise the requirement. */
+    boolean holdsBothSides() {
+        return longLots > 0 && shortLots > 0;
     }
 
     boolean hasGroup() {

@@ -208,9 +208,16 @@ final class Admission {
             long lossCents,
             Reason denial) {
         boolean isLong = !isBuy;
-        long increase = extraLots == 0 || reserves.getExits().isExempt(account.member)
-                ? 0
-                : reserves.computeAddedIncrease(account, contract, isLong, extraLots);
+        long increase = 0;
+        boolean isEstimated = false;
+        if (extraLots > 0 && !reserves.getExits().isExempt(account.member)) {
+            long bound = contracts.getCloseCalculator().computeBound(contract, extraLots);
+            isEstimated = reserves.getSearches().isDeferred(account)
+                    && ((denial == Reason.NONE
+                                    && credit.hasIdleFunds(account, bound + CloseReserves.capCents(lossCents)))
+                            || !reserves.getSearches().allowsUrgentSearch(account));
+            increase = isEstimated ? bound : reserves.computeAddedIncrease(account, contract, isLong, extraLots);
+        }
         if (increase == 0 && lossCents == 0) {
             return Reason.NONE;
         }
@@ -223,7 +230,11 @@ final class Admission {
                 : credit.acquireCredit(request, account, contracts.getContract(contract), isBuy, /* lots= */ 0, cents);
         if (outcome == Reason.NONE) {
             request.addedReserve = increase;
+            if (isEstimated) {
+                reserves.addBound(account, increase);
+            }
         } else if (outcome != Request.PARKED
+                && !isEstimated
                 && lossCents == 0
                 && reserves.tryAddStep(account, contract, isLong, extraLots, increase)) {
             credit.abandonClaim(request, account);

@@ -2,9 +2,11 @@ package io.tidemark.gateway;
 
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.Slice;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -17,6 +19,9 @@ import java.util.List;
  *
  * <p>A fill can raise the need, as when it opens a hedge of a position that has a resting close. The reserve then claims the
  * difference, and the caller cancels the closes if the claim fails.
+ *
+ * <p>The exact reserve takes a search of the portfolio. While {@link CloseSearches} defers that, the reserve is an estimate: it
+ * grows by a bound for each lot that is ordered or filled, and never exceeds the sum of the bounds of the closes.
  */
 final class CloseReserves {
     /** The id of a reserve's claim is this plus the account. Smaller ids are of parked requests. */
@@ -27,6 +32,7 @@ final class CloseReserves {
     private final Positions positions;
     private final Holder holder;
     private final SpreadExits exits;
+    private final CloseSearches searches;
 
     CloseReserves(AccountStates accounts, Contracts contracts, Positions positions, Holder holder) {
         this.accounts = accounts;
@@ -34,6 +40,7 @@ final class CloseReserves {
         this.positions = positions;
         this.holder = holder;
         exits = new SpreadExits(contracts, positions);
+        searches = new CloseSearches(positions, accounts.getAccounts().size());
     }
 
     /** Limits {@code cents} to just above any balance, so that a few such amounts can be added. */
@@ -43,6 +50,10 @@ final class CloseReserves {
 
     SpreadExits getExits() {
         return exits;
+    }
+
+    CloseSearches getSearches() {
+        return searches;
     }
 
     /** Returns the reserves of the member's accounts in the current epoch. */
@@ -56,12 +67,60 @@ final class CloseReserves {
                         .sum();
     }
 
-    /** Returns what a further close of {@code lots} adds to the need of the reserve. */
+    /** Returns exactly what a further close of {@code lots} adds to the need of the reserve. */
     long computeAddedIncrease(AccountState account, int contract, boolean isLong, int lots) {
-        return capCents(contracts
+        if (!account.holdsBothSides()) {
+            return 0;
+        }
+        if (account.isReserveEstimated) {
+            releaseExcess(account);
+        }
+        long increase = capCents(contracts
                 .getCloseCalculator()
                 .computeAddedIncrease(
                         positions.getHeldLots(), positions.getClosingLots(), account.index, contract, isLong, lots));
+        // Any number of closes that need nothing must pass.
+        if (increase > 0 && searches.isDeferred(account)) {
+            searches.tryChargeUrgentSearch(account);
+        }
+        searches.recordSearch(account);
+        return increase;
+    }
+
+    /** Adds the {@code bound} of lots that the positions do not count as closing, and makes the reserve an estimate. */
+    void addBound(AccountState account, long bound) {
+        dropFencedReserve(account);
+        if (!account.isReserveEstimated) {
+            account.isReserveEstimated = true;
+            account.liveCloseBound = Math.max(
+                    account.closeReserve,
+                    contracts.getCloseCalculator().sumBounds(positions.getClosingLots(), account.index));
+            searches.scheduleSearch(account);
+        }
+        account.liveCloseBound = capCents(account.liveCloseBound + bound);
+    }
+
+    /** Releases what the estimates of a member that is short of funds hold in excess. Returns whether there was any. */
+    boolean releaseEstimates(GatewayMember member) {
+        boolean hasReleased = false;
+        List<AccountState> scheduledAccounts = searches.getScheduledAccounts();
+        for (int index = 0; member.scheduledSearchCount > 0 && index < scheduledAccounts.size(); index++) {
+            AccountState account = scheduledAccounts.get(index);
+            if (account.member == member && account.isReserveEstimated && searches.tryChargeUrgentSearch(account)) {
+                hasReleased |= releaseExcess(account) > 0;
+            }
+        }
+        return hasReleased;
+    }
+
+    /** Follows an {@code Allocation} that the holder has applied. A sweep must find all that the closes do not need. */
+    void onAllocation(AllocationDecoder allocation) {
+        if (allocation.allowance() == 0 && ResourceIds.isFunds(allocation.resource())) {
+            GatewayMember member = accounts.findMember(ResourceIds.getOwner(allocation.resource()));
+            if (member != null) {
+                releaseEstimates(member);
+            }
+        }
     }
 
     /** Returns the loss that a close of {@code lots} secures for each. A replaced order has {@code ownLots} reserved. */
@@ -106,15 +165,27 @@ final class CloseReserves {
         }
     }
 
-    /** Releases what the reserve no longer needs after a close has shrunk or ended without a fill, and returns that amount. */
+    /** Follows the end of {@code lots} of a close without a fill, and returns the cents that this releases. */
+    long onCloseReduced(AccountState account, int contract, int lots) {
+        if (!canEstimate(account)
+                || (account.member.getFundsSlice().getIdle() == 0 && searches.tryChargeUrgentSearch(account))) {
+            return releaseExcess(account);
+        }
+        removeBound(account, contracts.getCloseCalculator().computeBound(contract, lots));
+        long excess = Math.max(0, account.closeReserve - account.liveCloseBound - account.filledCloseBound);
+        changeReserve(account, -excess);
+        holder.releaseCredit(account.member.getFundsSlice(), excess, holder.getEpoch());
+        return excess;
+    }
+
+    /** Releases exactly what the reserve does not need, and returns that amount. */
     long releaseExcess(AccountState account) {
-        if (account.closeReserve == 0 && account.claimedCloseReserve == 0 && !account.isExitingSpread) {
+        if (!hasReserve(account) && !account.isExitingSpread) {
             return 0;
         }
         long deficit = computeDeficit(account);
         long excess = Math.max(0, -deficit);
-        changeReserve(account, -excess);
-        holder.releaseCredit(account.member.getFundsSlice(), excess, holder.getEpoch());
+        freeExcess(account, excess);
         if (deficit <= 0) {
             abandonClaim(account);
         }
@@ -128,9 +199,13 @@ final class CloseReserves {
     Reason onFilled(AccountState account, Order order, int lots, long price) {
         if (account.isExitingSpread) {
             exits.onFilled(account, order, lots, price);
-        } else if (account.closingLots == 0 && account.closeReserve == 0 && account.claimedCloseReserve == 0) {
+        } else if (account.closingLots == 0 && !hasReserve(account)) {
             return Reason.NONE;
         }
+        if (canEstimate(account)) {
+            return tryEstimateFill(account, order, lots) ? Reason.NONE : adjustReserve(account);
+        }
+        account.filledCloseBound = account.closeReserve;
         return adjustReserve(account);
     }
 
@@ -160,6 +235,7 @@ final class CloseReserves {
             output.writeInt(account.closeReserveEpoch);
         });
         exits.writeSnapshot(output);
+        searches.writeSnapshot(output, accounts);
     }
 
     /** The closes in a snapshot of version 1 have no reserve until their account's next fill. */
@@ -173,10 +249,15 @@ final class CloseReserves {
             });
             exits.readSnapshot(input, accounts);
         }
+        if (Snapshots.getVersion(input) >= 3) {
+            searches.readSnapshot(input, accounts);
+        }
     }
 
-    private Reason adjustReserve(AccountState account) {
+    /** Makes the reserve exact. Returns the reason to cancel the closes, or {@code NONE}. */
+    Reason adjustReserve(AccountState account) {
         long deficit = computeDeficit(account);
+        freeExcess(account, Math.max(0, -deficit));
         if (account.isExitingSpread) {
             exits.reviewExit(account, Math.max(0, deficit));
         }
@@ -184,16 +265,10 @@ final class CloseReserves {
             return Reason.NONE;
         }
         abandonClaim(account);
-        if (deficit == 0) {
+        if (deficit <= 0) {
             return Reason.NONE;
         }
         Slice funds = account.member.getFundsSlice();
-        if (deficit < 0) {
-            // The ledger collects the increase that the fill has caused, so no order may reuse these funds first.
-            changeReserve(account, deficit);
-            holder.returnCredit(funds, -deficit, holder.getEpoch());
-            return Reason.NONE;
-        }
         // The fill has freed margin at the ledger, which an earlier denial does not include.
         holder.expireDenial(funds);
         ClaimResult result =
@@ -208,6 +283,51 @@ final class CloseReserves {
         return Reason.NONE;
     }
 
+    private static boolean hasReserve(AccountState account) {
+        return account.closeReserve > 0 || account.claimedCloseReserve > 0 || account.isReserveEstimated;
+    }
+
+    private boolean canEstimate(AccountState account) {
+        return account.closingLots > 0 && searches.isDeferred(account);
+    }
+
+    /** Returns false if the slice lacks what the fill adds to the estimate. */
+    private boolean tryEstimateFill(AccountState account, Order order, int lots) {
+        long bound = contracts.getCloseCalculator().computeBound(order.contract, lots);
+        long closedBound = order.isOpening ? 0 : bound;
+        removeBound(account, closedBound);
+        account.filledCloseBound = capCents(account.filledCloseBound + closedBound);
+        // Any fill can lower the current requirement, and an opening one can also raise the worst.
+        long extraCents = Math.min(
+                order.isOpening ? 2 * bound : bound,
+                account.liveCloseBound + account.filledCloseBound - account.closeReserve);
+        if (extraCents > 0 && !holder.tryTake(account.member.getFundsSlice(), extraCents)) {
+            return false;
+        }
+        addReserve(account, extraCents);
+        return true;
+    }
+
+    /** Removes the {@code bound} of lots that the positions no longer count as closing. */
+    private void removeBound(AccountState account, long bound) {
+        account.liveCloseBound = Math.max(0, account.liveCloseBound - bound);
+        addBound(account, 0);
+    }
+
+    /** Ends the estimate after a search. */
+    private void freeExcess(AccountState account, long excess) {
+        if (excess > 0) {
+            // The ledger collects the increase that fills have caused, so no order may reuse those funds first.
+            long filledCents = Math.min(excess, account.filledCloseBound);
+            changeReserve(account, -excess);
+            holder.returnCredit(account.member.getFundsSlice(), filledCents, holder.getEpoch());
+            holder.releaseCredit(account.member.getFundsSlice(), excess - filledCents, holder.getEpoch());
+        }
+        account.isReserveEstimated = false;
+        account.liveCloseBound = 0;
+        account.filledCloseBound = 0;
+    }
+
     private Reason judgeDeficit(AccountState account, long deficit, ClaimResult failure) {
         if (deficit <= 0 || exits.tryKeepCloses(account, deficit)) {
             return Reason.NONE;
@@ -218,11 +338,13 @@ final class CloseReserves {
     /** Returns what the live closes need beyond the reserve, which is negative for an excess. */
     private long computeDeficit(AccountState account) {
         dropFencedReserve(account);
-        long increase = account.closingLots == 0
-                ? 0
-                : contracts
-                        .getCloseCalculator()
-                        .computeIncrease(positions.getHeldLots(), positions.getClosingLots(), account.index);
+        if (account.closingLots == 0 || !account.holdsBothSides()) {
+            return -account.closeReserve;
+        }
+        searches.recordSearch(account);
+        long increase = contracts
+                .getCloseCalculator()
+                .computeIncrease(positions.getHeldLots(), positions.getClosingLots(), account.index);
         return capCents(increase) - account.closeReserve;
     }
 

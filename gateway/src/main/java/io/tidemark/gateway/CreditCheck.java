@@ -25,10 +25,13 @@ final class CreditCheck {
     private final Holder holder;
     private final LimitSlices limits;
     private final HeldLeases leases;
+    private final CloseReserves reserves;
     private final GatewayCounters counters;
     private final BitSet membersInMarginCall = new BitSet();
 
-    CreditCheck(Holder holder, LimitSlices limits, HeldLeases leases, GatewayCounters counters) {
+    CreditCheck(
+            Holder holder, LimitSlices limits, HeldLeases leases, CloseReserves reserves, GatewayCounters counters) {
+        this.reserves = reserves;
         this.holder = holder;
         this.limits = limits;
         this.leases = leases;
@@ -104,9 +107,13 @@ final class CreditCheck {
 
     /** Takes {@code cents} if that is possible without waiting. */
     boolean tryAcquireFunds(AccountState account, long cents) {
+        return hasIdleFunds(account, cents) && holder.tryTake(account.member.getFundsSlice(), cents);
+    }
+
+    boolean hasIdleFunds(AccountState account, long cents) {
         return leases.areHeld(account)
                 && !isInMarginCall(account.member.index)
-                && holder.tryTake(account.member.getFundsSlice(), cents);
+                && cents <= account.member.getFundsSlice().getIdle();
     }
 
     /** Applies the result of the pending claim. Returns {@code NONE} if it was granted, else the reason to reject. */
@@ -185,6 +192,9 @@ final class CreditCheck {
         }
         Slice slice = account.member.getFundsSlice();
         long missingCents = cents - request.reservedCents;
+        if (missingCents > slice.getIdle()) {
+            reserves.releaseEstimates(account.member);
+        }
         if (missingCents <= 0) {
             holder.unreserveCredit(slice, -missingCents);
         } else if (!holder.tryTake(slice, missingCents, request.arrivalNs)) {

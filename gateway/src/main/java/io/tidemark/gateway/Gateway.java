@@ -108,6 +108,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final OrderAdmittedDecoder admitted = new OrderAdmittedDecoder();
     private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
     private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
+    private final AllocationDecoder allocation = new AllocationDecoder();
     private final MarkDecoder mark = new MarkDecoder();
     private long nowNs;
     private long wallTimeUs;
@@ -133,8 +134,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         contracts = new Contracts(settings, layout);
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
-        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, counters);
         reserves = new CloseReserves(accounts, contracts, positions, holder);
+        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, reserves, counters);
         var engines = new EngineChannels(layout, contracts, outbox, this::cancelsOnDisconnect);
         fixAcceptor = new FixAcceptor(index, new FixOrderEntry(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
@@ -224,6 +225,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         leases.beginEntry(logTimeNs, wallTimeUs);
         parkedRequests.beginEntry(logTimeNs);
         massCancels.beginEntry(logTimeNs);
+        reserves.getSearches().beginEntry(logTimeNs);
         cancelForwarder.beginEntry();
         pacer.beginEntry(logTimeNs);
         fixAcceptor.beginEntry(logTimeNs, wallTimeUs);
@@ -269,7 +271,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
             case MarkDecoder.TEMPLATE_ID ->
                 contracts.setMark(wrapDecoder(mark, buffer, offset).contract(), mark.price());
-            case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
+            case AllocationDecoder.TEMPLATE_ID -> {
+                holder.onMessage(buffer, offset);
+                reserves.onAllocation(wrapDecoder(allocation, buffer, offset));
+            }
+            case DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
             default -> onControlMessage(sourceGroup, buffer, offset);
         }
     }
@@ -291,6 +297,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         fixAcceptor.endEntry();
         cancelOnDisconnect.endEntry(nowNs);
         cancelScan.endEntry();
+        lifecycle.adjustDueReserves();
         parkedRequests.endEntry();
         holder.endEntry();
     }
@@ -300,9 +307,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         long creditDeadlineNs = Math.min(holder.getNextDeadlineNs(), parkedRequests.getNextDeadlineNs());
         long sessionDeadlineNs = Math.min(cancelOnDisconnect.getNextDeadlineNs(), fixAcceptor.getNextDeadlineNs());
         long controlDeadlineNs = Math.min(leases.getNextDeadlineNs(), earlyRemovals.getNextDeadlineNs());
-        return Math.min(
-                Math.min(controlDeadlineNs, cancelScan.getNextDeadlineNs()),
-                Math.min(creditDeadlineNs, sessionDeadlineNs));
+        long scanDeadlineNs =
+                Math.min(cancelScan.getNextDeadlineNs(), reserves.getSearches().getNextDeadlineNs());
+        return Math.min(Math.min(controlDeadlineNs, scanDeadlineNs), Math.min(creditDeadlineNs, sessionDeadlineNs));
     }
 
     @Override

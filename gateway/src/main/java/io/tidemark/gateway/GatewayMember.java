@@ -29,6 +29,9 @@ final class GatewayMember {
     /** Owned by {@link OrderTable}. */
     int orderCount;
 
+    /** Owned by {@link CloseSearches}. */
+    int scheduledSearchCount;
+
     // Owned by CreditCheck.
     long checkCount;
     long missCount;

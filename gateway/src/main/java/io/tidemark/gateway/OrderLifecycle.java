@@ -157,6 +157,14 @@ final class OrderLifecycle {
         reserves.releaseExcess(account);
     }
 
+    /** Replaces the estimated close reserves that are due by exact ones. */
+    void adjustDueReserves() {
+        CloseSearches searches = reserves.getSearches();
+        for (AccountState account = searches.pollDueAccount(); account != null; account = searches.pollDueAccount()) {
+            cancelUnfundedCloses(account, reserves.adjustReserve(account));
+        }
+    }
+
     void onReserveClaimResolved(AccountState account, ClaimResult result) {
         cancelUnfundedCloses(account, reserves.onClaimResolved(account, result));
     }
@@ -317,7 +325,7 @@ final class OrderLifecycle {
             return cents;
         }
         positions.releaseLots(order, lots);
-        return lots == 0 ? cents : cents + reserves.releaseExcess(account);
+        return lots == 0 ? cents : cents + reserves.onCloseReduced(account, order.contract, lots);
     }
 
     private void releaseGatewayLots(Order order, AccountState account, int lots) {

@@ -15,14 +15,14 @@ final class Positions {
     private final PositionStore closingLots = new PositionStore();
     private PositionTable table;
 
-    /** The held lots again, with each account's in one array: {@link CloseReserves} reads all of them for a close. */
+    /** The held lots again, with each account's in one array: {@link CloseReserves} reads all of them for a search. */
     private PositionStore heldLots;
 
     Positions(Exchange exchange, AccountStates accounts) {
         this.accounts = accounts;
         heldLots = exchange.createPositionStore(account -> accounts.findAccount(account) != null);
         table = createTable(accounts, heldLots);
-        reserveEntries();
+        initializeAccounts();
     }
 
     PositionStore copyHeldLots() {
@@ -75,7 +75,11 @@ final class Positions {
             table.addLots(toKey(order), -lots, 0);
             addClosingLots(order, -lots);
         }
-        heldLots.addLots(order.account, order.contract, order.isLongSide(), order.isOpening ? lots : -lots);
+        int change = order.isOpening ? lots : -lots;
+        heldLots.addLots(order.account, order.contract, order.isLongSide(), change);
+        AccountState account = accounts.getAccount(order.account);
+        account.longLots += order.isLongSide() ? change : 0;
+        account.shortLots += order.isLongSide() ? 0 : change;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -86,7 +90,7 @@ final class Positions {
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
         table = PositionTable.readSnapshot(input, accounts);
         heldLots = copyHeldLots();
-        reserveEntries();
+        initializeAccounts();
         for (Order order : orders.listOrders()) {
             if (!order.isOpening) {
                 reserveLots(order, order.heldLots);
@@ -99,10 +103,16 @@ final class Positions {
         accounts.getAccount(closingOrder.account).closingLots += lots;
     }
 
-    private void reserveEntries() {
+    private void initializeAccounts() {
         for (AccountState account : accounts.getAccounts()) {
             heldLots.reserveCapacity(account.index, heldLots.getEntryCount(account.index) + SPARE_ENTRY_COUNT);
             closingLots.reserveCapacity(account.index, SPARE_ENTRY_COUNT);
+            account.longLots = 0;
+            account.shortLots = 0;
+            for (int entry = 0; entry < heldLots.getEntryCount(account.index); entry++) {
+                account.longLots += heldLots.getEntryLongLots(account.index, entry);
+                account.shortLots += heldLots.getEntryShortLots(account.index, entry);
+            }
         }
     }
 

@@ -2,6 +2,8 @@ package io.tidemark.margin;
 
 import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 
+import io.tidemark.protocol.Money;
+
 /**
  * Computes how far an account's live closes can raise its requirement, given that any of them may fill without the others.
  * The rules are in docs/formats.md, and the alternatives in journal/funded-closes.md. It allocates nothing. Not thread-safe.
@@ -11,6 +13,8 @@ import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 public final class CloseCalculator {
     /** With closes in more products of one hedge, the search is replaced by a bound, which takes linear time. */
     static final int MAX_SEARCHED_PRODUCT_COUNT = 16;
+
+    private static final int MAX_SMALL_PORTFOLIO_CONTRACT_COUNT = 16;
 
     // The outcome of a product is the set of sides whose closes have all filled.
     private static final int NO_CLOSES = 0;
@@ -24,6 +28,7 @@ public final class CloseCalculator {
     private final PortfolioCalculator portfolio;
     private final ReferenceData referenceData;
     private final HedgeGroup group;
+    private final CloseBounds bounds;
 
     /** The totals of the selected group, with one variant for each outcome. {@link #outcomes} are selected. */
     private final ProductTotals scenario;
@@ -31,6 +36,7 @@ public final class CloseCalculator {
     // By product of the selected group.
     private final int[] closingSides;
     private final int[] outcomes;
+    private final long[] closingBounds;
 
     // The arguments of the current computation.
     private PositionStore held = new PositionStore();
@@ -42,9 +48,32 @@ public final class CloseCalculator {
         this.referenceData = referenceData;
         this.portfolio = portfolio;
         group = new HedgeGroup(referenceData.portfolioTerms);
+        bounds = new CloseBounds(referenceData);
         scenario = new ProductTotals(referenceData.portfolioTerms, ALL_CLOSES + 1);
         closingSides = new int[referenceData.getProductCount()];
+        closingBounds = new long[referenceData.getProductCount()];
         outcomes = new int[referenceData.getProductCount()];
+    }
+
+    /** Returns whether a gateway may use {@link #computeBound} for {@code account} between two searches. */
+    public static boolean isLargePortfolio(PositionStore held, int account) {
+        return held.getEntryCount(account) > MAX_SMALL_PORTFOLIO_CONTRACT_COUNT;
+    }
+
+    /** Returns, in constant time, the {@linkplain CloseBounds bound} on what a fill of {@code lots} adds to a requirement. */
+    public long computeBound(int contract, long lots) {
+        long lotBound = bounds.computeLotBound(contract, portfolio.getLotMargin(contract));
+        return Math.min(MarginMath.multiplySaturated(lots, lotBound), Money.MAX_CENTS + 1);
+    }
+
+    /** Returns the sum of {@link #computeBound} over the live closes. */
+    public long sumBounds(PositionStore closing, int account) {
+        long sum = 0;
+        for (int entry = 0; entry < closing.getEntryCount(account); entry++) {
+            long lots = closing.getEntryLongLots(account, entry) + closing.getEntryShortLots(account, entry);
+            sum = Math.min(sum + computeBound(closing.getEntryContract(account, entry), lots), Money.MAX_CENTS + 1);
+        }
+        return sum;
     }
 
     /** Returns the largest increase that the live closes can cause, in cents. */
@@ -132,8 +161,10 @@ public final class CloseCalculator {
     private long searchLoadedIncrease() {
         int productCount = group.getProductCount();
         int closingProductCount = 0;
+        long bound = 0;
         for (int index = 0; index < productCount; index++) {
             closingProductCount += closingSides[index] == NO_CLOSES ? 0 : 1;
+            bound = Math.min(bound + closingBounds[index], Money.MAX_CENTS + 1);
         }
         if (closingProductCount == 0) {
             return 0;
@@ -141,7 +172,7 @@ public final class CloseCalculator {
         applyOutcomeToAll(NO_CLOSES);
         long current = scenario.computeRequirement();
         if (closingProductCount > MAX_SEARCHED_PRODUCT_COUNT) {
-            return Math.max(0, computeWorstWithoutCredits() - current);
+            return Math.max(0, Math.min(bound, computeWorstWithoutCredits() - current));
         }
         long worst = closingProductCount == 1 ? current : selectWorstDirection(current);
         int passCount = closingProductCount == 1 ? 1 : MAX_PASS_COUNT;
@@ -217,6 +248,7 @@ public final class CloseCalculator {
     private void loadProduct(int index, int changedContract, boolean isLong, long addedClosingLots, long removedLots) {
         scenario.clearLots(index);
         int sides = NO_CLOSES;
+        long bound = 0;
         for (int entry = group.getFirstEntry(index); entry != NO_ENTRY; entry = group.getNextEntry(entry)) {
             int contract = held.getEntryContract(account, entry);
             int closingEntry = closing.findEntry(account, contract);
@@ -232,6 +264,10 @@ public final class CloseCalculator {
                 closingShortLots += addedClosingLots;
             }
             sides |= (closingLongLots > 0 ? LONG_CLOSES : 0) | (closingShortLots > 0 ? SHORT_CLOSES : 0);
+            if (closingLongLots + closingShortLots > 0) {
+                bound = Math.min(
+                        bound + computeBound(contract, closingLongLots + closingShortLots), Money.MAX_CENTS + 1);
+            }
             long lotMargin = portfolio.getLotMargin(contract);
             int weight = referenceData.portfolioTerms.weights[contract];
             for (int outcome = NO_CLOSES; outcome <= ALL_CLOSES; outcome++) {
@@ -245,6 +281,7 @@ public final class CloseCalculator {
             }
         }
         closingSides[index] = sides;
+        closingBounds[index] = bound;
         outcomes[index] = NO_CLOSES;
     }
 

@@ -113,6 +113,39 @@ class CloseCalculatorTest {
         assertThat(inexactCount).isLessThan(caseCount / 100);
     }
 
+    @Test
+    void boundCoversAChainOfSpreadsBetweenProductsOfUnequalMargin() {
+        var random = new SplittableRandom(1);
+        for (int trial = 0; trial < 500; trial++) {
+            ReferenceDataBuilder builder = ReferenceData.builder();
+            int productCount = 6;
+            for (int product = 0; product < productCount; product++) {
+                String name = "P" + product;
+                builder.addProduct(name, "0.1", "0", 1_000_000, 1_000_000)
+                        .addContract(
+                                name, name, 0, String.valueOf(1 << random.nextInt(8)), "1", "100", "99", "101", "0", 1);
+                for (int link = 0; link < 2 && product > 0; link++) {
+                    builder.addSpread("P" + random.nextInt(product), 1, name, 1, "0." + random.nextInt(1, 10));
+                }
+                held.addLots(trial, product, random.nextBoolean(), random.nextInt(30));
+            }
+            ReferenceData data =
+                    builder.addMember("M", "0").addAccount("A", "M", 0, "").build();
+            var marks = new PortfolioCalculator(data);
+            var bounds = new CloseCalculator(data, marks);
+            for (int fill = 0; fill < 50; fill++) {
+                int contract = random.nextInt(productCount);
+                int lots = random.nextInt(1, 10);
+                long before = marks.computeRequirement(held, trial);
+                held.addLots(trial, contract, random.nextBoolean(), lots);
+
+                assertThat(Math.abs(marks.computeRequirement(held, trial) - before))
+                        .as("trial %d, fill %d", trial, fill)
+                        .isLessThanOrEqualTo(bounds.computeBound(contract, lots));
+            }
+        }
+    }
+
     private long computeWorstRequirement(int account, List<Close> closes) {
         if (closes.isEmpty()) {
             return portfolio.computeRequirement(held, account);

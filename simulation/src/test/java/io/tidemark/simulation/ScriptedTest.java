@@ -30,8 +30,16 @@ abstract class ScriptedTest {
     /** Accounts 5 to 7, one on each gateway, span two members and form a group with a limit of 20 lots. */
     static final int FIRST_GROUP_ACCOUNT = 5;
 
-    final SimulatedExchange exchange = new SimulatedExchange(createExchange(), SimulationConfig.withSeed(41));
+    final SimulatedExchange exchange;
     private long lastId;
+
+    ScriptedTest() {
+        this(createExchange());
+    }
+
+    ScriptedTest(Exchange openingBooks) {
+        exchange = new SimulatedExchange(openingBooks, SimulationConfig.withSeed(41));
+    }
 
     @BeforeEach
     void startExchange() {

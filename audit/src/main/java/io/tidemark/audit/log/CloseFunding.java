@@ -53,8 +53,13 @@ final class CloseFunding {
         long lots = acceptance.quantity();
         long increase = calculator.computeAddedIncrease(held, noCloses, account, contract, isLong, lots);
         long lotLoss = calculator.computeSecuredLoss(held, noCloses, account, contract, isLong, lots, sentPrice);
+        long lossCents = MarginMath.multiplySaturated(lots, lotLoss);
+        if (CloseCalculator.isLargePortfolio(held, account)
+                && acceptance.amount() == calculator.computeBound(contract, lots) + lossCents) {
+            return acceptance.amount();
+        }
         boolean mayBeStep = lotLoss == 0 && (lots <= MAX_STEP_LOTS || increase <= MAX_STEP_LOTS * maxLotMargin);
-        return mayBeStep && acceptance.amount() == 0 ? 0 : increase + MarginMath.multiplySaturated(lots, lotLoss);
+        return mayBeStep && acceptance.amount() == 0 ? 0 : increase + lossCents;
     }
 
     /** Copies the gateway's marks of the account's contracts, and returns the largest of their lot margins. */

@@ -1,0 +1,132 @@
+package io.tidemark.gateway;
+
+import io.tidemark.margin.CloseCalculator;
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits how often the exact close reserve of a large portfolio is searched for: once in an interval, and within a rate limit
+ * while its member is short of funds. In between, {@link CloseReserves} estimates the reserve.
+ */
+final class CloseSearches {
+    private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    // Each account has 250 urgent searches a second, in bursts of as many.
+    private static final long URGENT_SEARCH_CHARGE_NS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long MAX_CHARGE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Positions positions;
+
+    /** In the order of {@link AccountState#nextSearchNs}. */
+    private final List<AccountState> scheduledAccounts;
+
+    private long nowNs;
+
+    CloseSearches(Positions positions, int accountCount) {
+        this.positions = positions;
+        scheduledAccounts = new ArrayList<>(accountCount);
+    }
+
+    void beginEntry(long nowNs) {
+        this.nowNs = nowNs;
+    }
+
+    /** Returns whether only an urgent search is allowed now. */
+    boolean isDeferred(AccountState account) {
+        return (account.isSearchScheduled || nowNs < account.nextSearchNs)
+                && account.holdsBothSides()
+                && isLarge(account);
+    }
+
+    void recordSearch(AccountState account) {
+        if (!account.isSearchScheduled && isLarge(account)) {
+            account.nextSearchNs = nowNs + INTERVAL_NS;
+        }
+    }
+
+    boolean allowsUrgentSearch(AccountState account) {
+        return account.searchChargeEndNs < nowNs + MAX_CHARGE_NS;
+    }
+
+    boolean tryChargeUrgentSearch(AccountState account) {
+        if (!allowsUrgentSearch(account)) {
+            return false;
+        }
+        account.searchChargeEndNs = Math.max(account.searchChargeEndNs, nowNs) + URGENT_SEARCH_CHARGE_NS;
+        return true;
+    }
+
+    void scheduleSearch(AccountState account) {
+        if (!account.isSearchScheduled) {
+            account.nextSearchNs = nowNs + INTERVAL_NS;
+            addScheduledAccount(account);
+        }
+    }
+
+    List<AccountState> getScheduledAccounts() {
+        return scheduledAccounts;
+    }
+
+    long getNextDeadlineNs() {
+        return scheduledAccounts.isEmpty() ? Long.MAX_VALUE : scheduledAccounts.get(0).nextSearchNs;
+    }
+
+    @Nullable
+    AccountState pollDueAccount() {
+        if (getNextDeadlineNs() > nowNs) {
+            return null;
+        }
+        AccountState account = scheduledAccounts.remove(0);
+        account.isSearchScheduled = false;
+        account.member.scheduledSearchCount--;
+        return account;
+    }
+
+    void writeSnapshot(DataOutput output, AccountStates accounts) throws IOException {
+        List<AccountState> searchedAccounts = accounts.getAccounts().stream()
+                .filter(account -> account.nextSearchNs != 0)
+                .toList();
+        Snapshots.writeEach(output, searchedAccounts, account -> {
+            output.writeInt(account.index);
+            output.writeLong(account.nextSearchNs);
+            output.writeLong(account.searchChargeEndNs);
+        });
+        Snapshots.writeEach(output, scheduledAccounts, account -> {
+            output.writeInt(account.index);
+            output.writeBoolean(account.isReserveEstimated);
+            output.writeLong(account.liveCloseBound);
+            output.writeLong(account.filledCloseBound);
+        });
+    }
+
+    void readSnapshot(DataInput input, AccountStates accounts) throws IOException {
+        Snapshots.readEach(input, () -> {
+            AccountState account = accounts.getAccount(input.readInt());
+            account.nextSearchNs = input.readLong();
+            account.searchChargeEndNs = input.readLong();
+        });
+        Snapshots.readEach(input, () -> {
+            AccountState account = accounts.getAccount(input.readInt());
+            account.isReserveEstimated = input.readBoolean();
+            account.liveCloseBound = input.readLong();
+            account.filledCloseBound = input.readLong();
+            addScheduledAccount(account);
+        });
+    }
+
+    private void addScheduledAccount(AccountState account) {
+        account.isSearchScheduled = true;
+        account.member.scheduledSearchCount++;
+        scheduledAccounts.add(account);
+    }
+
+    private boolean isLarge(AccountState account) {
+        return CloseCalculator.isLargePortfolio(positions.getHeldLots(), account.index);
+    }
+}

@@ -1,0 +1,106 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Account 0 holds 20 contracts, and is net long 5 lots. That takes $500 of its member's $1,000. Each test starts with three
+ * closing lots that lower the requirement, two of which came too early for a search.
+ */
+class LargeHedgeTest extends ScriptedTest {
+    private static final int CONTRACT_COUNT = 20;
+
+    private final SimulatedRequest.NewOrder openingOrder = createBuy(0, 3, "100");
+    private final SimulatedRequest.NewOrder searchedClose = createClosingSell(0, 1, "101");
+    private final SimulatedRequest.NewOrder estimatedClose = createClosingSell(0, 2, "100");
+
+    LargeHedgeTest() {
+        super(createLargeHedge());
+    }
+
+    @BeforeEach
+    void placeCloses() {
+        // This draws the free funds to the account's gateway.
+        assertSucceeds(openingOrder, createCancel(openingOrder));
+        assertResponse(searchedClose, Reason.NONE);
+        assertFunds("0", "500");
+        assertResponse(estimatedClose, Reason.NONE);
+        assertFunds("200", "500");
+    }
+
+    @Test
+    void estimateBecomesExactWithinHalfASecond() {
+        runForMs(550);
+
+        assertFunds("0", "500");
+    }
+
+    @Test
+    void cancelLowersTheEstimateToTheBoundOfTheOtherCloses() {
+        assertResponse(createCancel(estimatedClose), Reason.NONE);
+        assertFunds("100", "500");
+        assertResponse(createCancel(searchedClose), Reason.NONE);
+        assertFunds("0", "500");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void lastCentIsUsableFromAnyGateway(int account) {
+        assertResponse(createOrder(account, 2, Side.BUY, Effect.OPEN, 5, "100"), Reason.NONE);
+    }
+
+    @Test
+    void lastCentIsWithdrawable() {
+        assertWithdrawable("500");
+    }
+
+    @Test
+    void closeWhoseBoundExceedsTheFundsIsJudgedExactly() {
+        assertResponse(createClosingSell(0, 13, "101"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createClosingSell(0, 12, "101"), Reason.NONE);
+        assertFunds("500", "500");
+    }
+
+    @Test
+    void fillRaisesTheReserveOfClosesThatWereSearched() {
+        var close = createClosingSell(0, 7, "101");
+        assertResponse(close, Reason.NONE);
+        assertFunds("0", "500");
+
+        assertResponse(createOrder(COUNTERPARTY, 2, Side.BUY, Effect.OPEN, 1, "100"), Reason.NONE);
+        assertResponse(createOrder(0, 2, Side.SELL, Effect.OPEN, 1, "100"), Reason.NONE);
+        runForMs(100);
+
+        assertFunds("200", "400");
+        assertWithdrawable("400");
+        assertThat(describeEvents(close)).containsExactly("accepted 7");
+    }
+
+    private static Exchange createLargeHedge() {
+        ReferenceDataBuilder builder = ReferenceData.builder().addProduct("P", "0.1", "0", 5_000, 5_000);
+        for (int contract = 0; contract < CONTRACT_COUNT; contract++) {
+            builder.addContract("C" + contract, "P", 0, "10", "0.01", "100", "50", "150", "0", 1);
+        }
+        builder.addMember("M0", "1000").addMember("M1", "1000000");
+        for (int account = 0; account <= COUNTERPARTY; account++) {
+            builder.addAccount("A" + account, account == COUNTERPARTY ? "M1" : "M0", Math.min(account, 1), "");
+        }
+        ReferenceData referenceData = builder.build();
+        CarriedPositions.Builder positions = CarriedPositions.builder(referenceData);
+        for (int contract = 0; contract < CONTRACT_COUNT; contract++) {
+            positions.add(0, contract, contract == 0 ? 25 : 20, 20);
+        }
+        return new Exchange(referenceData, positions.build());
+    }
+}
