@@ -72,7 +72,9 @@
             </goals>
             <configuration>
               <target>
-                <unzip src="src/test/frozen/client-0.1.0.jar" dest="${project.build.testOutputDirectory}" overwrite="false"/>
+                <unzip dest="${project.build.testOutputDirectory}" overwrite="false">
+                  <fileset dir="src/test/frozen"/>
+                </unzip>
               </target>
             </configuration>
           </execution>

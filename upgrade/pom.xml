@@ -8,7 +8,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>tidemark-upgrade</artifactId>
-  <description>The frozen state machines of release 0.1.0, which replay the log entries that it wrote</description>
+  <description>The frozen state machines of earlier releases, which replay the log entries that those wrote</description>
 
   <dependencies>
     <dependency>
@@ -41,7 +41,9 @@
             </goals>
             <configuration>
               <target>
-                <unzip src="frozen/state-machines-0.1.0.jar" dest="${project.build.outputDirectory}" overwrite="false"/>
+                <unzip dest="${project.build.outputDirectory}" overwrite="false">
+                  <fileset dir="frozen"/>
+                </unzip>
               </target>
             </configuration>
           </execution>

@@ -63,7 +63,7 @@ public final class ClusterAudit {
                         Exchange.readBinaryFile(topology.exchangeFile()),
                         topology.layout(),
                         topology.tuning().createAllocationPolicy())
-                .checkAll(topology.createPreviousRelease()::createFactory, disks, archiveDisks, historyFile);
+                .checkAll(topology.createPreviousReleases()::createFactory, disks, archiveDisks, historyFile);
     }
 
     /** Like {@link #run(Topology, Path)}, for disks of any kind. {@code disks} is indexed by node id. */

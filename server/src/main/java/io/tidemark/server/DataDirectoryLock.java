@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -32,16 +33,16 @@ public final class DataDirectoryLock implements AutoCloseable {
      * Creates {@code directory} if it is missing.
      *
      * @param owner one line of text
-     * @param previousOwner what the previous release recorded. It is replaced, so that release refuses the directory
+     * @param previousOwners what the earlier releases recorded. It is replaced, so they refuse the directory
      */
-    DataDirectoryLock(Path directory, String owner, String previousOwner) throws IOException {
+    DataDirectoryLock(Path directory, String owner, List<String> previousOwners) throws IOException {
         createDirectoryDurably(directory.toAbsolutePath());
         channel = FileChannel.open(directory.resolve(FILE_NAME), CREATE, READ, WRITE, SYNC);
         try {
             if (channel.tryLock() == null) {
                 throw new IOException(directory + " is in use by another process");
             }
-            claimDirectory(directory, owner, previousOwner);
+            claimDirectory(directory, owner, previousOwners);
         } catch (IOException | RuntimeException e) {
             channel.close();
             throw e;
@@ -54,10 +55,10 @@ public final class DataDirectoryLock implements AutoCloseable {
     }
 
     /** A record with a bad checksum is replaced, because a damaged disk must not prevent the node's recovery. */
-    private void claimDirectory(Path directory, String owner, String previousOwner) throws IOException {
+    private void claimDirectory(Path directory, String owner, List<String> previousOwners) throws IOException {
         String content = new String(Channels.newInputStream(channel).readNBytes(MAX_FILE_LENGTH), ISO_8859_1);
         String recordedOwner = content.lines().skip(1).findFirst().orElse("");
-        if (recordedOwner.equals(previousOwner) || !content.equals(formatRecord(recordedOwner))) {
+        if (previousOwners.contains(recordedOwner) || !content.equals(formatRecord(recordedOwner))) {
             byte[] record = formatRecord(owner).getBytes(ISO_8859_1);
             Channels.newOutputStream(channel.position(0)).write(record);
             channel.truncate(record.length);

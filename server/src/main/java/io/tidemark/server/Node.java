@@ -128,12 +128,12 @@ public final class Node implements AutoCloseable {
         return new DataDirectoryLock(
                 replica.dataDirectory(),
                 settings.describeOwner(NodeSettings.STATE_MACHINE_VERSION),
-                settings.describeOwner(NodeSettings.PREVIOUS_STATE_MACHINE_VERSION));
+                settings.describePreviousOwners());
     }
 
     private static DataDirectoryLock lockProcessDirectory(Topology topology, ProcessConfig process) throws IOException {
         String owner = "process %s of cluster %016x".formatted(process.name(), topology.clusterId());
-        return new DataDirectoryLock(process.dataDirectory(), owner, owner);
+        return new DataDirectoryLock(process.dataDirectory(), owner, List.of());
     }
 
     private ProcessContext createContext(List<ReplicaDefinition> replicas) throws IOException {

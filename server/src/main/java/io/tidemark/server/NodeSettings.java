@@ -20,12 +20,14 @@ import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.server.http.Access;
 import io.tidemark.server.session.ServiceContext;
+import io.tidemark.upgrade.FrozenRelease;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -37,9 +39,6 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
 
     /** Raised when a log or a snapshot changes its meaning, so that a node refuses it instead of misreading it. */
     static final int STATE_MACHINE_VERSION = 4;
-
-    /** That of release 0.1.0, whose data this release upgrades. */
-    static final int PREVIOUS_STATE_MACHINE_VERSION = 2;
 
     /**
      * The groups of a shared process also share its packets. Fewer entries in flight, and no events from followers, gave a
@@ -75,7 +74,7 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
                 exchange,
                 opening,
                 topology.tuning().createAllocationPolicy(),
-                topology.createPreviousRelease(),
+                topology.createPreviousReleases(),
                 topology.tuning(),
                 createReplicaConfig(exchange.referenceData().getAccountCount()),
                 environment);
@@ -102,6 +101,14 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
                         topology.clusterId(),
                         computeOpeningDigest(stateMachineVersion),
                         stateMachineVersion);
+    }
+
+    List<String> describePreviousOwners() throws IOException {
+        List<String> owners = new ArrayList<>();
+        for (FrozenRelease release : FrozenRelease.values()) {
+            owners.add(describeOwner(release.getStateMachineVersion()));
+        }
+        return owners;
     }
 
     Access getMetricsAccess() {

@@ -7,6 +7,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,19 +17,19 @@ class DataDirectoryLockTest {
 
     @Test
     void previousReleaseRefusesAnUpgradedDirectory() throws IOException {
-        new DataDirectoryLock(directory, "old node a", "none").close();
-        new DataDirectoryLock(directory, "node a", "old node a").close();
+        new DataDirectoryLock(directory, "old node a", List.of()).close();
+        new DataDirectoryLock(directory, "node a", List.of("old node a")).close();
 
-        assertThatThrownBy(() -> new DataDirectoryLock(directory, "old node a", "none"))
+        assertThatThrownBy(() -> new DataDirectoryLock(directory, "old node a", List.of()))
                 .hasMessageContaining("holds the data of node a");
     }
 
     @Test
     void directoryOfAnotherNodeIsRefused() throws IOException {
-        new DataDirectoryLock(directory, "node a", "old node a").close();
-        new DataDirectoryLock(directory, "node a", "old node a").close();
+        new DataDirectoryLock(directory, "node a", List.of("old node a")).close();
+        new DataDirectoryLock(directory, "node a", List.of("old node a")).close();
 
-        assertThatThrownBy(() -> new DataDirectoryLock(directory, "node b", "old node b"))
+        assertThatThrownBy(() -> new DataDirectoryLock(directory, "node b", List.of("old node b")))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("holds the data of node a, but this is node b");
     }
@@ -36,11 +37,11 @@ class DataDirectoryLockTest {
     @Test
     void damagedRecordIsReplaced() throws IOException {
         Path file = directory.resolve(DataDirectoryLock.FILE_NAME);
-        new DataDirectoryLock(directory, "node a", "old node a").close();
+        new DataDirectoryLock(directory, "node a", List.of("old node a")).close();
         String intactRecord = Files.readString(file);
         Files.writeString(file, intactRecord.replace("node a", "node abc"));
 
-        new DataDirectoryLock(directory, "node a", "old node a").close();
+        new DataDirectoryLock(directory, "node a", List.of("old node a")).close();
         assertThat(Files.readString(file)).isEqualTo(intactRecord);
     }
 }

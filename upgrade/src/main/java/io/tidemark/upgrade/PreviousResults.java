@@ -1,7 +1,5 @@
 package io.tidemark.upgrade;
 
-import io.tidemark.frozen.v010.protocol.admin.AdminCodec;
-import io.tidemark.frozen.v010.protocol.admin.AdminRequest;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,24 +10,36 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.type.TypeFactory;
 
-/** Adapts query results for the Java client of release 0.1.0, which refuses a field that it does not know. */
+/** Adapts query results for the Java client of a {@link FrozenRelease}, which refuses a field that it does not know. */
 public final class PreviousResults {
     private static final JsonMapper MAPPER = new JsonMapper();
     private static final TypeFactory TYPES = MAPPER.getTypeFactory();
 
     private PreviousResults() {}
 
-    /** Returns {@code resultJson} without the fields that were added since. Both arguments are valid today. */
-    public static byte[] removeNewFields(byte[] requestJson, byte[] resultJson) {
-        AdminRequest<?> request;
-        try {
-            request = AdminCodec.decodeRequest(requestJson);
-        } catch (io.tidemark.frozen.v010.protocol.base.InvalidInputException newerRequest) {
+    /**
+     * Returns {@code resultJson} without the fields that were added after the release of {@code schemaVersion}. The request and
+     * the result are valid today.
+     */
+    public static byte[] removeNewFields(int schemaVersion, byte[] requestJson, byte[] resultJson) {
+        FrozenRelease release = FrozenRelease.findRelease(schemaVersion).orElse(null);
+        if (release == null) {
             return resultJson;
         }
+        Object request;
+        try {
+            request = release.callStaticMethod("protocol.admin.AdminCodec", "decodeRequest", byte[].class, requestJson);
+        } catch (RuntimeException error) {
+            if (release.loadClass("protocol.base.InvalidInputException").isInstance(error)) {
+                // The request is newer than that release, so its Java client has not sent it.
+                return resultJson;
+            }
+            throw error;
+        }
         JsonNode result = MAPPER.readTree(resultJson);
+        Class<?> requestInterface = release.loadClass("protocol.admin.AdminRequest");
         retainKnownFields(
-                result, TYPES.findTypeParameters(TYPES.constructType(request.getClass()), AdminRequest.class)[0]);
+                result, TYPES.findTypeParameters(TYPES.constructType(request.getClass()), requestInterface)[0]);
         return MAPPER.writeValueAsBytes(result);
     }
 

@@ -1,2 +1,2 @@
-/** Everything that knows release 0.1.0: its frozen state machines, and the query results that its clients can read. */
+/** Everything that knows the earlier releases: their frozen state machines, and the query results that their clients can read. */
 package io.tidemark.upgrade;

@@ -101,9 +101,11 @@ public final class AdminJson {
                 .readValue(json);
     }
 
-    /** Parses a node's response to {@code request}. */
+    /** Parses a node's response to {@code request}, and ignores the fields that a later release has added. */
     public static <R> R readResult(byte[] json, AdminRequest<R> request) {
-        return MAPPER.readValue(json, getResultType(request.getClass()));
+        return MAPPER.readerFor(getResultType(request.getClass()))
+                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .readValue(json);
     }
 
     /** Builds the codecs that a node of {@code role} needs. It takes hundreds of milliseconds on a fresh JVM. */

@@ -20,10 +20,12 @@ import org.agrona.DirectBuffer;
  * its predecessor's last entry and so cannot know the log time yet. A first entry may end with a {@link TermAgeTrailer}.
  */
 final class EntryFormat {
-    /** Names the state machines that give the entry its meaning. Version 1 has no trailer, and is not packed. */
+    /** Names the state machines that give the entry its meaning. Each release adds 1. */
     static final byte VERSION = 3;
 
-    static final byte PREDECESSOR_VERSION = 1;
+    /** An entry of this version has no trailer, and is not packed. */
+    static final byte FIRST_VERSION = 1;
+
     static final int IS_FIRST_OFFSET = 1;
     static final int LEADER_TIME_OFFSET = 2;
     static final int WALL_TIME_OFFSET = 10;

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that is a function of a group's log: its state machine, its channels and the log time.
  *
- * <p>Entries of the previous release go to that release's state machine, the predecessor. The first entry of this release is
- * the upgrade: the state machine is restored from the predecessor's snapshot before it applies that entry. So the upgrade
+ * <p>Entries of an earlier release go to that release's state machine, the predecessor. The first entry of a later release is
+ * an upgrade: the state passes through the snapshots of each release in turn, before that entry is applied. So an upgrade
  * happens at one index on every replica, and is repeated after a crash like any other entry.
  */
 public final class ReplicatedState<S extends StateMachine> {
@@ -41,7 +41,10 @@ public final class ReplicatedState<S extends StateMachine> {
     private final PredecessorFactory predecessorFactory;
     private final S stateMachine;
     private @Nullable StateMachine predecessor;
-    private boolean hasCurrentVersion;
+
+    /** That of the latest entry or snapshot, and 0 before the first. */
+    private int version;
+
     private long logTimeNs;
     private long leaderStartTimeNs;
 
@@ -76,7 +79,7 @@ public final class ReplicatedState<S extends StateMachine> {
     public void upgradeState() {
         copyPredecessorTo(stateMachine);
         predecessor = null;
-        hasCurrentVersion = true;
+        version = EntryFormat.VERSION;
     }
 
     /** Returns a new state machine with the state of the predecessor, for reads only. */
@@ -118,7 +121,7 @@ public final class ReplicatedState<S extends StateMachine> {
             target.onLeaderChange();
         }
         int recordOffset = offset + EntryFormat.HEADER_LENGTH;
-        if (predecessor != null || recordOffset == endOffset) {
+        if (version == EntryFormat.FIRST_VERSION || recordOffset == endOffset) {
             applyRecords(target, buffer, recordOffset, endOffset);
         } else {
             applyRecords(target, unpackedRecords, 0, unpackRecords(buffer, recordOffset, endOffset));
@@ -127,7 +130,7 @@ public final class ReplicatedState<S extends StateMachine> {
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
-        output.writeByte(predecessor == null ? EntryFormat.VERSION : EntryFormat.PREDECESSOR_VERSION);
+        output.writeByte(predecessor == null ? EntryFormat.VERSION : version);
         output.writeLong(logTimeNs);
         output.writeLong(leaderStartTimeNs);
         channels.writeSnapshot(output);
@@ -136,43 +139,58 @@ public final class ReplicatedState<S extends StateMachine> {
 
     /** Restores a newly created instance. */
     public void readSnapshot(DataInput input) throws IOException {
-        byte version = input.readByte();
-        if (version != EntryFormat.VERSION && version != EntryFormat.PREDECESSOR_VERSION) {
-            throw new IOException("snapshot has format version " + version + ", expected 1 to " + EntryFormat.VERSION);
+        byte snapshotVersion = input.readByte();
+        if (snapshotVersion < EntryFormat.FIRST_VERSION || snapshotVersion > EntryFormat.VERSION) {
+            throw new IOException(
+                    "snapshot has format version " + snapshotVersion + ", expected 1 to " + EntryFormat.VERSION);
         }
         logTimeNs = input.readLong();
         leaderStartTimeNs = input.readLong();
         channels.readSnapshot(input);
-        selectStateMachine(version).readSnapshot(input);
+        selectStateMachine(snapshotVersion).readSnapshot(input);
     }
 
-    private StateMachine selectStateMachine(byte version) {
-        if (version == EntryFormat.VERSION) {
-            if (predecessor != null) {
-                upgradeState();
-            }
-            hasCurrentVersion = true;
-            return stateMachine;
-        }
+    private StateMachine selectStateMachine(int newVersion) {
         Invariant.check(
-                version == EntryFormat.PREDECESSOR_VERSION && !hasCurrentVersion,
+                newVersion >= Math.max(version, EntryFormat.FIRST_VERSION) && newVersion <= EntryFormat.VERSION,
                 "entry version is supported and does not decrease",
+                newVersion,
                 version);
-        if (predecessor == null) {
-            predecessor = predecessorFactory.createPredecessor(channels);
+        if (newVersion < EntryFormat.VERSION) {
+            predecessor = predecessor == null
+                    ? predecessorFactory.createPredecessor(newVersion, channels)
+                    : convertPredecessor(newVersion);
+        } else if (predecessor != null) {
+            upgradeState();
         }
-        return predecessor;
+        version = newVersion;
+        return predecessor == null ? stateMachine : predecessor;
+    }
+
+    /** Returns a state machine of {@code targetVersion} with the predecessor's state. The predecessor does not change. */
+    private StateMachine convertPredecessor(int targetVersion) {
+        StateMachine source = requireNonNull(predecessor);
+        for (int nextVersion = version + 1; nextVersion <= targetVersion; nextVersion++) {
+            StateMachine target = predecessorFactory.createPredecessor(nextVersion, channels);
+            copyState(source, target);
+            source = target;
+        }
+        return source;
     }
 
     private void copyPredecessorTo(StateMachine target) {
+        copyState(convertPredecessor(EntryFormat.VERSION - 1), target);
+    }
+
+    private static void copyState(StateMachine source, StateMachine target) {
         var snapshot = new ByteArrayOutputStream();
         try {
-            requireNonNull(predecessor).writeSnapshot(new DataOutputStream(snapshot));
+            source.writeSnapshot(new DataOutputStream(snapshot));
             var input = new ByteArrayInputStream(snapshot.toByteArray());
             target.readSnapshot(new DataInputStream(input));
             Invariant.check(input.available() == 0, "the upgrade reads the whole snapshot", input.available());
         } catch (IOException error) {
-            throw new UncheckedIOException("cannot upgrade the state of the previous release", error);
+            throw new UncheckedIOException("cannot upgrade the state of an earlier release", error);
         }
     }
 

@@ -5,7 +5,7 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Tls;
 import io.tidemark.replication.ReplicaIds;
-import io.tidemark.upgrade.PreviousRelease;
+import io.tidemark.upgrade.PreviousReleases;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -39,9 +39,9 @@ public record Topology(
         return new TopologyReader(file).readTopology();
     }
 
-    /** Returns the state machines that replay the log entries of release 0.1.0. */
-    public PreviousRelease createPreviousRelease() {
-        return new PreviousRelease(
+    /** Returns the state machines that replay the log entries of earlier releases. */
+    public PreviousReleases createPreviousReleases() {
+        return new PreviousReleases(
                 exchangeFile, layout, TimeUnit.MILLISECONDS.toNanos(tuning.getLong(Setting.PARK_TIMEOUT_MS)));
     }
 

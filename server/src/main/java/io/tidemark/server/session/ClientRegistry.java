@@ -131,8 +131,7 @@ public final class ClientRegistry implements Poller {
 
     void startAdminCall(
             Identity identity, long correlationId, byte[] json, int schemaVersion, Consumer<byte[]> replySink) {
-        UnaryOperator<byte[]> resultFilter =
-                result -> schemaVersion == 1 ? PreviousResults.removeNewFields(json, result) : result;
+        UnaryOperator<byte[]> resultFilter = result -> PreviousResults.removeNewFields(schemaVersion, json, result);
         new AdminCall(
                         service,
                         worker,

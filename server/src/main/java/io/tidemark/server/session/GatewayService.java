@@ -54,7 +54,7 @@ public final class GatewayService extends RoleService {
                 listener);
         ring = new EventRing(context.tuning().getInt(Setting.EVENT_RING_CAPACITY));
         Function<GatewayListener, PredecessorFactory> predecessors =
-                listener -> context.previousRelease().createFactory(getGroup(), listener::onAccountEvent);
+                listener -> context.previousReleases().createFactory(getGroup(), listener::onAccountEvent);
         var archive = new LogEventArchive(
                 context.environment().disk(), context.layout().getGroupCount(), factory, predecessors);
         eventStream = new EventStream(ring, archive, archiveWorker);

@@ -13,7 +13,7 @@ import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.server.config.Tuning;
-import io.tidemark.upgrade.PreviousRelease;
+import io.tidemark.upgrade.PreviousReleases;
 import java.util.function.Function;
 
 /** What a node's state machine and its replica are built from, in a real process or a simulated one. */
@@ -22,7 +22,7 @@ public record ServiceContext(
         Exchange exchange,
         OpeningAllocation opening,
         AllocationPolicy policy,
-        PreviousRelease previousRelease,
+        PreviousReleases previousReleases,
         Tuning tuning,
         ReplicaConfig replicaConfig,
         NodeEnvironment environment) {
@@ -37,7 +37,7 @@ public record ServiceContext(
     }
 
     <S extends StateMachine> Replica<S> openReplica(Function<Outbox, S> stateMachineFactory) {
-        return openReplica(stateMachineFactory, previousRelease.createFactory(getGroup()));
+        return openReplica(stateMachineFactory, previousReleases.createFactory(getGroup()));
     }
 
     /** Opens the log, and the channels to every group of another role. */

@@ -41,7 +41,6 @@ class FixtureRecorder {
     @Test
     void recordFixture(@TempDir Path workDirectory) throws Exception {
         Path fixture = Files.createDirectories(Fixtures.DIRECTORY).resolve(System.getProperty("fixture") + ".zip");
-        assertThat(fixture).doesNotExist();
         try (TestCluster cluster = TestCluster.start(
                 workDirectory, EXCHANGE, "--set=log_retention_kib=32", "--set=warm_up_cpu_seconds=0")) {
             sendRequests(cluster);

@@ -1,5 +1,7 @@
 package io.tidemark.systemtests.compatibility;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.protocol.wire.UserRole;
@@ -27,9 +29,24 @@ final class Fixtures {
 
     private Fixtures() {}
 
+    static List<Path> listFixtures(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(".zip"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Returns the file with the {@link FixtureReplay#computeHashes} of the release that recorded {@code fixture}. */
+    static Path getHashFile(Path fixture) {
+        return Path.of(fixture.toString().replace(".zip", "-hashes.txt"));
+    }
+
     /** Stores a stopped cluster, with placeholders for its secrets, and the files {@code extraNames} of its directory. */
     static void packCluster(ClusterDirectory directory, Path fixture, String... extraNames) throws IOException {
+        assertThat(fixture).doesNotExist();
         replaceSecrets(directory);
+        Files.write(getHashFile(fixture), new FixtureReplay(directory.topology()).computeHashes());
         List<String> names = new ArrayList<>(List.of(extraNames));
         names.addAll(List.of(
                 ClusterFiles.TOPOLOGY_FILE,
@@ -44,15 +61,20 @@ final class Fixtures {
         }
     }
 
-    /** Unpacks {@code fixture} into the new directory {@code path}, and moves the cluster to free ports. */
-    static ClusterDirectory restoreCluster(Path fixture, Path path) throws IOException {
+    /** Unpacks {@code fixture} into the new directory {@code path}. */
+    static ClusterDirectory unpackCluster(Path fixture, Path path) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(fixture)) {
             copyTree(zip.getPath("/"), path);
         }
         for (String name : List.of(ClusterFiles.USER_CREDENTIALS_FILE, ClusterFiles.NODE_CREDENTIALS_FILE)) {
             Files.setPosixFilePermissions(path.resolve(name), PosixFilePermissions.fromString("rw-------"));
         }
-        ClusterDirectory recorded = ClusterDirectory.open(path);
+        return ClusterDirectory.open(path);
+    }
+
+    /** Like {@link #unpackCluster}, and moves the cluster to free ports. */
+    static ClusterDirectory restoreCluster(Path fixture, Path path) throws IOException {
+        ClusterDirectory recorded = unpackCluster(fixture, path);
         int portOffset = ForkPorts.findFreeRange(recorded.topology().layout())
                 - recorded.topology().nodes().get(0).address().port();
         String topology = Pattern.compile("(?<=port = )[0-9]+")

@@ -28,6 +28,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,62 +43,101 @@ import quickfix.field.MsgType;
 class LoadedFixtureRecorder {
     private final Queue<String> events = new ConcurrentLinkedQueue<>();
     private final SplittableRandom random = new SplittableRandom(1);
+    private final ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor();
     private long lastOrderId = LoadedExchange.RESTING_ORDER_ID;
 
+    @AfterEach
+    void stopLoad() {
+        load.shutdownNow();
+    }
+
+    /** The three shared nodes cannot lose a whole group, so their fixture has no fence and no stopped engine. */
     @ParameterizedTest
-    @ValueSource(strings = {"stopped", "killed"})
-    void recordFixture(String ending, @TempDir Path workDirectory) throws Exception {
-        Path fixture = Fixtures.LOADED_DIRECTORY.resolve(System.getProperty("fixture") + "-" + ending + ".zip");
-        assertThat(fixture).doesNotExist();
-        Files.createDirectories(Fixtures.LOADED_DIRECTORY);
-        ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor();
-        try (TestCluster cluster = TestCluster.start(workDirectory, LoadedExchange.createExchange(), "--shards=2");
+    @ValueSource(strings = {"stopped", "killed", "killed-shared"})
+    void recordFixture(String kind, @TempDir Path workDirectory) throws Exception {
+        boolean isShared = kind.endsWith("shared");
+        String[] options = isShared ? new String[] {"--shards=2", "--nodes=3"} : new String[] {"--shards=2"};
+        try (TestCluster cluster = TestCluster.start(workDirectory, LoadedExchange.createExchange(), options);
                 var operator = OperatorClient.connect(cluster.createOperatorConfig())) {
             RiskDesk desk = new RiskDesk(operator);
             desk.executeCommand(
                     "token", new Command.SetMemberToken("M3", Tokens.hashToken(LoadedExchange.REPLACED_TOKEN)));
             assertThat(desk.transferFunds(TransferType.DEPOSIT, "M1", 1, 500_00))
                     .isEqualTo(Reason.NONE);
-            killGroup(cluster, "gateway-2");
-            TestCluster.waitUntil(
-                    "gateway-2 is fenced", () -> desk.getCounters().getValue("reclaims_total") >= 2);
+            if (!isShared) {
+                killGroup(cluster, "gateway-2");
+                TestCluster.waitUntil(
+                        "gateway-2 is fenced", () -> desk.getCounters().getValue("reclaims_total") >= 2);
+                cluster.startMissingNodes();
+            }
+            cluster.killNode(cluster.awaitLeader("gateway-1"));
             cluster.startMissingNodes();
 
             try (var fix = FixClient.logOn(cluster, 0, LoadedExchange.FIX_MEMBER, LoadedExchange.FIX_SENDER);
-                    var client = MemberClient.connect(
-                            Fixtures.createConfigOfAllMembers(cluster),
-                            event -> events.add(LoadedExchange.formatEvent(event)))) {
+                    var client = connectMembers(cluster)) {
                 fix.sendMessage(MsgType.ORDER_SINGLE, "11=first|1=FIX|55=X1|54=2|40=2|38=1|44=104");
                 fix.expectMessage("150=0");
                 placeRestingOrders(client);
-                var unusedTask = load.scheduleAtFixedRate(() -> sendRequests(client), 0, 2, TimeUnit.MILLISECONDS);
-                TestCluster.waitUntil("there are 2,000 events", () -> events.size() > 2_000);
+                startLoad(client);
 
-                killGroup(cluster, "engine-1");
+                if (!isShared) {
+                    killGroup(cluster, "engine-1");
+                }
                 var unusedResult = operator.transferFunds(TransferType.WITHDRAW, "M0", 1, 700_00);
                 var limit = new Command.SetPositionLimit(Scope.MEMBER, "M1", "X", 350);
-                assertThat(desk.submitCommand(LoadedExchange.PENDING_CHANGE, limit)
-                                .status())
-                        .isEqualTo(Change.Status.IN_PROGRESS);
-                int eventCount = events.size();
-                TestCluster.waitUntil("there are more events", () -> events.size() > eventCount + 200);
+                Change change = desk.submitCommand(LoadedExchange.PENDING_CHANGE, limit);
+                assertThat(isShared || change.status() == Change.Status.IN_PROGRESS)
+                        .isTrue();
+                awaitMoreEvents(200);
                 Session session =
                         Session.lookupSession(new SessionID("FIX.4.4", LoadedExchange.FIX_SENDER, "TIDEMARK"));
-                Path directory = cluster.getDirectory().path();
                 Files.write(
-                        directory.resolve(LoadedExchange.FIX_NUMBERS_FILE),
+                        cluster.getDirectory().path().resolve(LoadedExchange.FIX_NUMBERS_FILE),
                         List.of("" + session.getExpectedSenderNum(), "" + session.getExpectedTargetNum()));
-                if (ending.equals("stopped")) {
+                if (kind.equals("stopped")) {
                     cluster.runCommand("cluster", "stop").assertSuccess();
                 }
-                killGroup(cluster, "");
-                Files.write(directory.resolve(LoadedExchange.EVENTS_FILE), events);
+                killAndPackCluster(cluster, kind);
             }
-            Fixtures.packCluster(
-                    cluster.getDirectory(), fixture, LoadedExchange.EVENTS_FILE, LoadedExchange.FIX_NUMBERS_FILE);
-        } finally {
-            load.shutdownNow();
         }
+    }
+
+    /** The logs have no snapshot, so they keep the entries of every release that has written to them. */
+    @Test
+    void recordUpgradedFixture(@TempDir Path workDirectory) throws Exception {
+        Path source = Fixtures.LOADED_DIRECTORY.resolve(System.getProperty("fixture.source") + ".zip");
+        try (var cluster = new TestCluster(Fixtures.restoreCluster(source, workDirectory.resolve("data")))) {
+            events.addAll(Files.readAllLines(cluster.getDirectory().path().resolve(LoadedExchange.EVENTS_FILE)));
+            lastOrderId = System.currentTimeMillis();
+            cluster.startMissingNodes();
+            try (var client = connectMembers(cluster)) {
+                startLoad(client);
+                killAndPackCluster(cluster, "upgraded");
+            }
+        }
+    }
+
+    private MemberClient connectMembers(TestCluster cluster) throws Exception {
+        return MemberClient.connect(
+                Fixtures.createConfigOfAllMembers(cluster), event -> events.add(LoadedExchange.formatEvent(event)));
+    }
+
+    private void startLoad(MemberClient client) throws Exception {
+        var unusedTask = load.scheduleAtFixedRate(() -> sendRequests(client), 0, 2, TimeUnit.MILLISECONDS);
+        awaitMoreEvents(2_000);
+    }
+
+    private void awaitMoreEvents(int eventCount) throws Exception {
+        int expectedCount = events.size() + eventCount;
+        TestCluster.waitUntil("there are " + expectedCount + " events", () -> events.size() >= expectedCount);
+    }
+
+    private void killAndPackCluster(TestCluster cluster, String kind) throws Exception {
+        killGroup(cluster, "");
+        Files.write(cluster.getDirectory().path().resolve(LoadedExchange.EVENTS_FILE), events);
+        Path fixture = Fixtures.LOADED_DIRECTORY.resolve(System.getProperty("fixture") + "-" + kind + ".zip");
+        Fixtures.packCluster(
+                cluster.getDirectory(), fixture, LoadedExchange.EVENTS_FILE, LoadedExchange.FIX_NUMBERS_FILE);
     }
 
     private static void killGroup(TestCluster cluster, String groupPrefix) throws Exception {

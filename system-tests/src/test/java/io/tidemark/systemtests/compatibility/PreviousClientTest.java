@@ -1,104 +1,59 @@
 package io.tidemark.systemtests.compatibility;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.frozen.v010.client.MemberClient;
-import io.tidemark.frozen.v010.client.OperatorClient;
-import io.tidemark.frozen.v010.client.Order;
-import io.tidemark.frozen.v010.client.OrderEvent;
-import io.tidemark.frozen.v010.client.core.ClientConfig;
-import io.tidemark.frozen.v010.client.desk.RiskDesk;
-import io.tidemark.frozen.v010.protocol.admin.Change;
-import io.tidemark.frozen.v010.protocol.admin.Command;
-import io.tidemark.frozen.v010.protocol.admin.Scope;
-import io.tidemark.frozen.v010.protocol.net.Endpoint;
-import io.tidemark.frozen.v010.protocol.wire.EventType;
-import io.tidemark.frozen.v010.protocol.wire.Reason;
-import io.tidemark.frozen.v010.protocol.wire.Side;
-import io.tidemark.frozen.v010.protocol.wire.TransferType;
 import io.tidemark.systemtests.TestCluster;
-import java.math.BigDecimal;
+import io.tidemark.upgrade.FrozenRelease;
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The Java client of release 0.1.0, from its frozen classes, against a cluster of this build. */
+/** The Java client of each earlier release, from its frozen classes, against a cluster of this build. */
 class PreviousClientTest {
-    private static final long PRICE_UNIT = 1_000_000_000;
-
-    @Test
-    void clientTradesAndRunsEveryQuery(@TempDir Path workDirectory) throws Exception {
-        Queue<OrderEvent> events = new ConcurrentLinkedQueue<>();
-        try (var cluster = TestCluster.start(
-                        workDirectory, FixtureRecorder.EXCHANGE, TestCluster.MAX_PARK_TIMEOUT_OPTION);
-                var operator = OperatorClient.connect(convertConfig(cluster.createOperatorConfig()));
-                var buyer = MemberClient.connect(convertConfig(cluster.createMemberConfig("BUYER")), events::add);
-                var seller = MemberClient.connect(convertConfig(cluster.createMemberConfig("SELLER")), event -> {})) {
-            assertThat(buyer.placeOrder(createOrder("B", 1, Side.BUY, 5)).get().type())
-                    .isEqualTo(EventType.ACCEPTED);
-            assertThat(buyer.replaceOrder("B", 1, 6, BigDecimal.valueOf(100))
-                            .get()
-                            .type())
-                    .isEqualTo(EventType.REPLACED);
-            assertThat(buyer.placeOrder(createOrder("B", 2, Side.BUY, 51)).get().reason())
-                    .isEqualTo(Reason.MEMBER_POSITION_LIMIT);
-            assertThat(seller.placeOrder(Order.createMarket("S", 1, "X1", Side.SELL, 2))
-                            .get()
-                            .type())
-                    .isEqualTo(EventType.ACCEPTED);
-            TestCluster.waitUntil(
-                    "the buyer has its fill",
-                    () -> events.stream().anyMatch(event -> event.type() == EventType.FILLED));
-
-            RiskDesk desk = new RiskDesk(operator);
-            checkQueries(desk);
-            assertThat(buyer.cancelOrder("B", 1).get().quantity()).isEqualTo(4);
-            assertThat(buyer.cancelAllOrders("B").get()).isEqualTo(Reason.NONE);
-            assertThat(operator.setMark("X1", BigDecimal.valueOf(10)).get()).isEqualTo(Reason.PRICE_LIMIT);
-            assertThat(operator.setMark("X1", BigDecimal.valueOf(101)).get()).isEqualTo(Reason.NONE);
-            assertThat(desk.transferFunds(TransferType.DEPOSIT, "BUYER", 1, 5_00))
-                    .isEqualTo(Reason.NONE);
-
-            var prices = new Command.ContractPrices("X1", 101 * PRICE_UNIT, 51 * PRICE_UNIT, 151 * PRICE_UNIT);
-            assertThat(desk.executeCommand("day-1", new Command.Settle(List.of(prices)))
-                            .status())
-                    .isEqualTo(Change.Status.COMPLETED);
-            assertThat(desk.getStatement("BUYER", 1).closingCash()).isEqualTo(10_000_00 + 5_00 + 3 * 10_00);
-            assertThat(desk.listStatements(1)).hasSize(2);
-            assertThat(desk.executeCommand("halt", new Command.SetKillSwitch(Scope.MEMBER, "SELLER", true))
-                            .status())
-                    .isEqualTo(Change.Status.COMPLETED);
-            assertThat(desk.listKillSwitches()).hasSize(1);
-            assertThat(desk.listChanges(Long.MAX_VALUE, 10))
-                    .extracting(Change::key)
-                    .contains("day-1", "halt");
+    @ParameterizedTest
+    @EnumSource
+    void clientTradesAndRunsEveryQuery(FrozenRelease release, @TempDir Path workDirectory) throws Throwable {
+        try (var cluster = TestCluster.start(workDirectory, FixtureRecorder.EXCHANGE, "--nodes=3")) {
+            loadProgram(release).accept(cluster);
         }
     }
 
-    private static void checkQueries(RiskDesk desk) throws Exception {
-        assertThat(desk.awaitCurrentFigures()).isTrue();
-        assertThat(desk.getExchange().tradingDay()).isEqualTo(1);
-        assertThat(desk.listMembers()).hasSize(2);
-        assertThat(desk.getCredit("BUYER").figures().frozen()).isEqualTo(400_00);
-        assertThat(desk.listAccounts(null)).hasSize(3);
-        assertThat(desk.listOrders("BUYER", null)).hasSize(1);
-        assertThat(desk.listPositions("BUYER", null).get(0).longLots()).isEqualTo(3);
-        assertThat(desk.listLimits(Scope.GROUP, "GROUP", 1).get(0).held()).isEqualTo(3);
-        assertThat(desk.getCounters().getValue("trades_total")).isEqualTo(1);
-        assertThat(desk.getActivity()).hasSize(1);
+    /** A released client's decoder throws on an unknown value, so a node would have to translate a new one for it. */
+    @ParameterizedTest
+    @EnumSource
+    void clientKnowsEveryEnumValueThatANodeSends(FrozenRelease release) throws Exception {
+        for (String name :
+                List.of("wire.EventType", "wire.Reason", "wire.Effect", "wire.ErrorCode", "admin.Change$Status")) {
+            assertThat(listConstants("io.tidemark.protocol." + name))
+                    .isSubsetOf(listConstants("io.tidemark.frozen.v" + release.getDigits() + ".protocol." + name));
+        }
     }
 
-    private static Order createOrder(String account, long orderId, Side side, long quantity) {
-        return Order.createLimit(account, orderId, "X1", side, quantity, BigDecimal.valueOf(100));
-    }
-
-    private static ClientConfig convertConfig(io.tidemark.client.core.ClientConfig config) {
-        List<Endpoint> seeds = config.seeds().stream()
-                .map(seed -> new Endpoint(seed.host(), seed.port()))
+    private static List<String> listConstants(String enumName) throws ClassNotFoundException {
+        return Stream.of(Class.forName(enumName).getEnumConstants())
+                .map(Object::toString)
                 .toList();
-        return ClientConfig.create(seeds, config.tokens()).withRequestTimeout(TestCluster.TIMEOUT);
+    }
+
+    /** Links {@link ClientProgramV010} to the client of {@code release}, by replacing the names in its class file. */
+    @SuppressWarnings("unchecked")
+    private static ThrowingConsumer<TestCluster> loadProgram(FrozenRelease release) throws Exception {
+        if (release == FrozenRelease.V0_1_0) {
+            return new ClientProgramV010();
+        }
+        try (InputStream classFile = ClientProgramV010.class.getResourceAsStream("ClientProgramV010.class")) {
+            String relocated =
+                    new String(classFile.readAllBytes(), ISO_8859_1).replaceAll("(?<=[vV])010", release.getDigits());
+            Class<?> program = MethodHandles.lookup().defineClass(relocated.getBytes(ISO_8859_1));
+            return (ThrowingConsumer<TestCluster>)
+                    program.getDeclaredConstructor().newInstance();
+        }
     }
 }

@@ -21,10 +21,8 @@ import io.tidemark.systemtests.CommandResult;
 import io.tidemark.systemtests.FixClient;
 import io.tidemark.systemtests.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -33,9 +31,7 @@ import quickfix.field.MsgType;
 /** Starts this build on the directories that {@link FixtureRecorder} recorded with each release. */
 class StoredDataTest {
     static List<Path> listFixtures() throws IOException {
-        try (Stream<Path> files = Files.list(Fixtures.DIRECTORY)) {
-            return files.filter(Files::isRegularFile).sorted().toList();
-        }
+        return Fixtures.listFixtures(Fixtures.DIRECTORY);
     }
 
     @ParameterizedTest

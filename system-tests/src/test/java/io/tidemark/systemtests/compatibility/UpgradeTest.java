@@ -40,7 +40,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Scanner;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -59,9 +58,7 @@ import quickfix.fix44.Logon;
  */
 class UpgradeTest {
     static List<Path> listFixtures() throws IOException {
-        try (Stream<Path> files = Files.list(Fixtures.LOADED_DIRECTORY)) {
-            return files.sorted().toList();
-        }
+        return Fixtures.listFixtures(Fixtures.LOADED_DIRECTORY);
     }
 
     @ParameterizedTest

@@ -1,0 +1,76 @@
+package io.tidemark.systemtests.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.gateway.GatewayListener;
+import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.channel.ChannelState;
+import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.server.config.Topology;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Replays the fixtures' logs without starting a node. */
+class FrozenReplayTest {
+    private static final int CONVERSION_INTERVAL = 7;
+    private static final GatewayListener NO_EVENTS = (position, member, buffer, offset, length) -> {};
+
+    static Stream<Path> listFixtures() throws IOException {
+        return Stream.concat(
+                Fixtures.listFixtures(Fixtures.DIRECTORY).stream(),
+                Fixtures.listFixtures(Fixtures.LOADED_DIRECTORY).stream());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFixtures")
+    void replayGivesTheBytesThatTheReleaseComputed(Path fixture, @TempDir Path directory) throws IOException {
+        Topology topology =
+                Fixtures.unpackCluster(fixture, directory.resolve("data")).topology();
+
+        assertThat(new FixtureReplay(topology).computeHashes())
+                .containsExactlyElementsOf(Files.readAllLines(Fixtures.getHashFile(fixture)));
+    }
+
+    /** A cluster can crash behind any entry, and a replica can restart from a snapshot right after the upgrade. */
+    @ParameterizedTest
+    @MethodSource("listFixtures")
+    void stateInTheMiddleOfALogConvertsAndSurvivesASnapshot(Path fixture, @TempDir Path directory) throws IOException {
+        Topology topology =
+                Fixtures.unpackCluster(fixture, directory.resolve("data")).topology();
+        var replay = new FixtureReplay(topology);
+        for (ReplicaDefinition replica : topology.nodes()) {
+            replay.replayLog(replica, NO_EVENTS, (index, state) -> {
+                if (index % CONVERSION_INTERVAL != 0) {
+                    return;
+                }
+                ChannelState channels = state.getChannels();
+                long backlogBytes = channels.getBacklogBytes();
+                byte[] converted = writeSnapshot(state.copyPredecessor());
+                assertThat(channels.getBacklogBytes())
+                        .as("a conversion sends nothing")
+                        .isEqualTo(backlogBytes);
+
+                StateMachine restored = replay.createStateMachine(replica.getGroup(), channels, NO_EVENTS);
+                restored.readSnapshot(new DataInputStream(new ByteArrayInputStream(converted)));
+                assertThat(writeSnapshot(restored))
+                        .as("%s at entry %d", replica.name(), index)
+                        .isEqualTo(converted);
+            });
+        }
+    }
+
+    private static byte[] writeSnapshot(StateMachine stateMachine) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        stateMachine.writeSnapshot(new DataOutputStream(bytes));
+        return bytes.toByteArray();
+    }
+}
