@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * @param parkTimeoutNs how long an order waits for credit before it is rejected with {@code credit_unavailable}
  * @param stepSize the orders that one step of a {@link StepPacer} ends
  */
-public record AllocationPolicy(long parkTimeoutNs, int stepSize) {
+public record AllocationPolicy(long parkTimeoutNs, int stepSize, LimitPolicy limitPolicy) {
     public static final int DEFAULT_STEP_SIZE = 1_024;
     public static final long DEFAULT_PARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -21,6 +21,10 @@ public record AllocationPolicy(long parkTimeoutNs, int stepSize) {
 
     public AllocationPolicy(long parkTimeoutNs) {
         this(parkTimeoutNs, DEFAULT_STEP_SIZE);
+    }
+
+    public AllocationPolicy(long parkTimeoutNs, int stepSize) {
+        this(parkTimeoutNs, stepSize, LimitPolicy.DEFAULT);
     }
 
     public static AllocationPolicy createDefault() {
@@ -32,7 +36,7 @@ public record AllocationPolicy(long parkTimeoutNs, int stepSize) {
         return free / (2L * holderCount);
     }
 
-    /** Returns the slice of the group {@code holder} at the open and after a sweep. */
+    /** Returns the slice of the group {@code holder} after a sweep. */
     long getShare(GroupLayout layout, long free, int gatewayCount, int holder) {
         long enginePart = free / ENGINE_FUNDS_DIVISOR;
         return holder < layout.gatewayCount()

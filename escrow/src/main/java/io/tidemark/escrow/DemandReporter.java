@@ -1,6 +1,5 @@
 package io.tidemark.escrow;
 
-import io.tidemark.margin.LimitPolicy;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.base.MessageSink;

@@ -1,6 +1,5 @@
 package io.tidemark.escrow;
 
-import io.tidemark.margin.LimitPolicy;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.protocol.GroupLayout;
 import java.util.Map;

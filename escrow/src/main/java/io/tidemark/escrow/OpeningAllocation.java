@@ -3,9 +3,9 @@ package io.tidemark.escrow;
 import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
-import io.tidemark.margin.LimitPolicy;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.OpeningRule;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
@@ -20,7 +20,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 /**
  * The slices that exist before the first order. Position resources number in the millions, so no message carries them:
  * both tiers derive the same amounts from the opening data, which never changes. They belong to epoch 0. An instance is
- * immutable and may be shared.
+ * immutable and may be shared. The amounts depend on the cluster's {@link OpeningRule}, and not on the {@link AllocationPolicy}.
  */
 public final class OpeningAllocation {
     private static final int[] NO_HOLDERS = {};
@@ -28,10 +28,15 @@ public final class OpeningAllocation {
     /** An engine whose contracts are small still gets this fraction of the share for the product's largest contract. */
     private static final int BASE_WEIGHT_DIVISOR = 8;
 
+    private static final int ENGINE_FUNDS_DIVISOR = 32;
+
     private final ReferenceData referenceData;
     private final LimitPolicy limitPolicy;
     private final GroupLayout layout;
-    private final AllocationPolicy policy;
+
+    /** The part of the room of a limit that starts at the engines. */
+    private final int enginePercent;
+
     private final int[][] gatewaysByMember;
     private final int[][] gatewaysByGroup;
 
@@ -52,10 +57,10 @@ public final class OpeningAllocation {
     public OpeningAllocation(Exchange exchange, GroupLayout layout, AllocationPolicy policy) {
         this.referenceData = exchange.referenceData();
         this.layout = layout;
-        this.policy = policy;
+        enginePercent = exchange.openingRule() == OpeningRule.V0_1_0 ? 0 : 50;
         gatewaysByMember = collectGateways(referenceData.getMemberCount(), referenceData::getAccountMember);
         gatewaysByGroup = collectGateways(referenceData.getGroupCount(), referenceData::getAccountGroup);
-        limitPolicy = exchange.limitPolicy();
+        limitPolicy = policy.limitPolicy();
         engineWeights = computeEngineWeights();
         allEngines = IntStream.range(0, layout.engineCount())
                 .map(layout::getEngineGroup)
@@ -99,14 +104,14 @@ public final class OpeningAllocation {
                 : getPositionLimit(referenceData, resource);
         long free = Math.max(0, capacity - getSettled(resource));
         if (ResourceIds.isFunds(resource)) {
-            return policy.getShare(layout, free, gateways.length, holder);
+            return getFundsSlice(free, gateways.length, holder);
         }
         // A sole gateway misses only if the limit is exceeded.
-        long enginePart = gateways.length == 1 ? 0 : free * limitPolicy.openingEnginePercent() / 100;
+        long enginePart = gateways.length == 1 ? 0 : free * enginePercent / 100;
         if (holder >= layout.gatewayCount()) {
             return getEngineShare(resource, holder, enginePart);
         }
-        long share = limitPolicy.openingEnginePercent() == 0 && gateways.length > 1
+        long share = enginePercent == 0 && gateways.length > 1
                 ? (free + free / 2) / (2L * gateways.length)
                 : (free - enginePart) / gateways.length;
         BitSet carriers = carriersByGroupLimit.get(resource);
@@ -161,6 +166,14 @@ public final class OpeningAllocation {
         return weight == 0 ? 0 : MarginMath.multiplyDivide(enginePart, weight, engineWeightTotals[product]);
     }
 
+    /** Half of the free funds starts at the holders. */
+    private long getFundsSlice(long free, int gatewayCount, int holder) {
+        long enginePart = free / ENGINE_FUNDS_DIVISOR;
+        return holder < layout.gatewayCount()
+                ? (free - enginePart) / (2L * gatewayCount)
+                : enginePart / (2L * layout.engineCount());
+    }
+
     private int[][] computeEngineWeights() {
         int[][] weights = new int[referenceData.getProductCount()][layout.engineCount()];
         for (Contract contract : referenceData.getContracts()) {
@@ -179,7 +192,7 @@ public final class OpeningAllocation {
         if (ResourceIds.isFunds(resource)) {
             return allEngines;
         }
-        return limitPolicy.openingEnginePercent() > 0 ? enginesByProduct[ResourceIds.getProduct(resource)] : NO_HOLDERS;
+        return enginePercent > 0 ? enginesByProduct[ResourceIds.getProduct(resource)] : NO_HOLDERS;
     }
 
     private int[] getGateways(long resource) {

@@ -11,7 +11,7 @@ import static io.tidemark.escrow.EscrowFixture.LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.margin.Exchange;
-import io.tidemark.margin.LimitPolicy;
+import io.tidemark.margin.OpeningRule;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -128,7 +128,7 @@ class EscrowTest {
     @Test
     void clusterOfTheFirstReleaseKeepsItsOpeningSlices() {
         Exchange current = EscrowFixture.createExchange();
-        var first = new Exchange(current.referenceData(), current.positions(), LimitPolicy.FIRST_RELEASE);
+        var first = new Exchange(current.referenceData(), current.positions(), OpeningRule.V0_1_0);
         var opening = new OpeningAllocation(first, EscrowFixture.LAYOUT, AllocationPolicy.createDefault());
 
         assertThat(opening.getHolders(LIMIT)).containsExactly(0, 1, 2, 3);

@@ -18,17 +18,20 @@ import java.util.zip.CheckedOutputStream;
  * The contents of an exchange directory: the state from which every replica starts. A state machine keeps the
  * reference data and copies the positions that it owns, so that the rest can be garbage collected.
  */
-public record Exchange(ReferenceData referenceData, CarriedPositions positions, LimitPolicy limitPolicy) {
-    /** "TMEX", for the file of release 0.1.0, which has no {@link LimitPolicy}. */
+public record Exchange(ReferenceData referenceData, CarriedPositions positions, OpeningRule openingRule) {
+    /** "TMEX", for the file of release 0.1.0. */
     private static final int VERSION_1_MAGIC = 0x544D4558;
 
-    /** "TME2". */
+    /** "TME2", for that of release 0.2.0. Its first value behind the positions is the engines' opening part of a limit. */
     private static final int VERSION_2_MAGIC = 0x544D4532;
+
+    /** "TME3". */
+    private static final int VERSION_3_MAGIC = 0x544D4533;
 
     private static final int BUFFER_SIZE = 1 << 16;
 
     public Exchange(ReferenceData referenceData, CarriedPositions positions) {
-        this(referenceData, positions, LimitPolicy.DEFAULT);
+        this(referenceData, positions, OpeningRule.LATEST);
     }
 
     /** Creates an exchange without carried positions. */
@@ -41,16 +44,16 @@ public record Exchange(ReferenceData referenceData, CarriedPositions positions, 
         return positions.createStore(referenceData, accountFilter);
     }
 
-    /** Writes and syncs the pre-parsed file that nodes load: magic number, reference data, positions, limit policy, CRC-32C. */
+    /** Writes and syncs the pre-parsed file that nodes load: magic number, reference data, positions, opening rule, CRC-32C. */
     public void writeBinaryFile(Path file) throws IOException {
         try (var stream = new FileOutputStream(file.toFile())) {
             CRC32C checksum = new CRC32C();
             var output = new DataOutputStream(
                     new CheckedOutputStream(new BufferedOutputStream(stream, BUFFER_SIZE), checksum));
-            output.writeInt(VERSION_2_MAGIC);
+            output.writeInt(VERSION_3_MAGIC);
             referenceData.writeTo(output);
             positions.writeTo(output);
-            limitPolicy.writeTo(output);
+            output.writeUTF(openingRule.name());
             output.writeInt((int) checksum.getValue());
             output.flush();
             stream.getFD().sync();
@@ -61,13 +64,17 @@ public record Exchange(ReferenceData referenceData, CarriedPositions positions, 
     public static Exchange readBinaryFile(Path file) throws IOException {
         try (DataInputStream input = openInput(file)) {
             int magic = hasValidChecksum(file) ? input.readInt() : 0;
-            if (magic != VERSION_1_MAGIC && magic != VERSION_2_MAGIC) {
+            if (magic != VERSION_1_MAGIC && magic != VERSION_2_MAGIC && magic != VERSION_3_MAGIC) {
                 throw new IOException(file + " is damaged or is not a binary exchange file");
             }
             return new Exchange(
                     ReferenceData.readFrom(input),
                     CarriedPositions.readFrom(input),
-                    magic == VERSION_1_MAGIC ? LimitPolicy.FIRST_RELEASE : LimitPolicy.readFrom(input));
+                    switch (magic) {
+                        case VERSION_1_MAGIC -> OpeningRule.V0_1_0;
+                        case VERSION_2_MAGIC -> input.readInt() == 0 ? OpeningRule.V0_1_0 : OpeningRule.V0_2_0;
+                        default -> OpeningRule.valueOf(input.readUTF());
+                    });
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.simulation.policy;
 import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.audit.promise.AuditedEvent;
+import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AllocationDecoder;
@@ -56,16 +57,22 @@ public final class PolicyTrial {
         }
     }
 
-    private PolicyTrial(Workload workload, Duration commitTime, Consumer<AuditedEvent> eventListener) {
+    private PolicyTrial(
+            Workload workload, AllocationPolicy policy, Duration commitTime, Consumer<AuditedEvent> eventListener) {
         this.eventListener = eventListener;
         referenceData = workload.exchange().referenceData();
         falseRejectCounter = new FalseRejectCounter(workload.exchange());
-        exchange = new UnreplicatedExchange(workload.exchange(), commitTime, this::recordEvent);
+        exchange = new UnreplicatedExchange(workload.exchange(), policy, commitTime, this::recordEvent);
         startNs = exchange.getTimeNs();
     }
 
     public static PolicyTrial runTrial(Workload workload, Duration commitTime, Consumer<AuditedEvent> eventListener) {
-        PolicyTrial trial = new PolicyTrial(workload, commitTime, eventListener);
+        return runTrial(workload, AllocationPolicy.createDefault(), commitTime, eventListener);
+    }
+
+    public static PolicyTrial runTrial(
+            Workload workload, AllocationPolicy policy, Duration commitTime, Consumer<AuditedEvent> eventListener) {
+        PolicyTrial trial = new PolicyTrial(workload, policy, commitTime, eventListener);
         trial.playTape(workload.tape());
         return trial;
     }

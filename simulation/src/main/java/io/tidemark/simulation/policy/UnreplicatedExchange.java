@@ -154,14 +154,14 @@ final class UnreplicatedExchange {
     }
 
     /** Returns an exchange whose gateways accept orders. {@code commitTime} is the median time of one commit. */
-    UnreplicatedExchange(Exchange exchange, Duration commitTime, Consumer<AuditedEvent> eventListener) {
+    UnreplicatedExchange(
+            Exchange exchange, AllocationPolicy policy, Duration commitTime, Consumer<AuditedEvent> eventListener) {
         this.exchange = exchange;
         commitTimeNs = commitTime.toNanos();
         layout = new GroupLayout(
                 exchange.referenceData().getGatewayCount(),
                 exchange.referenceData().getEngineCount(),
                 SHARD_COUNT);
-        AllocationPolicy policy = AllocationPolicy.createDefault();
         var opening = new OpeningAllocation(exchange, layout, policy);
         for (int group = 0; group < layout.getGroupCount(); group++) {
             groups.add(new Group(group, opening, policy, eventListener));

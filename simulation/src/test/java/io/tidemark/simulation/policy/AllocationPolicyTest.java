@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.audit.promise.AuditedEvent;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.LimitPolicy;
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.LimitPolicy;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.workload.generate.Preset;
 import io.tidemark.workload.generate.Scenario;
@@ -56,13 +56,12 @@ class AllocationPolicyTest {
     void slicesFollowADemandThatLasts() {
         Workload workload =
                 WorkloadGenerator.generate(createOptions(Scenario.HOT_GATEWAY).build());
-        var withoutReports = new LimitPolicy(50, 25, 2, Integer.MAX_VALUE, Integer.MAX_VALUE, 100, 2, 20);
-        var fixedExchange = new Exchange(
-                workload.exchange().referenceData(), workload.exchange().positions(), withoutReports);
+        var withoutReports = new LimitPolicy(25, 2, Integer.MAX_VALUE, Integer.MAX_VALUE, 100, 2, 20);
+        var fixedPolicy = new AllocationPolicy(
+                AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS, AllocationPolicy.DEFAULT_STEP_SIZE, withoutReports);
 
         PolicyTrial adaptive = PolicyTrial.runTrial(workload, COMMIT_TIME, event -> {});
-        PolicyTrial fixed =
-                PolicyTrial.runTrial(new Workload(fixedExchange, workload.tape()), COMMIT_TIME, event -> {});
+        PolicyTrial fixed = PolicyTrial.runTrial(workload, fixedPolicy, COMMIT_TIME, event -> {});
 
         assertThat(adaptive.getLaterCounts().forwardedCount())
                 .isLessThan(fixed.getLaterCounts().forwardedCount() / 4);
