@@ -323,6 +323,18 @@
     <data name="objection" id="1" type="Text" description="Empty if the shard can settle"/>
   </sbe:message>
 
+  <!-- Shard to shard, after each settlement and after each deposit that lowers a deficit. -->
+  <sbe:message name="DeficitReport" id="174" sinceVersion="3">
+    <field name="amount" id="1" type="int64" description="The sum of the negative cash of the shard's members, negated"/>
+    <field name="tradingDay" id="2" type="int32"/>
+    <data name="members" id="3" type="Text" description="Their names and deficits, for operators"/>
+  </sbe:message>
+
+  <!-- Shard 0 to a member's shard: the member may withdraw its settlement gains so far. -->
+  <sbe:message name="GainRelease" id="173" sinceVersion="3">
+    <field name="member" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- In a ledger's log only: a range of the bytes of a LoggedCommand that is too long for one log command. -->
   <sbe:message name="LoggedCommandPart" id="172">
     <field name="digest" id="1" type="int64" description="Of the whole LoggedCommand"/>

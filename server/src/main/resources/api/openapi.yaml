@@ -306,6 +306,18 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /members/{member}/gain-releases:
+    post:
+      operationId: releaseGains
+      summary: Let a member withdraw its settlement gains so far, although some member's cash is negative
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/idempotencyKey'
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /members/{member}/token:
     put:
       operationId: setMemberToken

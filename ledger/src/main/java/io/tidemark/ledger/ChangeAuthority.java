@@ -35,6 +35,7 @@ final class ChangeAuthority {
     private final Shard shard;
     private final CommandPlanner planner;
     private final SettlementReview review;
+    private final Deficits deficits;
     private final ChangeReceiver receiver;
     private final ChangeLog changeLog;
     private final GrantedLeases leases;
@@ -45,13 +46,14 @@ final class ChangeAuthority {
     ChangeAuthority(
             Shard shard,
             CommandPlanner planner,
-            SettlementReview review,
+            SettlementReview review, Deficits deficits,
             ChangeReceiver receiver,
             ChangeLog changeLog,
             GrantedLeases leases) {
         this.shard = shard;
         this.planner = planner;
         this.review = review;
+        this.deficits = deficits;
         this.receiver = receiver;
         this.changeLog = changeLog;
         this.leases = leases;
@@ -110,7 +112,7 @@ final class ChangeAuthority {
                 advanceInOrder(rollout, maxStageCountsBySubject);
             }
             if (rollout.isComplete(shard.layout, leases)) {
-                changeLog.finishCommand(rollout.key, Change.Status.COMPLETED, rollout.describeOutcome(shard.layout));
+                changeLog.finishCommand(rollout.key, Change.Status.COMPLETED, rollout.describeOutcome(shard.layout, deficits));
                 rollouts.remove();
             }
         }
@@ -220,7 +222,7 @@ final class ChangeAuthority {
 
     private void checkConflicts(ChangePlan.Kind kind) {
         boolean isSettling = probedSettlement != null || countRollouts(ChangePlan.Kind.SETTLEMENT) > 0;
-        if (isSettling && (kind == ChangePlan.Kind.SETTLEMENT || kind == ChangePlan.Kind.MARK)) {
+        if (isSettling && (kind == ChangePlan.Kind.SETTLEMENT || kind == ChangePlan.Kind.MARK || kind == ChangePlan.Kind.GAIN_RELEASE)) {
             throw new InvalidInputException("a settlement is in progress");
         }
         if (countRollouts(kind) == MAX_ROLLOUT_COUNT) {

@@ -26,6 +26,8 @@ record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) {
         PROBE,
         /** Goes straight to gateways and engines, so it overtakes other changes and binds an unreachable gateway too. */
         KILL_SWITCH,
+        /** Goes straight to the member's shard, and never during a settlement, whose gains the operator has not seen. */
+        GAIN_RELEASE,
         /** Goes straight to the contract's engine. */
         MARK
     }

@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.protocol.wire.GainReleaseDecoder;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -55,6 +56,12 @@ final class ChangeReceiver {
             case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 // Only gateways keep the exemptions.
+            }
+            case GainReleaseDecoder.TEMPLATE_ID -> {
+                LedgerMember member = members.findMember(Messages.wrapDecoder(new GainReleaseDecoder(), buffer, offset).member());
+                if (member != null) {
+                    member.settlementGains = 0;
+                }
             }
             case CloseDayDecoder.TEMPLATE_ID -> settlement.onCloseDay();
             case ChangeEndDecoder.TEMPLATE_ID ->

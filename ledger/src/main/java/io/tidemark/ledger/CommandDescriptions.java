@@ -49,6 +49,8 @@ final class CommandDescriptions {
         } else if (command instanceof Command.SetCloseExemption exemption) {
             return (exemption.exempt() ? "Allow" : "Stop") + " the unfunded closes of member "
                     + formatName(exemption.member());
+        } else if (command instanceof Command.ReleaseGains release) {
+            return "Release the held settlement gains of member " + formatName(release.member());
         } else if (command instanceof Command.SetKillSwitch killSwitch) {
             return (killSwitch.engaged() ? "Engage" : "Release") + " the kill switch of "
                     + Codes.getCode(killSwitch.scope()) + " " + formatName(killSwitch.id());
@@ -70,7 +72,7 @@ final class CommandDescriptions {
                 + prices + describeUnlisted(command.prices().size() - listedCount);
     }
 
-    private static String describeUnlisted(int count) {
+    static String describeUnlisted(int count) {
         return count > 0 ? " and " + count + " more" : "";
     }
 

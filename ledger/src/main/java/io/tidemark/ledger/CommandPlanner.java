@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.protocol.wire.GainReleaseEncoder;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ExchangeSettings;
@@ -66,6 +67,8 @@ final class CommandPlanner {
             return planKillSwitch(killSwitch);
         } else if (command instanceof Command.SetCloseExemption exemption) {
             return planCloseExemption(exemption);
+        } else if (command instanceof Command.ReleaseGains release) {
+            return planGainRelease(release);
         }
         return planSettlement((Command.Settle) command);
     }
@@ -120,6 +123,14 @@ final class CommandPlanner {
                 new CloseExemptionEncoder(),
                 exemption -> exemption.member(member).exempt(Messages.toFlag(command.exempt())));
         return new ChangePlan(ChangePlan.Kind.SETTING, List.of(message), List.of(selectGroups(Role.GATEWAY)));
+    }
+
+    private ChangePlan planGainRelease(Command.ReleaseGains command) {
+        int member = shard.getReferenceData().requireMember(command.member());
+        byte[] message = Messages.encode(new GainReleaseEncoder(), release -> release.member(member));
+        BitSet owner = new BitSet();
+        owner.set(shard.layout.getShardGroup(shard.layout.getOwnerShard(member)));
+        return new ChangePlan(ChangePlan.Kind.GAIN_RELEASE, List.of(message), List.of(owner));
     }
 
     private ChangePlan planKillSwitch(Command.SetKillSwitch command) {

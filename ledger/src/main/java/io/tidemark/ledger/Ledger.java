@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.protocol.wire.DeficitReportDecoder;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
@@ -83,6 +84,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final Transfers transfers;
     private final Settlement settlement;
     private final SettlementReview review;
+    private final Deficits deficits;
     private final CommandAssembler assembler = new CommandAssembler();
     private final ChangeReceiver receiver;
     private final ChangeAuthority authority;
@@ -107,15 +109,16 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         limits = new PositionLimits(shard);
         feeds = new EngineFeeds(shard, marks, feedMonitor, members, corrector, monitor, limits);
         changeLog = new ChangeLog(shard);
-        transfers = new Transfers(shard, marks, members, corrector, monitor, changeLog, listener);
         settlement = new Settlement(shard, marks, members, corrector, monitor);
+        deficits = new Deficits(shard, members, settlement);
+        transfers = new Transfers(shard, marks, members, corrector, monitor, deficits, changeLog, listener);
         recorder = new ArchiveRecorder(shard, members, settlement);
         transfers.setAppliedListener(recorder::addTransfer);
         review = new SettlementReview(shard, marks, members, settlement);
         receiver = new ChangeReceiver(shard, members, corrector, limits, settlement);
         authority = new ChangeAuthority(
-                shard, new CommandPlanner(shard, marks, settlement), review, receiver, changeLog, leases);
-        reports = new LedgerReports(shard, marks, members, leases);
+                shard, new CommandPlanner(shard, marks, settlement), review, deficits, receiver, changeLog, leases);
+        reports = new LedgerReports(shard, marks, members, deficits, leases);
     }
 
     @Override
@@ -199,6 +202,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                         sourceGroup,
                         Messages.wrapDecoder(new SettlementVerdictDecoder(), buffer, offset)
                                 .objection());
+            case DeficitReportDecoder.TEMPLATE_ID -> deficits.onReport(sourceGroup, Messages.wrapDecoder(new DeficitReportDecoder(), buffer, offset));
             case ChangeAckDecoder.TEMPLATE_ID ->
                 authority.onAck(sourceGroup, Messages.wrapDecoder(new ChangeAckDecoder(), buffer, offset));
             case MarkChangeDecoder.TEMPLATE_ID -> {
@@ -216,6 +220,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         leases.endEntry();
         corrector.runSlice(monitor::onFiguresChanged);
         settlement.settleIfReady();
+        deficits.publishChanges();
         recorder.followSettlement();
         monitor.reviewFeeds();
         transfers.advanceWithdrawals();
@@ -253,6 +258,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         review.writeSnapshot(output);
         assembler.writeSnapshot(output);
         recorder.writeSnapshot(output);
+        deficits.writeSnapshot(output);
     }
 
     @Override
@@ -274,6 +280,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         review.readSnapshot(input);
         assembler.readSnapshot(input);
         recorder.readSnapshot(input);
+        deficits.readSnapshot(input);
     }
 
     public ReferenceData getReferenceData() {

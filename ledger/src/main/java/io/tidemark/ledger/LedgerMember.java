@@ -27,6 +27,9 @@ final class LedgerMember {
     /** What the member's oldest withdrawal withholds from grants. */
     long withdrawalHold;
 
+    /** Since no member last had a deficit, or since an operator's release. */
+    long settlementGains;
+
     // Of the current trading day.
     long openingCash;
     long deposits;
@@ -61,9 +64,9 @@ final class LedgerMember {
         return Math.max(0, Math.min(getCash(), getMarkedEquity() - loss));
     }
 
-    /** Returns the equity that counts toward a withdrawal. */
-    long getWithdrawableEquity() {
-        return getTargetEquityAfter(unconfirmedGains.computeTotal());
+    /** A loss never makes the sum negative, because its counterparty may have withdrawn it already. */
+    void addSettlementProfit(long settledProfit) {
+        settlementGains = Math.max(0, WideSum.clampResult(settlementGains + settledProfit));
     }
 
     long getMarginCall() {
@@ -72,6 +75,7 @@ final class LedgerMember {
 
     void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
         valuation.writeSnapshot(output, writtenVersions);
+        output.writeLong(settlementGains);
         profit.writeSnapshot(output);
         requirement.writeSnapshot(output);
         output.writeLong(openingCash);
@@ -85,6 +89,7 @@ final class LedgerMember {
     void readSnapshot(DataInput input, ReferenceData referenceData, Map<Long, Valuation> readVersions)
             throws IOException {
         valuation = Valuation.readSnapshot(input, referenceData, readVersions);
+        settlementGains = Snapshots.getVersion(input) >= 3 ? input.readLong() : 0;
         profit.readSnapshot(input);
         requirement.readSnapshot(input);
         openingCash = input.readLong();

@@ -36,12 +36,14 @@ final class LedgerReports {
     private final Shard shard;
     private final Marks marks;
     private final Members members;
+    private final Deficits deficits;
     private final GrantedLeases leases;
 
-    LedgerReports(Shard shard, Marks marks, Members members, GrantedLeases leases) {
+    LedgerReports(Shard shard, Marks marks, Members members, Deficits deficits, GrantedLeases leases) {
         this.shard = shard;
         this.marks = marks;
         this.members = members;
+        this.deficits = deficits;
         this.leases = leases;
     }
 
@@ -153,7 +155,7 @@ final class LedgerReports {
                 pool.getPendingSettled(),
                 pool.getFree(),
                 loans,
-                member.getWithdrawableEquity());
+                deficits.computeWithdrawableEquity(member));
     }
 
     private ExchangeInfo.ContractInfo describeContract(int index) {

@@ -93,8 +93,11 @@ final class Rollout {
         return "waiting for " + describeIncompleteGroups(layout);
     }
 
-    String describeOutcome(GroupLayout layout) {
+    String describeOutcome(GroupLayout layout, Deficits deficits) {
         List<String> remarks = new ArrayList<>();
+        if (plan.kind() == ChangePlan.Kind.SETTLEMENT && !deficits.describeDeficits().isEmpty()) {
+            remarks.add(deficits.describeDeficits());
+        }
         if (exceededLimitCount > 0) {
             remarks.add("positions and live orders exceed the new limit on " + exceededLimitCount
                     + (exceededLimitCount == 1 ? " side" : " sides") + ", where opening orders are blocked");

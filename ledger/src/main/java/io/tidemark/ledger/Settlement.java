@@ -141,6 +141,11 @@ final class Settlement {
         closedEngineCount = input.readInt();
         closingVersion = input.readLong();
         Snapshots.readEach(input, () -> addStatement(readStatement(input)));
+        if (Snapshots.getVersion(input) < 3) {
+            // A deficit may predate the upgrade. If there is none, the first reports clear these gains.
+            statements.values().stream().flatMap(day -> day.values().stream()).forEach(statement ->
+                    members.getMember(shard.getReferenceData().requireMember(statement.member())).addSettlementProfit(statement.profit()));
+        }
         if (Snapshots.getVersion(input) < 2) {
             members.listMembers().forEach(this::roundLotValues);
         }
@@ -176,6 +181,7 @@ final class Settlement {
                 member.fillCount,
                 listPositions(member)));
         member.openingCash = closingCash;
+        member.addSettlementProfit(profit);
         member.deposits = 0;
         member.withdrawals = 0;
         member.fillCount = 0;

@@ -27,6 +27,7 @@ final class Transfers {
     private final Members members;
     private final Corrector corrector;
     private final FundsMonitor monitor;
+    private final Deficits deficits;
     private final ChangeLog changeLog;
     private final LedgerListener listener;
     private final Map<Integer, TransferHistory> historiesByMember = new TreeMap<>();
@@ -41,7 +42,7 @@ final class Transfers {
             Marks marks,
             Members members,
             Corrector corrector,
-            FundsMonitor monitor,
+            FundsMonitor monitor, Deficits deficits,
             ChangeLog changeLog,
             LedgerListener listener) {
         this.shard = shard;
@@ -49,6 +50,7 @@ final class Transfers {
         this.members = members;
         this.corrector = corrector;
         this.monitor = monitor;
+        this.deficits = deficits;
         this.changeLog = changeLog;
         this.listener = listener;
     }
@@ -153,7 +155,7 @@ final class Transfers {
 
     private boolean tryFinishWithdrawal(Withdrawal withdrawal) {
         LedgerMember member = members.getMember(withdrawal.request.member());
-        Reason outcome = withdrawal.decideOutcome(shard, marks, corrector, monitor, member);
+        Reason outcome = withdrawal.decideOutcome(shard, marks, corrector, monitor, deficits, member);
         if (outcome != null) {
             finishTransfer(member, withdrawal.request, withdrawal.actor, outcome);
         }

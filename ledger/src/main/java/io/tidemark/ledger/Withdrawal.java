@@ -60,8 +60,8 @@ final class Withdrawal {
 
     /** Advances the member's oldest withdrawal. Returns its outcome, with the hold released, or null to keep waiting. */
     @Nullable
-    Reason decideOutcome(Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, LedgerMember member) {
-        HoldStatus status = advancePhase(shard, marks, corrector, monitor, member);
+    Reason decideOutcome(Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, Deficits deficits, LedgerMember member) {
+        HoldStatus status = advancePhase(shard, marks, corrector, monitor, deficits, member);
         Reason outcome = switch (status) {
             case COVERED -> Reason.NONE;
             case UNCOVERED -> member.getMarginCall() > 0 ? Reason.MARGIN_CALL : Reason.INSUFFICIENT_FUNDS;
@@ -99,11 +99,11 @@ final class Withdrawal {
 
     /** Returns {@code COVERED} only in the last phase. */
     private HoldStatus advancePhase(
-            Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, LedgerMember member) {
-        if (!corrector.requireVersion(member, requiredVersion)) {
+            Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, Deficits deficits, LedgerMember member) {
+        if (!corrector.requireVersion(member, requiredVersion) || (member.settlementGains > 0 && !deficits.areReportsComplete())) {
             return HoldStatus.WAITING;
         }
-        long withdrawableEquity = member.getWithdrawableEquity();
+        long withdrawableEquity = deficits.computeWithdrawableEquity(member);
         if (request.amount() > withdrawableEquity - member.getRequirement()) {
             return HoldStatus.UNCOVERED;
         }
@@ -133,7 +133,7 @@ final class Withdrawal {
             }
             phase = Phase.CONFIRMING;
             requiredVersion = marks.getVersion();
-            return advancePhase(shard, marks, corrector, monitor, member);
+            return advancePhase(shard, marks, corrector, monitor, deficits, member);
         }
         return HoldStatus.COVERED;
     }

@@ -21,6 +21,7 @@ import picocli.CommandLine.Command;
             AccountCommands.AddAccount.class,
             AccountCommands.AddAccounts.class,
             SettlementCommands.Settle.class,
+            SettlementCommands.ReleaseGains.class,
             SettlementCommands.PrintStatements.class,
             ArchiveCommand.ListFills.class,
             ArchiveCommand.ListTransfers.class,

@@ -4,6 +4,7 @@ import static io.tidemark.cli.desk.ApiClient.addParameter;
 import static io.tidemark.cli.desk.ApiClient.formatPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Map;
 import io.tidemark.cli.OutputFiles;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.server.api.ChangeRoutes;
@@ -73,6 +74,17 @@ final class SettlementCommands {
                 Files.write(
                         statementsFile, client.readBytes(addParameter(formatPath("statements", day), "format", "csv")));
             }
+        }
+    }
+
+    @Command(name = "release-gains", description = "Let a member withdraw the settlement gains that are held against deficits.")
+    static final class ReleaseGains extends ChangeCommand {
+        @Parameters(index = "0", paramLabel = "MEMBER", description = "The member with the gains.")
+        String member;
+
+        @Override
+        void runCommand(ApiClient client) throws IOException {
+            sendChange(client, "POST", formatPath("members", member, "gain-releases"), Map.of());
         }
     }
 

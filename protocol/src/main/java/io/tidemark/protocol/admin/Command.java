@@ -64,6 +64,9 @@ public sealed interface Command {
     /** While exempt, and until the next settlement at most, the member's closes need no funds. */
     record SetCloseExemption(String member, boolean exempt) implements Command {}
 
+    /** Lets the member withdraw its settlement gains so far, although some member's cash is negative. */
+    record ReleaseGains(String member) implements Command {}
+
     /**
      * Ends the trading day and starts the next. A contract that {@code prices} omits settles at its mark, and its daily
      * limits move by as much as its settlement price.

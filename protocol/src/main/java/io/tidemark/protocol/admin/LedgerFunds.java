@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * A member's figures as its shard knows them: {@code recordedEquity = pool + collected + sum(loans.outstanding)}.
  *
- * @param withdrawableEquity the equity that counts toward a withdrawal: without pending losses and unconfirmed gains
+ * @param withdrawableEquity the equity that counts toward a withdrawal: without pending losses, and unconfirmed or held gains
  * @param loans the holders that have a nonzero amount outstanding
  */
 public record LedgerFunds(
