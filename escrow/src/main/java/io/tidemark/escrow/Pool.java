@@ -95,6 +95,14 @@ public final class Pool {
         return total;
     }
 
+    public long getOutstandingAtGateways(GroupLayout layout) {
+        long total = 0;
+        for (Loan loan : loans) {
+            total += loan.holder < layout.gatewayCount() ? loan.outstanding : 0;
+        }
+        return total;
+    }
+
     /** Returns the loans to all epochs of {@code holder} that are not reclaimed. */
     public long getOutstanding(int holder) {
         long total = 0;

@@ -46,7 +46,8 @@ final class ChangeAuthority {
     ChangeAuthority(
             Shard shard,
             CommandPlanner planner,
-            SettlementReview review, Deficits deficits,
+            SettlementReview review,
+            Deficits deficits,
             ChangeReceiver receiver,
             ChangeLog changeLog,
             GrantedLeases leases) {
@@ -112,7 +113,8 @@ final class ChangeAuthority {
                 advanceInOrder(rollout, maxStageCountsBySubject);
             }
             if (rollout.isComplete(shard.layout, leases)) {
-                changeLog.finishCommand(rollout.key, Change.Status.COMPLETED, rollout.describeOutcome(shard.layout, deficits));
+                changeLog.finishCommand(
+                        rollout.key, Change.Status.COMPLETED, rollout.describeOutcome(shard.layout, deficits));
                 rollouts.remove();
             }
         }
@@ -222,7 +224,10 @@ final class ChangeAuthority {
 
     private void checkConflicts(ChangePlan.Kind kind) {
         boolean isSettling = probedSettlement != null || countRollouts(ChangePlan.Kind.SETTLEMENT) > 0;
-        if (isSettling && (kind == ChangePlan.Kind.SETTLEMENT || kind == ChangePlan.Kind.MARK || kind == ChangePlan.Kind.GAIN_RELEASE)) {
+        if (isSettling
+                && (kind == ChangePlan.Kind.SETTLEMENT
+                        || kind == ChangePlan.Kind.MARK
+                        || kind == ChangePlan.Kind.GAIN_RELEASE)) {
             throw new InvalidInputException("a settlement is in progress");
         }
         if (countRollouts(kind) == MAX_ROLLOUT_COUNT) {

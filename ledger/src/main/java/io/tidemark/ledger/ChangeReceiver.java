@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import io.tidemark.protocol.wire.GainReleaseDecoder;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -10,6 +9,7 @@ import io.tidemark.protocol.wire.ChangeAckEncoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.CloseExemptionDecoder;
+import io.tidemark.protocol.wire.GainReleaseDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
@@ -58,7 +58,8 @@ final class ChangeReceiver {
                 // Only gateways keep the exemptions.
             }
             case GainReleaseDecoder.TEMPLATE_ID -> {
-                LedgerMember member = members.findMember(Messages.wrapDecoder(new GainReleaseDecoder(), buffer, offset).member());
+                LedgerMember member = members.findMember(Messages.wrapDecoder(new GainReleaseDecoder(), buffer, offset)
+                        .member());
                 if (member != null) {
                     member.settlementGains = 0;
                 }

@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import io.tidemark.protocol.wire.GainReleaseEncoder;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ExchangeSettings;
@@ -15,6 +14,7 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.CloseExemptionEncoder;
+import io.tidemark.protocol.wire.GainReleaseEncoder;
 import io.tidemark.protocol.wire.KillSwitchEncoder;
 import io.tidemark.protocol.wire.MemberTokenEncoder;
 import io.tidemark.protocol.wire.PartyType;

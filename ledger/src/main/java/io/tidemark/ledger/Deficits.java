@@ -1,20 +1,21 @@
 package io.tidemark.ledger;
 
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Role;
-import org.agrona.concurrent.UnsafeBuffer;
-import java.util.stream.LongStream;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.Comparator;
-import java.util.Arrays;
-import java.io.IOException;
-import java.io.DataOutput;
-import java.io.DataInput;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.DeficitReportDecoder;
 import io.tidemark.protocol.wire.DeficitReportEncoder;
-import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.protocol.Money;
-import io.tidemark.protocol.Messages;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * The negative cash of the members of all shards, against which settlement gains are held. Only a settlement raises a
  * deficit, so a delayed report of the current trading day overstates it, and never releases a gain early.
@@ -50,7 +51,9 @@ final class Deficits {
         var report = new Report(settlement.getTradingDay(), sumOwnDeficits(), describeOwnDeficits());
         byte[] message = Messages.encode(
                 new DeficitReportEncoder(),
-                encoder -> encoder.amount(report.amount()).tradingDay(report.tradingDay()).members(report.description()));
+                encoder -> encoder.amount(report.amount())
+                        .tradingDay(report.tradingDay())
+                        .members(report.description()));
         shard.layout
                 .listGroups(Role.LEDGER)
                 .filter(group -> group != shard.layout.getShardGroup(shard.index))
@@ -59,7 +62,9 @@ final class Deficits {
     }
 
     void onReport(int sourceGroup, DeficitReportDecoder report) {
-        recordReport(shard.layout.getIndexInRole(sourceGroup), new Report(report.tradingDay(), report.amount(), report.members()));
+        recordReport(
+                shard.layout.getIndexInRole(sourceGroup),
+                new Report(report.tradingDay(), report.amount(), report.members()));
     }
 
     /** Returns whether all reports are of one day. A mix of two days can omit a deficit that has moved between shards. */
@@ -80,7 +85,10 @@ final class Deficits {
                 : Arrays.stream(reports)
                         .filter(report -> report.amount() > 0)
                         .map(Report::description)
-                        .collect(Collectors.joining(", ", "settlement gains are held against deficits of " + Money.format(sumReports()) + ": ", ""));
+                        .collect(Collectors.joining(
+                                ", ",
+                                "settlement gains are held against deficits of " + Money.format(sumReports()) + ": ",
+                                ""));
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -118,10 +126,12 @@ final class Deficits {
         List<String> deficits = members.listMembers().stream()
                 .filter(member -> member.getCash() < 0)
                 .sorted(Comparator.comparingLong(LedgerMember::getCash))
-                .map(member -> shard.getReferenceData().getMember(member.index).name() + " " + Money.format(-member.getCash()))
+                .map(member ->
+                        shard.getReferenceData().getMember(member.index).name() + " " + Money.format(-member.getCash()))
                 .toList();
         int namedCount = Math.min(deficits.size(), Math.max(1, MAX_NAMED_MEMBER_COUNT / reports.length));
-        return String.join(", ", deficits.subList(0, namedCount)) + CommandDescriptions.describeUnlisted(deficits.size() - namedCount);
+        return String.join(", ", deficits.subList(0, namedCount))
+                + CommandDescriptions.describeUnlisted(deficits.size() - namedCount);
     }
 
     private static long sumClamped(LongStream amounts) {

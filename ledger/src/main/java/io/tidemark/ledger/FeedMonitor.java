@@ -36,12 +36,34 @@ final class FeedMonitor {
     /** Whether {@link #staleEngines} changed in this entry. */
     private boolean hasChanged;
 
+    /** The real time that the log time omits at a change of leader in this entry, as far as it matters. */
+    private long omittedNs = STALE_TIMEOUT_NS;
+
     FeedMonitor(Shard shard) {
         this.shard = shard;
         outstandingProbeTimesNs = new long[shard.layout.engineCount()];
         Arrays.fill(outstandingProbeTimesNs, NO_TIME);
         confirmedProbeTimesNs = outstandingProbeTimesNs.clone();
         staleDeadlinesNs = outstandingProbeTimesNs.clone();
+    }
+
+    void limitOmittedTime(long maxOmittedNs) {
+        omittedNs = Math.min(STALE_TIMEOUT_NS, maxOmittedNs);
+    }
+
+    /** Log time stops while the shard has no leader, and prices do not. So feeds and probes age by the omitted time. */
+    void onLeaderChange() {
+        for (int engine = 0; nextProbeNs != NO_TIME && engine < staleDeadlinesNs.length; engine++) {
+            staleDeadlinesNs[engine] -= omittedNs;
+            if (outstandingProbeTimesNs[engine] != NO_TIME) {
+                outstandingProbeTimesNs[engine] -= omittedNs;
+            }
+            if (shard.getNowNs() >= staleDeadlinesNs[engine]) {
+                setStale(engine, true);
+            }
+            sendProbe(engine);
+        }
+        omittedNs = STALE_TIMEOUT_NS;
     }
 
     void onProgress(int engine, boolean isProbeResponse) {
@@ -72,11 +94,16 @@ final class FeedMonitor {
         return staleEngines.get(engine);
     }
 
+    /** For reads only. */
+    BitSet getStaleEngines() {
+        return staleEngines;
+    }
+
     int getStaleCount() {
         return staleEngines.cardinality();
     }
 
-    /** Sends the periodic probes, and returns whether an engine became stale or current in this entry. */
+    /** Sends the periodic probes, and returns whether an engine became stale or current, or stays stale for another interval. */
     boolean reviewFeeds() {
         long nowNs = shard.getNowNs();
         if (nextProbeNs == NO_TIME) {
@@ -94,7 +121,7 @@ final class FeedMonitor {
         if (isProbeDue) {
             nextProbeNs = nowNs + PROBE_INTERVAL_NS;
         }
-        boolean isChanged = hasChanged;
+        boolean isChanged = hasChanged || (isProbeDue && !staleEngines.isEmpty());
         hasChanged = false;
         return isChanged;
     }

@@ -1,10 +1,7 @@
 package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
-import io.tidemark.margin.Contract;
-import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PositionStore;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.MarginCallStatusEncoder;
@@ -34,6 +31,9 @@ final class FundsMonitor {
 
     private final Map<Integer, Shortfall> shortfalls = new TreeMap<>();
 
+    /** A cache, so it is not in snapshots. */
+    private StaleExposure staleExposure;
+
     FundsMonitor(
             Shard shard, Marks marks, Members members, Corrector corrector, GrantedLeases leases, FeedMonitor feeds) {
         this.shard = shard;
@@ -42,6 +42,7 @@ final class FundsMonitor {
         this.corrector = corrector;
         this.leases = leases;
         this.feeds = feeds;
+        staleExposure = new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines());
     }
 
     /** Must follow every change of the member's cash, profit or requirement. */
@@ -56,10 +57,18 @@ final class FundsMonitor {
         updateHold(member);
     }
 
-    /** Probes the engines, and adjusts the holds if a feed has become stale or current. */
+    /** Probes the engines, and adjusts the holds for the stale ones. */
     void reviewFeeds() {
-        if (feeds.reviewFeeds()) {
-            members.listMembers().forEach(this::updateHold);
+        boolean isNewInterval = feeds.reviewFeeds();
+        if (!isNewInterval && feeds.getStaleCount() == 0) {
+            return;
+        }
+        for (LedgerMember member : members.listMembers()) {
+            long lentCredit = sumGatewayLoans(member);
+            if (isNewInterval || lentCredit < member.exposedCredit) {
+                member.exposedCredit = lentCredit;
+                updateHold(member);
+            }
         }
     }
 
@@ -127,25 +136,16 @@ final class FundsMonitor {
         shard.lender.setHold(shard.getFundsPool(member), member.withdrawalHold + staleHold);
     }
 
-    /** Returns what the member would lose with each contract of a stale engine at its adverse daily limit. */
     private long computeStaleLoss(LedgerMember member) {
-        ReferenceData referenceData = shard.getReferenceData();
-        PositionStore positions = members.getMemberPositions();
-        var gain = new WideSum();
-        for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
-            int index = positions.getEntryContract(member.index, entry);
-            Contract contract = referenceData.getContract(index);
-            long netLots =
-                    positions.getEntryLongLots(member.index, entry) - positions.getEntryShortLots(member.index, entry);
-            long move =
-                    referenceData.computeLotValue(index, netLots > 0 ? contract.lowerLimit() : contract.upperLimit())
-                            - member.valuation.getLotValue(index);
-            // An operator's mark may already be beyond the limit.
-            if (feeds.isStale(contract.engine()) && Long.signum(netLots) == -Long.signum(move)) {
-                gain.addProduct(netLots, move);
-            }
+        if (!staleExposure.isComputedFrom(shard.getReferenceData(), feeds.getStaleEngines())) {
+            staleExposure = new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines());
         }
-        return -gain.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
+        return staleExposure.computeLoss(member, members.getMemberPositions());
+    }
+
+    /** An engine's loan only adds to the freeze of a fill, so it opens no lots. */
+    private long sumGatewayLoans(LedgerMember member) {
+        return shard.getFundsPool(member).getOutstandingAtGateways(shard.layout);
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import io.tidemark.protocol.wire.DeficitReportDecoder;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
@@ -32,6 +31,7 @@ import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.CreditRequestDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
+import io.tidemark.protocol.wire.DeficitReportDecoder;
 import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
@@ -129,7 +129,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
+    public void limitOmittedTime(long maxOmittedNs) {
+        feedMonitor.limitOmittedTime(maxOmittedNs);
+    }
+
+    @Override
     public void onLeaderChange() {
+        feedMonitor.onLeaderChange();
         leases.onLeaderChange();
         assembler.onLeaderChange();
     }
@@ -202,7 +208,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                         sourceGroup,
                         Messages.wrapDecoder(new SettlementVerdictDecoder(), buffer, offset)
                                 .objection());
-            case DeficitReportDecoder.TEMPLATE_ID -> deficits.onReport(sourceGroup, Messages.wrapDecoder(new DeficitReportDecoder(), buffer, offset));
+            case DeficitReportDecoder.TEMPLATE_ID ->
+                deficits.onReport(sourceGroup, Messages.wrapDecoder(new DeficitReportDecoder(), buffer, offset));
             case ChangeAckDecoder.TEMPLATE_ID ->
                 authority.onAck(sourceGroup, Messages.wrapDecoder(new ChangeAckDecoder(), buffer, offset));
             case MarkChangeDecoder.TEMPLATE_ID -> {

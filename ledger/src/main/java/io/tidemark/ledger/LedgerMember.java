@@ -30,6 +30,12 @@ final class LedgerMember {
     /** Since no member last had a deficit, or since an operator's release. */
     long settlementGains;
 
+    /**
+     * While a feed is stale, the least that the gateways have had on loan in the current probe interval. The freeze of an
+     * unreported fill stays on loan, so this covers all such fills before the interval, and excludes recalled idle credit.
+     */
+    long exposedCredit;
+
     // Of the current trading day.
     long openingCash;
     long deposits;
@@ -76,6 +82,7 @@ final class LedgerMember {
     void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
         valuation.writeSnapshot(output, writtenVersions);
         output.writeLong(settlementGains);
+        output.writeLong(exposedCredit);
         profit.writeSnapshot(output);
         requirement.writeSnapshot(output);
         output.writeLong(openingCash);
@@ -89,7 +96,10 @@ final class LedgerMember {
     void readSnapshot(DataInput input, ReferenceData referenceData, Map<Long, Valuation> readVersions)
             throws IOException {
         valuation = Valuation.readSnapshot(input, referenceData, readVersions);
-        settlementGains = Snapshots.getVersion(input) >= 3 ? input.readLong() : 0;
+        if (Snapshots.getVersion(input) >= 3) {
+            settlementGains = input.readLong();
+            exposedCredit = input.readLong();
+        }
         profit.readSnapshot(input);
         requirement.readSnapshot(input);
         openingCash = input.readLong();

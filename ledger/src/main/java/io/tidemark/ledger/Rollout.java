@@ -95,7 +95,8 @@ final class Rollout {
 
     String describeOutcome(GroupLayout layout, Deficits deficits) {
         List<String> remarks = new ArrayList<>();
-        if (plan.kind() == ChangePlan.Kind.SETTLEMENT && !deficits.describeDeficits().isEmpty()) {
+        if (plan.kind() == ChangePlan.Kind.SETTLEMENT
+                && !deficits.describeDeficits().isEmpty()) {
             remarks.add(deficits.describeDeficits());
         }
         if (exceededLimitCount > 0) {

@@ -143,8 +143,11 @@ final class Settlement {
         Snapshots.readEach(input, () -> addStatement(readStatement(input)));
         if (Snapshots.getVersion(input) < 3) {
             // A deficit may predate the upgrade. If there is none, the first reports clear these gains.
-            statements.values().stream().flatMap(day -> day.values().stream()).forEach(statement ->
-                    members.getMember(shard.getReferenceData().requireMember(statement.member())).addSettlementProfit(statement.profit()));
+            statements.values().stream()
+                    .flatMap(day -> day.values().stream())
+                    .forEach(statement -> members.getMember(
+                                    shard.getReferenceData().requireMember(statement.member()))
+                            .addSettlementProfit(statement.profit()));
         }
         if (Snapshots.getVersion(input) < 2) {
             members.listMembers().forEach(this::roundLotValues);

@@ -42,7 +42,8 @@ final class Transfers {
             Marks marks,
             Members members,
             Corrector corrector,
-            FundsMonitor monitor, Deficits deficits,
+            FundsMonitor monitor,
+            Deficits deficits,
             ChangeLog changeLog,
             LedgerListener listener) {
         this.shard = shard;

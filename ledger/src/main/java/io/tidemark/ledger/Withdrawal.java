@@ -60,7 +60,13 @@ final class Withdrawal {
 
     /** Advances the member's oldest withdrawal. Returns its outcome, with the hold released, or null to keep waiting. */
     @Nullable
-    Reason decideOutcome(Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, Deficits deficits, LedgerMember member) {
+    Reason decideOutcome(
+            Shard shard,
+            Marks marks,
+            Corrector corrector,
+            FundsMonitor monitor,
+            Deficits deficits,
+            LedgerMember member) {
         HoldStatus status = advancePhase(shard, marks, corrector, monitor, deficits, member);
         Reason outcome = switch (status) {
             case COVERED -> Reason.NONE;
@@ -99,8 +105,14 @@ final class Withdrawal {
 
     /** Returns {@code COVERED} only in the last phase. */
     private HoldStatus advancePhase(
-            Shard shard, Marks marks, Corrector corrector, FundsMonitor monitor, Deficits deficits, LedgerMember member) {
-        if (!corrector.requireVersion(member, requiredVersion) || (member.settlementGains > 0 && !deficits.areReportsComplete())) {
+            Shard shard,
+            Marks marks,
+            Corrector corrector,
+            FundsMonitor monitor,
+            Deficits deficits,
+            LedgerMember member) {
+        if (!corrector.requireVersion(member, requiredVersion)
+                || (member.settlementGains > 0 && !deficits.areReportsComplete())) {
             return HoldStatus.WAITING;
         }
         long withdrawableEquity = deficits.computeWithdrawableEquity(member);

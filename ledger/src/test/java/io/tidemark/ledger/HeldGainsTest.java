@@ -7,12 +7,12 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
-import io.tidemark.protocol.wire.TransferType;
-import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
-import org.junit.jupiter.api.Test;
+import io.tidemark.protocol.wire.TransferType;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Members M and P are on shard 0, N and Q on shard 1. Each has 11,000.00 and one account of its own name. */
 class HeldGainsTest {
@@ -75,7 +75,8 @@ class HeldGainsTest {
         transferByTrades("M", "N", 100);
         settleDay();
 
-        assertThat(exchange.executeCommand(new Command.ReleaseGains("N")).status()).isEqualTo(Change.Status.COMPLETED);
+        assertThat(exchange.executeCommand(new Command.ReleaseGains("N")).status())
+                .isEqualTo(Change.Status.COMPLETED);
 
         assertWithdrawable("N", 31_000_00);
         assertWithdrawable("P", 11_000_00);
@@ -90,7 +91,8 @@ class HeldGainsTest {
         assertThat(exchange.getFunds("M").cash()).isEqualTo(31_000_00);
 
         exchange.sendTransfer(0, ++lastTransferId, TransferType.WITHDRAW, 31_000_00);
-        assertThat(exchange.executeCommand(new Command.ReleaseGains("M")).detail()).isEqualTo("a settlement is in progress");
+        assertThat(exchange.executeCommand(new Command.ReleaseGains("M")).detail())
+                .isEqualTo("a settlement is in progress");
         assertThat(exchange.transferOutcomes).isEmpty();
         cluster.healChannels();
         cluster.runFor(TestExchange.QUIESCENCE_DELAY);
@@ -124,7 +126,8 @@ class HeldGainsTest {
     }
 
     private Change settleDay() {
-        Change change = exchange.executeCommand(new Command.Settle(List.of(new Command.ContractPrices("X1", 100 * Prices.ONE, 90 * Prices.ONE, 110 * Prices.ONE))));
+        Change change = exchange.executeCommand(new Command.Settle(
+                List.of(new Command.ContractPrices("X1", 100 * Prices.ONE, 90 * Prices.ONE, 110 * Prices.ONE))));
         exchange.cluster.restoreSecondReplicas();
         return change;
     }

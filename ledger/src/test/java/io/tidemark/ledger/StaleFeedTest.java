@@ -37,12 +37,15 @@ class StaleFeedTest {
 
     @Test
     void memberThatCoversTheAdverseLimitTradesOnAndKeepsItsOrders() {
+        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 2_000_00);
         exchange.executeTrade("S1", "X1", Side.BUY, 1, "100");
         long restingOrderId = exchange.placeBuyOrder("S0", 1, "99");
         cutFeed();
         cluster.runFor(Duration.ofSeconds(20));
 
-        // 1,000.00, less 500.00 at the limit, 100.00 of margin, 100.00 frozen and the silent engine's slice.
+        // 3,000.00, less 500.00 at the limit, 100.00 of margin, 100.00 frozen, the 2,000.00 that this freeze can lose
+        // and the silent engine's slice.
+        assertThat(buyHealthyContract(3)).isEqualTo("rejected credit_unavailable");
         assertThat(buyHealthyContract(2)).isEqualTo("accepted");
         assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
         assertThat(exchange.getStatus(restingOrderId)).isEqualTo("accepted");
@@ -86,6 +89,63 @@ class StaleFeedTest {
                 .extracting(TestExchange.TransferOutcome::reason)
                 .containsExactly(Reason.NONE, Reason.NONE);
         assertThat(exchange.getFunds("SMALL").cash()).isEqualTo(100_00);
+    }
+
+    @Test
+    void creditThatMayHaveFilledOnASilentEngineCountsAtTheAdverseLimit() {
+        cutFeed();
+        exchange.executeTrade("S1", "X1", Side.BUY, 5, "100");
+        exchange.sendMark("X1", "80");
+        cluster.runFor(STALE_TIMEOUT);
+        cluster.restoreSecondReplicas();
+
+        assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
+    }
+
+    @Test
+    void creditThatIsGrantedWhileAFeedIsStaleCountsToo() {
+        cutFeed();
+        cluster.runFor(Duration.ofSeconds(5));
+        exchange.executeTrade("S1", "X1", Side.BUY, 5, "100");
+        exchange.sendMark("X1", "80");
+        cluster.runFor(Duration.ofNanos(FeedMonitor.PROBE_INTERVAL_NS));
+
+        assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
+    }
+
+    @Test
+    void idleSlicesCostNoCredit() {
+        cutFeed();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(buyHealthyContract(9)).isEqualTo("accepted");
+    }
+
+    @Test
+    void silentEngineAffectsItsProductsOnAllEngines() {
+        exchange.executeTrade("S1", "X2", Side.BUY, 5, "100");
+        cutFeed();
+        cluster.runFor(STALE_TIMEOUT.plusMillis(10));
+
+        assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
+    }
+
+    @Test
+    void restartedShardTrustsNoEarlierPrice() {
+        exchange.executeTrade("S1", "X1", Side.BUY, 5, "100");
+        cutFeed();
+
+        cluster.changeLeader(cluster.layout.getShardGroup(0));
+        cluster.runFor(Duration.ofMillis(10));
+
+        assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
+    }
+
+    @Test
+    void leadershipTransferLeavesFeedsCurrent() {
+        cluster.transferLeadership(cluster.layout.getShardGroup(0));
+
+        assertThat(cluster.getLedger(0).getCounters().getValue("stale_engines")).isZero();
     }
 
     private void cutFeed() {

@@ -122,6 +122,14 @@ final class TestCluster {
         applyEntry(group, StateMachine::onLeaderChange);
     }
 
+    /** Unlike {@link #changeLeader}, the new leader knows that the log time omits nothing. */
+    void transferLeadership(int group) {
+        applyEntry(group, machine -> {
+            machine.limitOmittedTime(0);
+            machine.onLeaderChange();
+        });
+    }
+
     void cutChannel(int source, int target) {
         channels[source][target].isCut = source != target;
     }

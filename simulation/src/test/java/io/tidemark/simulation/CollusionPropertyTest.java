@@ -2,25 +2,19 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.admin.LedgerFunds;
-import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.Exchange;
-import io.tidemark.margin.MarginMath;
-import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
-import io.tidemark.workload.history.HistoryType;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -69,11 +63,14 @@ class CollusionPropertyTest {
                 IntStream.range(0, MEMBER_COUNT).forEach(this::withdrawAll);
             }
             settleDay();
-            hasHadDeficit |= IntStream.range(0, MEMBER_COUNT).anyMatch(member -> exchange.getLedgerFunds(member).cash() < 0);
+            hasHadDeficit |= IntStream.range(0, MEMBER_COUNT)
+                    .anyMatch(member -> exchange.getLedgerFunds(member).cash() < 0);
             IntStream.range(0, MEMBER_COUNT).forEach(this::withdrawAll);
         }
 
-        assertThat(hasHadDeficit).as("a settlement left a member's cash negative").isTrue();
+        assertThat(hasHadDeficit)
+                .as("a settlement left a member's cash negative")
+                .isTrue();
         assertThat(paidWithdrawalCount).isPositive();
     }
 
@@ -86,7 +83,8 @@ class CollusionPropertyTest {
             builder.addMember("M" + member, Money.format(OPENING_EQUITY));
         }
         for (int account = 0; account < ACCOUNT_COUNT; account++) {
-            builder.addAccount("A" + account, "M" + getMember(account), account / MEMBER_COUNT % 2, account < 2 ? "G" : "");
+            builder.addAccount(
+                    "A" + account, "M" + getMember(account), account / MEMBER_COUNT % 2, account < 2 ? "G" : "");
         }
         return new Exchange(builder.build());
     }
@@ -123,7 +121,8 @@ class CollusionPropertyTest {
             }
             case 1, 2, 3 -> {
                 executeTrade(account, other, contract, side, Effect.OPEN, quantity, settlementPrice);
-                executeTrade(other, account, random.nextInt(CONTRACT_COUNT), side, Effect.OPEN, quantity, settlementPrice);
+                executeTrade(
+                        other, account, random.nextInt(CONTRACT_COUNT), side, Effect.OPEN, quantity, settlementPrice);
             }
             case 4, 5, 6, 7 -> {
                 executeTrade(other, account, contract, side, Effect.OPEN, quantity, settlementPrice);
@@ -159,13 +158,15 @@ class CollusionPropertyTest {
     /** Tries all available funds, and then the amount that the shard reports as withdrawable, which must be paid. */
     private void withdrawAll(int member) {
         LedgerFunds funds = exchange.getLedgerFunds(member);
-        long withdrawable = Math.max(0, funds.withdrawableEquity() - funds.requirement() - exchange.getFrozenFunds(member));
+        long withdrawable =
+                Math.max(0, funds.withdrawableEquity() - funds.requirement() - exchange.getFrozenFunds(member));
         long available = exchange.getAvailableFunds(member);
         if (available > withdrawable) {
             assertThat(transferFunds(TransferType.WITHDRAW, member, available)).isFalse();
         }
         if (withdrawable > 0) {
-            assertThat(transferFunds(TransferType.WITHDRAW, member, withdrawable)).isTrue();
+            assertThat(transferFunds(TransferType.WITHDRAW, member, withdrawable))
+                    .isTrue();
             paidWithdrawalCount++;
         }
     }
@@ -174,7 +175,9 @@ class CollusionPropertyTest {
         var transfer = new SimulatedRequest.Transfer(type, member, ++lastId, amount);
         boolean isApplied = executeRequest(transfer) == Reason.NONE;
         netDeposits += isApplied ? transfer.getSignedAmountCents() : 0;
-        assertThat(netDeposits).as("deposits less withdrawals of all members, after %s", transfer).isNotNegative();
+        assertThat(netDeposits)
+                .as("deposits less withdrawals of all members, after %s", transfer)
+                .isNotNegative();
         return isApplied;
     }
 

@@ -4,7 +4,6 @@ import static io.tidemark.cli.desk.ApiClient.addParameter;
 import static io.tidemark.cli.desk.ApiClient.formatPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Map;
 import io.tidemark.cli.OutputFiles;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.server.api.ChangeRoutes;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -77,7 +77,9 @@ final class SettlementCommands {
         }
     }
 
-    @Command(name = "release-gains", description = "Let a member withdraw the settlement gains that are held against deficits.")
+    @Command(
+            name = "release-gains",
+            description = "Let a member withdraw the settlement gains that are held against deficits.")
     static final class ReleaseGains extends ChangeCommand {
         @Parameters(index = "0", paramLabel = "MEMBER", description = "The member with the gains.")
         String member;

@@ -77,7 +77,10 @@ public final class ChangeRoutes {
         api.addChange("POST", "/members", ChangeRoutes::addMember);
         api.addChange("PUT", "/members/{member}/token", ChangeRoutes::setMemberToken);
         api.addChange("PUT", "/members/{member}/close-exemption", ChangeRoutes::setCloseExemption);
-        api.addChange("POST", "/members/{member}/gain-releases", call -> executeCommand(call, new Command.ReleaseGains(call.getMember())));
+        api.addChange(
+                "POST",
+                "/members/{member}/gain-releases",
+                call -> executeCommand(call, new Command.ReleaseGains(call.getMember())));
         api.addChange("POST", "/accounts", ChangeRoutes::addAccounts);
         api.addChange("POST", "/settlements", ChangeRoutes::settleDay);
         api.addChange("POST", "/settlements/dry-run", ChangeRoutes::previewSettlement);

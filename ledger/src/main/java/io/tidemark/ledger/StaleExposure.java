@@ -1,0 +1,64 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import java.util.BitSet;
+
+/** Bounds the losses that one set of stale engines can hide from a shard. It is immutable. */
+final class StaleExposure {
+    private final ReferenceData referenceData;
+    private final BitSet staleEngines;
+
+    /** A trade on one engine can move the marks of the product's contracts on all engines. */
+    private final BitSet staleProducts = new BitSet();
+
+    /** The most that a fill on a stale engine can lose per cent of its freeze. */
+    private final double maxLossRatio;
+
+    StaleExposure(ReferenceData referenceData, BitSet staleEngines) {
+        this.referenceData = referenceData;
+        this.staleEngines = (BitSet) staleEngines.clone();
+        double ratio = 0;
+        for (int index = 0; index < referenceData.getContractCount(); index++) {
+            Contract contract = referenceData.getContract(index);
+            if (staleEngines.get(contract.engine())) {
+                staleProducts.set(contract.product());
+                long range = referenceData.computeLotValue(index, contract.upperLimit())
+                        - referenceData.computeLotValue(index, contract.lowerLimit());
+                long minLotMargin = referenceData.computeLotMargin(
+                        index, Math.max(contract.lowerLimit(), Math.min(contract.upperLimit(), 0)));
+                ratio = Math.max(ratio, (double) MarginMath.roundDownToCents(range) / Math.max(1, minLotMargin));
+            }
+        }
+        maxLossRatio = ratio;
+    }
+
+    boolean isComputedFrom(ReferenceData data, BitSet engines) {
+        return referenceData.equals(data) && staleEngines.equals(engines);
+    }
+
+    /**
+     * Returns what the member would lose at the adverse daily limits: on its known positions, and on those that its {@link
+     * LedgerMember#exposedCredit} may have opened. {@code positions} has its sums over all accounts.
+     */
+    long computeLoss(LedgerMember member, PositionStore positions) {
+        var gain = new WideSum();
+        for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
+            int index = positions.getEntryContract(member.index, entry);
+            Contract contract = referenceData.getContract(index);
+            long netLots =
+                    positions.getEntryLongLots(member.index, entry) - positions.getEntryShortLots(member.index, entry);
+            long move =
+                    referenceData.computeLotValue(index, netLots > 0 ? contract.lowerLimit() : contract.upperLimit())
+                            - member.valuation.getLotValue(index);
+            // An operator's mark may already be beyond the limit.
+            if (staleProducts.get(contract.product()) && Long.signum(netLots) == -Long.signum(move)) {
+                gain.addProduct(netLots, move);
+            }
+        }
+        return WideSum.clampResult((long) Math.ceil(member.exposedCredit * maxLossRatio))
+                - gain.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
+    }
+}
