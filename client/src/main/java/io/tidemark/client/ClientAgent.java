@@ -110,6 +110,17 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 commands.createRequest(group, createTimeout(group, requestTimeout.plus(extraTimeout)), sender));
     }
 
+    /** The future fails as soon as {@code gateway} is disconnected. The command is still delivered. */
+    CompletableFuture<Reason> submitCommandWhileResponsive(int gateway, PendingRequests.Sender sender) {
+        PendingRequests.Expiry timeout = createTimeout(gateway, requestTimeout);
+        return submitRequest(commands.createRequest(
+                gateway,
+                elapsedNs -> core.isSessionResponsive(gateway)
+                        ? timeout.findCause(elapsedNs)
+                        : core.describeGroup(gateway) + " is disconnected",
+                sender));
+    }
+
     @Override
     public GroupLayout getLayout() {
         return directory.getDirectory().getLayout();
@@ -165,7 +176,11 @@ final class ClientAgent implements CoreListener, AdminCaller {
         orderRequests
                 .removeRequest(requestId)
                 .ifPresent(response -> response.completeExceptionally(
-                        new InvalidInputException("the gateway refused the request: " + Codes.getCode(reason))));
+                        reason == Reason.NONE
+                                ? new RequestNotSentException(
+                                        "cancelAtEngines retracted the order before it reached its gateway", null)
+                                : new InvalidInputException(
+                                        "the gateway refused the request: " + Codes.getCode(reason))));
     }
 
     @Override

@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,12 +96,21 @@ public final class MemberClient implements AutoCloseable {
     /** Cancels the account's live orders. The future gives {@code NONE} once that has begun; each order's event follows. */
     public CompletableFuture<Reason> cancelAllOrders(String accountName) {
         Directory.Account account = resolveTradingAccount(accountName);
-        return sendMassCancel(account.gateway(), account.member().index(), account.index());
+        return agent.submitCommand(
+                account.gateway(),
+                Duration.ZERO,
+                core -> core.sendMassCancel(
+                        account.gateway(),
+                        account.member().index(),
+                        account.index(),
+                        /* contract= */ -1,
+                        Side.NULL_VAL));
     }
 
     /**
      * Cancels the orders of {@code accountName}, or all of the member's if it is null, also while their gateway is lost.
      * When the future completes, no order that was accepted before the call can trade. Each order's event follows from its gateway.
+     * The client never sends an earlier order afterwards: if its gateway lacks it, it fails with {@link RequestNotSentException}.
      */
     public CompletableFuture<CancelAllResult> cancelAtEngines(String memberName, @Nullable String accountName) {
         checkIsTrading();
@@ -107,15 +118,27 @@ public final class MemberClient implements AutoCloseable {
         List<Directory.Account> accounts =
                 accountName == null ? getDirectory().listAccounts() : List.of(directory.resolveAccount(accountName));
         int selectedAccount = accountName == null ? -1 : accounts.get(0).index();
-        // These follow the orders that this client has sent and that no gateway has received yet.
-        accounts.stream()
+        Map<Integer, Set<Integer>> accountsByGateway = accounts.stream()
                 .filter(account -> account.member().index() == member)
-                .map(Directory.Account::gateway)
-                .distinct()
-                .forEach(gateway -> {
-                    var unused = sendMassCancel(gateway, member, selectedAccount);
-                });
-        return EngineCancels.cancelAll(agent, memberName, accountName);
+                .collect(Collectors.groupingBy(
+                        Directory.Account::gateway, Collectors.mapping(Directory.Account::index, Collectors.toSet())));
+        var hasUnansweredOrders = new AtomicBoolean();
+        CompletableFuture<?>[] gatewayCancels = accountsByGateway.entrySet().stream()
+                .map(selection -> agent.submitCommandWhileResponsive(selection.getKey(), core -> {
+                    if (core.retractOrders(selection.getKey(), member, selection.getValue()::contains)) {
+                        hasUnansweredOrders.set(true);
+                    }
+                    return core.sendMassCancel(
+                            selection.getKey(), member, selectedAccount, /* contract= */ -1, Side.NULL_VAL);
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        // An order in transit can reach its gateway behind the engines' notice. A second round follows its arrival.
+        return EngineCancels.cancelAll(agent, memberName, accountName)
+                .thenCompose(result -> hasUnansweredOrders.get()
+                        ? CompletableFuture.allOf(gatewayCancels)
+                                .handle((unused, disconnection) -> result)
+                                .thenCompose(unused -> EngineCancels.cancelAll(agent, memberName, accountName))
+                        : CompletableFuture.completedFuture(result));
     }
 
     /** Returns the contracts and the member's accounts, as last loaded. */
@@ -147,13 +170,6 @@ public final class MemberClient implements AutoCloseable {
                 ? IntStream.range(0, agent.getLayout().gatewayCount()).boxed()
                 : getDirectory().listAccounts().stream().map(Directory.Account::gateway);
         return gateways.collect(Collectors.toSet());
-    }
-
-    private CompletableFuture<Reason> sendMassCancel(int gateway, int member, int account) {
-        return agent.submitCommand(
-                gateway,
-                Duration.ZERO,
-                core -> core.sendMassCancel(gateway, member, account, /* contract= */ -1, Side.NULL_VAL));
     }
 
     private Directory.Account resolveTradingAccount(String name) {

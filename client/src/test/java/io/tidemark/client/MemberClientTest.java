@@ -13,8 +13,11 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.EventBatchEncoder;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.FollowerBatchEncoder;
+import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.protocol.wire.RequestResultEncoder;
 import io.tidemark.protocol.wire.ResumeGapEncoder;
 import io.tidemark.protocol.wire.SessionOpenedEncoder;
 import io.tidemark.protocol.wire.Side;
@@ -22,6 +25,7 @@ import io.tidemark.protocol.wire.SubscribeDecoder;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -29,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.agrona.CloseHelper;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -83,6 +88,33 @@ class MemberClientTest {
 
         assertThat(second.join().sequence()).isEqualTo(2);
         assertThat(events).extracting(OrderEvent::sequence).containsExactly(1L, 2L);
+    }
+
+    @ParameterizedTest(name = "the lost leader had received the order: {0}")
+    @ValueSource(booleans = {true, false})
+    void orderThatNoGatewayHasAppliedIsNotSentAfterCancelAtEngines(boolean wasSent) throws Exception {
+        group.accountNames.add("A2");
+        connectClient(group.createConfig());
+        var cancelled = wasSent ? placeAndExpectOrder(1) : null;
+        leader.close();
+        ScriptedNode successor = group.secondLeader;
+        if (!wasSent) {
+            cancelled = client.placeOrder(Order.createMarket("A1", 1, "ESZ", Side.BUY, 1));
+        }
+        var otherAccountsOrder = client.placeOrder(Order.createMarket("A2", 2, "ESZ", Side.BUY, 1));
+        var unused = client.cancelAtEngines("M1", "A1");
+        var laterOrder = client.placeOrder(Order.createMarket("A1", 3, "ESZ", Side.BUY, 1));
+
+        successor.becomeLeader(2);
+        successor.skipToFrame(OpenSessionDecoder.TEMPLATE_ID);
+        successor.sendMessage(new SessionOpenedEncoder(), opened -> opened.nextRequestId(clientId));
+        assertThat(listOrderIds(successor.skipToFrame(RequestBatchDecoder.TEMPLATE_ID)))
+                .containsExactly(2L, 3L);
+
+        successor.sendMessage(
+                new RequestResultEncoder(), result -> result.requestId(clientId).reason(Reason.NONE));
+        assertThatThrownBy(cancelled::join).hasCauseInstanceOf(RequestNotSentException.class);
+        assertThat(List.of(otherAccountsOrder, laterOrder)).noneMatch(CompletableFuture::isDone);
     }
 
     @Test
@@ -285,5 +317,16 @@ class MemberClientTest {
         assertThat(leader.expectMessage(new RequestBatchDecoder()).firstRequestId())
                 .isEqualTo(clientId + orderId - 1);
         return response;
+    }
+
+    private static List<Long> listOrderIds(UnsafeBuffer batch) {
+        List<Long> orderIds = new ArrayList<>();
+        for (int offset = 0; offset < batch.capacity(); offset += Messages.getFixedLength(batch, offset)) {
+            if (Messages.getTemplateId(batch, offset) == NewOrderDecoder.TEMPLATE_ID) {
+                orderIds.add(Messages.wrapDecoder(new NewOrderDecoder(), batch, offset)
+                        .orderId());
+            }
+        }
+        return orderIds;
     }
 }

@@ -81,6 +81,13 @@ final class ScriptedNode implements AutoCloseable {
         return Messages.wrapDecoder(decoder, frame.buffer(), 0);
     }
 
+    /** Returns the next frame with {@code templateId}, and discards those before it. */
+    UnsafeBuffer skipToFrame(int templateId) throws InterruptedException {
+        Frame frame = frames.take();
+        lastSource = frame.source();
+        return Messages.getTemplateId(frame.buffer(), 0) == templateId ? frame.buffer() : skipToFrame(templateId);
+    }
+
     /** Sends to the client whose frame was last expected. */
     <E extends MessageEncoderFlyweight> void sendMessage(E encoder, Consumer<E> writeFields) {
         sendFrame(lastSource, Messages.encode(encoder, writeFields));

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.agrona.collections.ArrayUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -167,6 +168,14 @@ public final class ClientCore implements Closeable {
                     .side(side);
         }
         return requestId;
+    }
+
+    /**
+     * Stops delivering the unanswered new orders of the selected accounts of {@code member}, before a mass cancel of those accounts. One
+     * that {@code gateway} has not received gets the result {@code NONE} instead of an event. Returns whether there was such an order.
+     */
+    public boolean retractOrders(int gateway, int member, IntPredicate isAccountSelected) {
+        return getRequests(gateway).retractOrders(member, isAccountSelected);
     }
 
     /** A price outside the daily limits is refused with {@code PRICE_LIMIT}. */

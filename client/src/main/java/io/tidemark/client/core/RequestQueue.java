@@ -1,9 +1,12 @@
 package io.tidemark.client.core;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.MassCancelEncoder;
+import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -83,6 +86,35 @@ final class RequestQueue {
     <E extends MessageEncoderFlyweight> E append(E encoder) {
         slots.putByte(getFlagOffset(tailId), (byte) 0);
         return Messages.wrapEncoder(encoder, slots, getSlotOffset(tailId++));
+    }
+
+    /**
+     * Overwrites each unanswered new order of the selected accounts of {@code member} with a mass cancel of its account, contract and
+     * side. Request ids have no gaps, so it cannot just be dropped. A group that has applied the order ignores the substitute.
+     *
+     * @return whether there was such an order
+     */
+    boolean retractOrders(int member, IntPredicate isAccountSelected) {
+        var order = new NewOrderDecoder();
+        boolean hasRetracted = false;
+        for (long requestId = headId; requestId < tailId; requestId++) {
+            int offset = getSlotOffset(requestId);
+            if (!isAnswered(requestId)
+                    && Messages.getTemplateId(slots, offset) == NewOrderDecoder.TEMPLATE_ID
+                    && isAccountSelected.test(
+                            Messages.wrapDecoder(order, slots, offset).account())) {
+                slots.putBytes(
+                        offset,
+                        Messages.encode(
+                                new MassCancelEncoder(),
+                                cancel -> cancel.member(member)
+                                        .account(order.account())
+                                        .contract(order.contract())
+                                        .side(order.side())));
+                hasRetracted = true;
+            }
+        }
+        return hasRetracted;
     }
 
     /** Returns whether {@code requestId} is one of this client's, and if so releases the request. */
