@@ -796,7 +796,7 @@ components:
     Node:
       type: object
       additionalProperties: false
-      required: [node, group, state, leader, term, applied_index, url]
+      required: [node, group, state, leader, term, applied_index, url, process]
       properties:
         node: { type: string }
         group: { type: string }
@@ -805,6 +805,7 @@ components:
         term: { type: integer, format: int64 }
         applied_index: { type: integer, format: int64 }
         url: { type: string, description: The address of the node's console }
+        process: { type: string, description: The process that runs this replica }
     Transfer:
       description: "`transfer_id` is positive and unique per member. A repetition gets the first result and moves no money."
       type: object

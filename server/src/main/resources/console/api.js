@@ -20,6 +20,9 @@ export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 export const storeToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
+/** Dispatches `unauthorized` when a node refuses the token. */
+export const apiEvents = new EventTarget();
+
 export async function getJson(path, controller = new AbortController()) {
   const timer = setTimeout(() => controller.abort(), QUERY_TIMEOUT_MS);
   pendingQueries.add(controller);
@@ -52,6 +55,8 @@ async function sendRequest(path, options, extraHeaders = {}) {
   } catch (cause) {
     throw new Error(`no response from ${location.host}`, { cause });
   }
+  // The list of nodes is polled every second, and this node alone checks its token.
+  if (response.status === 401 && path === 'overview/nodes') apiEvents.dispatchEvent(new Event('unauthorized'));
   if (!response.ok) throw new ApiError(body.error, response.status);
   return body;
 }

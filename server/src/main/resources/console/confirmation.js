@@ -9,27 +9,45 @@ const COMMIT_TIMEOUT_MS = 10_000;
 /** Exceeds the 30 s for which a node waits for a committed change to be in force. */
 const RESPONSE_TIMEOUT_MS = 45_000;
 const PROGRESS_INTERVAL_MS = 250;
+/** Exceeds the interval of a double tap, whose second tap can hit the button that has just appeared. */
+const CONFIRM_DELAY_MS = 600;
 
 /** The request that the dialog shows. Its idempotency key makes a retry safe. */
 let shownRequest;
+/** The requests that failed while the dialog showed another one. Each is shown in turn when the dialog closes. */
+const failedRequests = [];
+
+const describeRequest = ({ scope, id, engaged }) => `${engaged ? 'Block' : 'Release'} ${scope} ${id}`;
 
 /** Calls `onResult` after each request. */
 export function startConfirmationDialog(onResult) {
   findElement('#cancel').addEventListener('click', () => findElement('dialog').close());
   findElement('#confirm').addEventListener('click', () => submitKillSwitch(shownRequest).then(onResult));
+  findElement('dialog').addEventListener('close', reportFailures);
 }
 
 export function showConfirmation({ scope, id, engaged }) {
-  shownRequest = { scope, id, engaged, key: crypto.getRandomValues(new Uint32Array(4)).join('-') };
-  setText('#confirmation-title', `${engaged ? 'Block' : 'Release'} ${scope} ${id}?`);
+  showRequest({ scope, id, engaged, key: crypto.getRandomValues(new Uint32Array(4)).join('-'), problem: '' });
+}
+
+function showRequest(request) {
+  const { engaged } = shownRequest = request;
+  setText('#confirmation-title', `${describeRequest(request)}?`);
   setText('#confirmation-text', engaged
     ? 'All of its live orders will be cancelled, and its new orders rejected until the kill switch is released.'
     : 'Its new orders will be accepted again. Cancelled orders are not restored.');
   setText('#confirmation-progress', '');
-  setText('#confirmation-error', '');
+  setText('#confirmation-error', request.problem, 'critical');
   setText('#confirm', engaged ? 'Block and cancel orders' : 'Release', engaged ? 'danger' : 'primary');
-  findElement('#confirm').disabled = false;
+  findElement('#confirm').disabled = true;
+  setTimeout(() => { findElement('#confirm').disabled &&= request !== shownRequest; }, CONFIRM_DELAY_MS);
   findElement('dialog').showModal();
+}
+
+function reportFailures() {
+  if (!findElement('dialog').open && failedRequests.length > 0) showRequest(failedRequests.shift());
+  const descriptions = failedRequests.map((request) => `${describeRequest(request)}: ${request.problem}.`);
+  setText('#confirmation-failures', descriptions.join(' '), 'critical');
 }
 
 async function submitKillSwitch(request) {
@@ -50,13 +68,15 @@ async function submitKillSwitch(request) {
   const problem = await putJson(`kill-switches/${scope}/${encodeURIComponent(id)}`, { engaged }, key, controller.signal)
     .then((change) => (change.status === 'completed' ? '' : `Committed, but still ${change.detail}`), describeFailure);
   clearInterval(timer);
-  if (request !== shownRequest) return;
-  findElement('#confirm').disabled = false;
-  setText('#confirmation-progress', '');
-  setText('#confirmation-error', problem, 'critical');
-  if (!problem) findElement('dialog').close();
-  // A user who closed the dialog while it was sending must still learn of the failure.
-  else if (!findElement('dialog').open) findElement('dialog').showModal();
+  if (request === shownRequest && findElement('dialog').open) {
+    findElement('#confirm').disabled = false;
+    setText('#confirmation-progress', '');
+    setText('#confirmation-error', problem, 'critical');
+    if (!problem) findElement('dialog').close();
+  } else if (problem) {
+    failedRequests.push({ ...request, problem });
+    reportFailures();
+  }
 }
 
 function describeFailure(error) {

@@ -1,6 +1,6 @@
 // Where the selected member's credit is.
 
-import { getJson } from './api.js';
+import { ApiError, getJson } from './api.js';
 import { createBar, createElement, findElement, renderTable, setText } from './dom.js';
 import { abbreviateMoney, computeRatio, computeSum, formatMoney, sumMoney } from './numbers.js';
 import { startPolling } from './polling.js';
@@ -10,15 +10,28 @@ const HOLDING_LABELS = { frozen: 'Frozen', idle: 'Idle', in_transit: 'In transit
 const HOLDING_PARTS = Object.keys(HOLDING_LABELS);
 
 export function startCreditPanel() {
-  const loadCredit = (call) => selectedMember.value && getJson(`members/${encodeURIComponent(selectedMember.value)}`, call);
   selectedMember.addListener(resetPanel);
   resetPanel();
   selectedMember.addListener(startPolling('credit', loadCredit, (credit) => {
     if (!credit) return;
+    if (credit instanceof ApiError) {
+      renderHoldings([], credit.message);
+      return;
+    }
     renderFigures(credit.figures);
     renderParts(credit);
     renderHoldings(credit.holdings, 'No gateway or engine holds credit of this member');
   }));
+}
+
+/** Returns the error for an invalid or unknown name, which is no outage. */
+async function loadCredit(call) {
+  try {
+    return selectedMember.value && await getJson(`members/${encodeURIComponent(selectedMember.value)}`, call);
+  } catch (error) {
+    if ([400, 404].includes(error.status)) return error;
+    throw error;
+  }
 }
 
 /** Shows the selected member's name at once, and never above the figures of the previous member. */

@@ -1,5 +1,5 @@
 import { startActivityPanels } from './activity.js';
-import { clearToken, getJson, hasToken, storeToken } from './api.js';
+import { apiEvents, clearToken, getJson, hasToken, storeToken } from './api.js';
 import { startControlPanels } from './controls.js';
 import { startCreditPanel } from './credit.js';
 import { findElement, setText } from './dom.js';
@@ -23,6 +23,8 @@ async function signIn() {
 }
 
 function showConsole(user) {
+  // The reloaded page tries the token again, and shows the refusal in the sign-in form.
+  apiEvents.addEventListener('unauthorized', () => location.reload());
   findElement('#sign-in').hidden = true;
   findElement('main').hidden = false;
   findElement('#sign-out').hidden = false;

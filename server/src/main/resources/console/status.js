@@ -58,12 +58,16 @@ function listDownGroups() {
     .map(([group]) => group);
 }
 
-/** Links to nodes that were ready at the latest reading: those of other hosts first, and of those the ledger's. */
+/** Links to other processes that were ready at the latest reading: those of other hosts first, each by its ledger replica if it has one. */
 function renderOtherNodes(isShown) {
   const isOnThisHost = (node) => new URL(node.url).hostname === location.hostname;
-  const links = clusterNodes.value
-    .filter((node) => isShown && node.state === 'ready' && new URL(node.url).host !== location.host)
-    .toReversed()
+  const nodes = clusterNodes.value;
+  // The page may have been opened under another name of the host, such as localhost.
+  const ownNode = nodes.find((node) => new URL(node.url).host === location.host)
+    ?? nodes.find((node) => new URL(node.url).port === location.port);
+  const otherNodes = nodes.filter((node) => isShown && node.state === 'ready' && node.process !== ownNode?.process);
+  const links = [...Map.groupBy(otherNodes.toReversed(), (node) => node.process).values()]
+    .map(([node]) => node)
     .toSorted((first, second) => isOnThisHost(first) - isOnThisHost(second))
     .slice(0, MAX_LINK_COUNT)
     .map((node) => Object.assign(createElement('a', '', node.node), { href: node.url + location.hash }));

@@ -97,12 +97,21 @@ final class Browser implements AutoCloseable {
                 selector);
     }
 
+    boolean evaluateCondition(String script) {
+        return (Boolean) driver.executeScript(script);
+    }
+
     int countElements(String selector) {
         return driver.findElements(By.cssSelector(selector)).size();
     }
 
     void clickElement(String selector) throws Exception {
         waitForElement(selector, "is clickable", element -> {
+            if (!element.isEnabled()) {
+                return false;
+            }
+            // The driver would scroll it to an edge, where the header can cover it.
+            driver.executeScript("arguments[0].scrollIntoViewIfNeeded()", element);
             element.click();
             return true;
         });

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.MemberClient;
+import io.tidemark.client.OperatorClient;
+import io.tidemark.client.desk.LimitUsage;
+import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
@@ -93,6 +98,75 @@ class ConsoleSafetyTest {
         assertThat(browser.getText("#confirmation-title")).isEqualTo("Release member M9?");
         confirmDialog();
         assertThat(cluster.runCommand("desk", "kill-switches").assertSuccess()).doesNotContain("M9");
+    }
+
+    @Test
+    void idleLotsAreNotWorkingAndTheFirstRowsDoNotDependOnTheCount() throws Exception {
+        try (var operator = OperatorClient.connect(cluster.createOperatorConfig())) {
+            var desk = new RiskDesk(operator);
+            assertThat(desk.listLimits(Scope.MEMBER, "CARRIER", 2))
+                    .containsExactly(
+                            new LimitUsage(Scope.MEMBER, "CARRIER", "X", true, 1_000, 30, 0),
+                            new LimitUsage(Scope.MEMBER, "CARRIER", "X", false, 1_000, 30, 0));
+            assertThat(desk.listLimits(null, null, 100))
+                    .first()
+                    .isEqualTo(desk.listLimits(null, null, 1).get(0));
+        }
+    }
+
+    @Test
+    void secondClickOfADoubleClickDoesNotConfirm() throws Exception {
+        selectMember("M8");
+        assertThat(browser.evaluateCondition("""
+                document.querySelector('#member-kill-switch').click();
+                return document.querySelector('#confirm').disabled""")).isTrue();
+    }
+
+    @Test
+    void failedBlockIsReportedWhileAnotherDialogIsOpen() throws Exception {
+        selectMember("M8");
+        browser.blockRequests("*/kill-switches/member/M8");
+        browser.clickElement("#member-kill-switch");
+        TestCluster.waitUntil(
+                "the dialog accepts a confirmation", () -> browser.countElements("#confirm:enabled") == 1);
+        assertThat(browser.evaluateCondition("""
+                for (const selector of ['#confirm', '#cancel', "tr[data-key='M4'] button", '#member-kill-switch']) {
+                  document.querySelector(selector).click();
+                }
+                return document.querySelector('dialog').open""")).isTrue();
+
+        browser.waitForText("#confirmation-failures", "Block member M8");
+        assertThat(browser.getText("#confirmation-title")).isEqualTo("Block member M4?");
+        browser.clickElement("#cancel");
+        browser.waitForText("#confirmation-title", "Block member M8?");
+        assertThat(browser.getText("#confirmation-error")).contains("The outcome is unknown");
+    }
+
+    @Test
+    void unknownMemberInTheUrlIsReported() throws Exception {
+        browser.openPage("http://" + consoleNode.httpAddress() + "/#member=NOPE");
+        browser.waitForText("#credit", "unknown member 'NOPE'");
+        browser.waitForText("#connection", "Live");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"390, 844", "1366, 400"})
+    void statusStaysVisibleAtTheEndOfThePage(int width, int height) {
+        browser.setViewport(width, height);
+        assertThat(browser.evaluateCondition("""
+                scrollTo(0, document.documentElement.scrollHeight);
+                return scrollY > 0 && document.querySelector('#connection').getBoundingClientRect().top >= 0""")).isTrue();
+    }
+
+    @Test
+    void tokenThatIsNoLongerValidLeadsToTheSignIn() throws Exception {
+        try {
+            browser.evaluateCondition("sessionStorage.setItem('tidemark-token', 'revoked'); return true");
+            browser.waitForText("#sign-in-error", "token");
+        } finally {
+            browser.reloadPage();
+            signIn();
+        }
     }
 
     @Test
@@ -243,10 +317,16 @@ class ConsoleSafetyTest {
                 .addMember("QUOTER", "100000")
                 .addAccount("QUOTER", "QUOTER", 1, "QUOTERS")
                 .setLimit(LimitScope.MEMBER, "QUOTER", "X", 100)
+                .addMember("CARRIER", "100000")
+                .addAccount("CARRIER", "CARRIER", 0, "")
+                .addAccount("CARRIER2", "CARRIER", 1, "")
                 .addMember(LONG_NAME, "123456789012");
         for (int index = 0; index < HOLDER_COUNT; index++) {
             builder.addMember("M" + index, "1000").addAccount("M" + index, "M" + index, 0, "");
         }
-        return new Exchange(builder.build());
+        ReferenceData data = builder.build();
+        return new Exchange(
+                data,
+                CarriedPositions.builder(data).add("CARRIER", "X1", 30, 30).build());
     }
 }

@@ -8,7 +8,6 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.admin.WorkingLots;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +34,19 @@ record LimitRanking(
             int end = Math.min(resources.size(), start + Page.MAX_ROW_COUNT);
             addCandidates(Page.MAX_ROW_COUNT, resources.subList(start, end), candidates);
         }
-        return describeLimits(candidates.values().stream()
-                .sorted(Comparator.comparingDouble(limit -> -LedgerLimit.computeUsedFraction(
-                        limit.held() + workingLots.getOrDefault(limit.resource(), 0L), limit.limit())))
+        return candidates.values().stream()
+                .map(limit -> new LimitUsage(
+                        limit.scope(),
+                        limit.id(),
+                        limit.product(),
+                        limit.longSide(),
+                        limit.limit(),
+                        limit.held(),
+                        workingLots.getOrDefault(limit.resource(), 0L)))
+                .sorted(Comparator.comparingDouble(
+                        usage -> -LedgerLimit.computeUsedFraction(usage.held() + usage.working(), usage.limit())))
                 .limit(maxCount)
-                .toList());
+                .toList();
     }
 
     private void addCandidates(int rowCount, @Nullable List<Long> resources, Map<Long, LedgerLimit> candidates)
@@ -48,27 +55,6 @@ record LimitRanking(
                         listGroups(Role.LEDGER),
                         start -> new LedgerRequest.ListLimits(scope, id, rowCount, start, resources))
                 .forEach(limit -> candidates.put(limit.resource(), limit));
-    }
-
-    /** Takes as working what is lent and not idle, which includes all lots of an unreachable gateway. */
-    private List<LimitUsage> describeLimits(List<LedgerLimit> limits) throws IOException {
-        var idleQuery = new AdminRequest.GetIdleLots(
-                limits.stream().map(LedgerLimit::resource).toList());
-        Collection<List<Long>> idleLots =
-                calls.callReachable(listGroups(Role.GATEWAY), idleQuery).values();
-        return IntStream.range(0, limits.size())
-                .mapToObj(index -> describeLimit(
-                        limits.get(index),
-                        idleLots.stream().mapToLong(lots -> lots.get(index)).sum()))
-                .sorted(Comparator.comparingDouble(
-                        usage -> -LedgerLimit.computeUsedFraction(usage.held() + usage.working(), usage.limit())))
-                .toList();
-    }
-
-    private static LimitUsage describeLimit(LedgerLimit limit, long idleLots) {
-        long working = Math.max(0, limit.outstanding() - idleLots);
-        return new LimitUsage(
-                limit.scope(), limit.id(), limit.product(), limit.longSide(), limit.limit(), limit.held(), working);
     }
 
     private IntStream listGroups(Role role) {

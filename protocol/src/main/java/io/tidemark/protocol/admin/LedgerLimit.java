@@ -4,7 +4,7 @@ package io.tidemark.protocol.admin;
  * One side of one position limit as its shard knows it, in weighted lots.
  *
  * @param resource the escrow resource id
- * @param outstanding lent to gateways: idle, or reserved by live opening orders
+ * @param outstanding lent to gateways and engines: idle, or reserved by live opening orders
  */
 public record LedgerLimit(
         Scope scope,

@@ -19,7 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster-wide queries that a display polls. They are separate, so that each works while another's groups are down. */
 record OverviewRoutes(Topology topology) {
-    record NodeRow(String node, String group, String state, boolean leader, long term, long appliedIndex, String url) {}
+    record NodeRow(
+            String node,
+            String group,
+            String state,
+            boolean leader,
+            long term,
+            long appliedIndex,
+            String url,
+            String process) {}
 
     record GatewayRow(
             String gateway,
@@ -62,11 +70,13 @@ record OverviewRoutes(Topology topology) {
     private NodeRow describeNode(ReplicaDefinition node, @Nullable NodeStatus status) {
         String group = topology.layout().getGroupName(node.getGroup());
         String url = (topology.tlsDirectory() == null ? "http://" : "https://") + node.httpAddress() + "/";
+        String process = topology.getProcessOf(node.id()).name();
         if (status == null) {
-            return new NodeRow(node.name(), group, "unreachable", false, 0, 0, url);
+            return new NodeRow(node.name(), group, "unreachable", false, 0, 0, url, process);
         }
         String state = status.isReady() ? "ready" : "not_ready";
-        return new NodeRow(node.name(), group, state, status.isLeader(), status.term(), status.appliedIndex(), url);
+        return new NodeRow(
+                node.name(), group, state, status.isLeader(), status.term(), status.appliedIndex(), url, process);
     }
 
     private static Response createResponse(List<?> rows) {
