@@ -87,6 +87,9 @@ public final class ClusterAudit {
                 : CompletableFuture.runAsync(() -> readHistory(historyFile));
         LogAudit.Coverage coverage = LogAudit.run(logs, predecessors, disks);
         notes.addAll(coverage.notes());
+        if (!coverage.isMajorityProven()) {
+            uncheckedPromises.add(Promise.DURABILITY);
+        }
         if (logs.getRestoredGroupCount() > 0) {
             notes.add(
                     logs.getRestoredGroupCount()
@@ -99,7 +102,7 @@ public final class ClusterAudit {
         Tasks.awaitResult(historyTask);
         Optional<FalseRejectReport> falseRejectReport =
                 historyFile == null ? Optional.empty() : compareHistoryWithLogs();
-        return new AuditReport(
+        var report = new AuditReport(
                 logs.getLayout().getGroupCount(),
                 coverage.entryCount(),
                 logs.getActivity(),
@@ -108,6 +111,8 @@ public final class ClusterAudit {
                 uncheckedPromises,
                 falseRejectReport,
                 notes);
+        coverage.completenessCheck().run();
+        return report;
     }
 
     private Optional<ArchiveCoverage> checkArchives(IntFunction<Optional<Disk>> disks) {
@@ -168,7 +173,7 @@ public final class ClusterAudit {
         } else if (logs.getRestoredGroupCount() == 0) {
             // A trimmed log could hide a withdrawal or a mark that justifies a rejection.
             report.get().checkDeposits();
-            uncheckedPromises.clear();
+            uncheckedPromises.remove(Promise.DEPOSIT_USABLE);
         }
         return report;
     }

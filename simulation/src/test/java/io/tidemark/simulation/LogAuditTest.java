@@ -3,6 +3,8 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.audit.AuditReport;
+import io.tidemark.audit.ClusterAudit;
 import io.tidemark.audit.history.HistoryChecker;
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.log.LogAudit;
@@ -14,6 +16,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.LogFactory;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.workload.generate.Preset;
@@ -25,6 +28,7 @@ import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +40,42 @@ class LogAuditTest {
                     .duration(Duration.ofSeconds(1))
                     .utilizationPercent(110)
                     .build());
+
+    @Test
+    void oneReplicaAloneDoesNotProveAMajority() {
+        SimulatedExchange exchange = startIdleExchange(1);
+
+        assertThatThrownBy(() -> runAudit(exchange, node -> node < 2 ? Optional.empty() : getDisk(exchange, node)))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("only one replica holds it")
+                .hasMessageContaining("gateway-0-b was not compared");
+    }
+
+    @Test
+    void detectsAShardWhoseLogIsTruncatedOnAllReplicas() {
+        SimulatedExchange earlier = startIdleExchange(1);
+        SimulatedExchange later = startIdleExchange(1);
+        later.playTape(workload.tape());
+        later.runFor(Duration.ofSeconds(2));
+        int shard = later.getLayout().getShardGroup(0);
+
+        assertThatThrownBy(() ->
+                        runAudit(later, node -> getDisk(ReplicaIds.getGroup(node) == shard ? earlier : later, node)))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("ledger-0")
+                .hasMessageContaining("lacks committed entries");
+    }
+
+    @Test
+    void logsThatEndInUnmarkedCommitsPassUnderLoad() {
+        SimulatedExchange exchange = startIdleExchange(1);
+        exchange.playTape(workload.tape());
+        for (int auditIndex = 0; auditIndex < 5; auditIndex++) {
+            exchange.runFor(Duration.ofMillis(37));
+            assertThat(runAudit(exchange, node -> getDisk(exchange, node)).entryCount())
+                    .isPositive();
+        }
+    }
 
     @Test
     void trimmedLogsOfACorrectClusterPassWithoutOneReplica() {
@@ -132,5 +172,10 @@ class LogAuditTest {
 
     private static Optional<Disk> getDisk(SimulatedExchange exchange, int node) {
         return Optional.of(exchange.getCluster().getNodes().get(node).getDisk());
+    }
+
+    private AuditReport runAudit(SimulatedExchange exchange, IntFunction<Optional<Disk>> disks) {
+        return ClusterAudit.run(
+                workload.exchange(), exchange.getLayout(), AllocationPolicy.createDefault(), disks, null);
     }
 }

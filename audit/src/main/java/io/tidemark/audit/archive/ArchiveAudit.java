@@ -102,7 +102,7 @@ public final class ArchiveAudit {
                 throw new UncheckedIOException(node.getKey() + ": " + error.getMessage(), error);
             }
         }
-        if (segment == null || damagedNodes.size() >= MAJORITY) {
+        if (segment == null || disksByNode.size() - damagedNodes.size() < MAJORITY) {
             throw new Violation(
                     Promise.DURABILITY,
                     "%s is intact on only %d replicas; it is missing or damaged on %s"

@@ -19,6 +19,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -29,13 +31,25 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class GroupReplay {
     private static final int MAJORITY = ReplicaIds.REPLICA_COUNT / 2 + 1;
 
+    /** A running node may write a committed entry to the replica's directory a little later. */
+    private static final long RESCAN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final int MAX_RESCAN_COUNT = 5;
+
     private final ClusterChecker checker;
     private final int group;
-    private final PredecessorFactory predecessorFactory;
+    private final ReplicatedState<GroupChecker> state;
     private final IntFunction<Optional<Disk>> disks;
     private final List<ReplicaLog> logs = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
     private long appliedIndex;
+    private long entryCount;
+    private boolean isOfEarlierRelease;
+    private boolean isMajorityProven;
+
+    private interface Step {
+        void run() throws IOException;
+    }
 
     /** One replica's log, positioned at an entry. */
     private static final class ReplicaLog {
@@ -57,6 +71,18 @@ final class GroupReplay {
             entryIndex = reader.nextEntry() ? reader.getEntry().getIndex() : Long.MAX_VALUE;
         }
 
+        /** Moves to the next stored entry, and returns false if there is none. */
+        boolean advanceBeyondCommit() throws IOException {
+            advanceEntry();
+            for (int attempt = 0; entryIndex == Long.MAX_VALUE && attempt < MAX_RESCAN_COUNT; attempt++) {
+                LockSupport.parkNanos(attempt * RESCAN_BACKOFF_NS);
+                reader.rescanLog();
+                reader.includeUnmarkedEntries();
+                advanceEntry();
+            }
+            return entryIndex != Long.MAX_VALUE;
+        }
+
         boolean coversIndex(long index) {
             return index > reader.getSnapshotIndex() && index <= reader.getCommitIndex();
         }
@@ -72,19 +98,77 @@ final class GroupReplay {
             int group,
             PredecessorFactory predecessorFactory,
             IntFunction<Optional<Disk>> disks) {
-        this.predecessorFactory = predecessorFactory;
+        state = new ReplicatedState<>(
+                checker.getLayout().getGroupCount(),
+                outbox -> checker.createStateMachine(group, outbox),
+                predecessorFactory);
         this.checker = checker;
         this.group = group;
         this.disks = disks;
     }
 
-    LogAudit.Coverage replayGroup() {
+    GroupReplay replayGroup() {
+        runStep(() -> {
+            openLogs();
+            replayEntries();
+            checkMajority();
+        });
+        return this;
+    }
+
+    long getEntryCount() {
+        return entryCount;
+    }
+
+    List<String> getNotes() {
+        return notes;
+    }
+
+    /** Returns whether an earlier release wrote all entries, so that none was checked. */
+    boolean isOfEarlierRelease() {
+        return isOfEarlierRelease;
+    }
+
+    boolean isMajorityProven() {
+        return isMajorityProven;
+    }
+
+    long getReceivedPosition(int sourceGroup) {
+        return state.getChannels().getReceivedPosition(sourceGroup);
+    }
+
+    /**
+     * Checks that the log produces every message that the other groups have applied, up to {@code receivedPositions}. A correct log may
+     * need entries that were not marked as committed, or not yet written, when it was opened. So this can advance the state.
+     */
+    void checkCompleteness(long[] receivedPositions) {
+        runStep(() -> {
+            ReplicaLog log = Collections.max(
+                    logs,
+                    Comparator.<ReplicaLog>comparingLong(replica -> replica.reader.getCommitIndex())
+                            .thenComparingLong(replica -> replica.reader.getLastStoredIndex()));
+            for (int receiver = 0; receiver < receivedPositions.length; receiver++) {
+                while (state.getChannels().getSentPosition(receiver) < receivedPositions[receiver]) {
+                    if (!log.advanceBeyondCommit()) {
+                        throw new Violation(
+                                Promise.DURABILITY,
+                                "the log lacks committed entries on all replicas: %s has applied %d bytes of its messages, but it produces only %d"
+                                        .formatted(
+                                                checker.getLayout().getGroupName(receiver),
+                                                receivedPositions[receiver],
+                                                state.getChannels().getSentPosition(receiver)));
+                    }
+                    appliedIndex = log.entryIndex;
+                    applyEntry(state, log.getPayload());
+                }
+            }
+        });
+    }
+
+    private void runStep(Step step) {
         String name = checker.getLayout().getGroupName(group);
         try {
-            openLogs();
-            long entryCount = replayEntries();
-            checkMajority();
-            return new LogAudit.Coverage(entryCount, notes);
+            step.run();
         } catch (Violation violation) {
             throw violation.withLocation(name + ", log entry " + appliedIndex);
         } catch (IOException error) {
@@ -112,24 +196,18 @@ final class GroupReplay {
         }
     }
 
-    private long replayEntries() throws IOException {
+    private void replayEntries() throws IOException {
         CommittedLogReader start = selectStart();
-        var state = new ReplicatedState<>(
-                checker.getLayout().getGroupCount(),
-                outbox -> checker.createStateMachine(group, outbox),
-                predecessorFactory);
         start.loadSnapshot(state::readSnapshot);
         state.getStateMachine().setChannelPositions(state.getChannels());
         appliedIndex = start.getSnapshotIndex();
-        for (long entryCount = 0; ; ) {
+        while (true) {
             ReplicaLog next = Collections.min(logs, Comparator.comparingLong(log -> log.entryIndex));
             long index = next.entryIndex;
             checkSnapshots(state, index);
             if (index == Long.MAX_VALUE) {
-                if (state.isAwaitingUpgrade()) {
-                    upgradeState(state);
-                }
-                return entryCount;
+                isOfEarlierRelease = state.isAwaitingUpgrade();
+                return;
             }
             UnsafeBuffer payload = next.getPayload();
             checkAgreement(next, payload);
@@ -226,18 +304,22 @@ final class GroupReplay {
     }
 
     private void checkMajority() throws IOException {
-        int missingCount = 0;
+        int copyCount = logs.size();
         for (ReplicaLog log : logs) {
             // A running replica that was opened before another may have stored the entry since then.
             if (log.reader.getLastStoredIndex() < appliedIndex
                     && new CommittedLogReader(log.disk).getLastStoredIndex() < appliedIndex) {
-                missingCount++;
+                copyCount--;
                 notes.add("%s is behind: its log ends at entry %d of %d"
                         .formatted(log.name, log.reader.getLastStoredIndex(), appliedIndex));
             }
         }
-        if (missingCount >= MAJORITY) {
-            throw new Violation(Promise.DURABILITY, "the entry is committed, but only one replica holds it");
+        isMajorityProven = copyCount >= MAJORITY;
+        // With two readable replicas, the unreadable one may hold what one of them lacks.
+        if (!isMajorityProven && logs.size() != MAJORITY) {
+            throw new Violation(
+                    Promise.DURABILITY,
+                    "the entry is committed, but only one replica holds it: " + String.join("; ", notes));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.Tasks;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.io.Disk;
 import java.io.UncheckedIOException;
@@ -19,8 +20,14 @@ public final class LogAudit {
 
     private LogAudit() {}
 
-    /** The number of entries replayed, and a note for each replica that was missing, unreadable or behind. */
-    public record Coverage(long entryCount, List<String> notes) {}
+    /**
+     * What was replayed.
+     *
+     * @param notes one for each replica that was missing, unreadable or behind
+     * @param completenessCheck throws a violation if a log lacks entries whose messages another group has applied. It can advance
+     *     the checker's state, so it runs after everything that reads that state
+     */
+    public record Coverage(long entryCount, List<String> notes, boolean isMajorityProven, Runnable completenessCheck) {}
 
     /**
      * Runs every check. Of several violations, it throws the first one of the group with the lowest number.
@@ -37,24 +44,44 @@ public final class LogAudit {
         ExecutorService executor =
                 Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
         try {
-            List<CompletableFuture<Coverage>> replays = IntStream.range(
+            List<CompletableFuture<GroupReplay>> replays = IntStream.range(
                             0, checker.getLayout().getGroupCount())
                     .mapToObj(group -> CompletableFuture.supplyAsync(
                             () -> replayGroup(() -> new GroupReplay(checker, group, predecessors.apply(group), disks)),
                             executor))
                     .toList();
-            List<Coverage> groups = replays.stream().map(Tasks::awaitResult).toList();
+            List<GroupReplay> groups = replays.stream().map(Tasks::awaitResult).toList();
+            long uncheckedCount =
+                    groups.stream().filter(GroupReplay::isOfEarlierRelease).count();
+            if (uncheckedCount > 0) {
+                throw new InvalidInputException("an earlier release wrote the logs of " + uncheckedCount
+                        + " groups, and this release checks only its own entries."
+                        + " Audit the data with the release that wrote it");
+            }
             checker.checkFinalState();
             return new Coverage(
-                    groups.stream().mapToLong(Coverage::entryCount).sum(),
-                    groups.stream().flatMap(group -> group.notes().stream()).toList());
+                    groups.stream().mapToLong(GroupReplay::getEntryCount).sum(),
+                    groups.stream().flatMap(group -> group.getNotes().stream()).toList(),
+                    groups.stream().allMatch(GroupReplay::isMajorityProven),
+                    () -> checkCompleteness(groups));
         } finally {
             executor.shutdownNow();
         }
     }
 
+    private static void checkCompleteness(List<GroupReplay> groups) {
+        long[][] receivedPositionsBySender = IntStream.range(0, groups.size())
+                .mapToObj(sender -> groups.stream()
+                        .mapToLong(receiver -> receiver.getReceivedPosition(sender))
+                        .toArray())
+                .toArray(long[][]::new);
+        for (int sender = 0; sender < groups.size(); sender++) {
+            groups.get(sender).checkCompleteness(receivedPositionsBySender[sender]);
+        }
+    }
+
     /** A running replica may trim the files that a replay starts from. The next attempt starts from later ones. */
-    private static Coverage replayGroup(Supplier<GroupReplay> replays) {
+    private static GroupReplay replayGroup(Supplier<GroupReplay> replays) {
         for (int attempt = 1; ; attempt++) {
             try {
                 return replays.get().replayGroup();

@@ -59,6 +59,11 @@ public final class CommittedLogReader {
         isSegmentOpen = false;
     }
 
+    /** Extends the reader to the stored entries that no record marks as committed yet. Some may never be committed. */
+    public void includeUnmarkedEntries() {
+        commitIndex = getLastStoredIndex();
+    }
+
     /** Returns the index behind which reading starts. It is 0 if the whole log is retained. */
     public long getSnapshotIndex() {
         return snapshot.index();
