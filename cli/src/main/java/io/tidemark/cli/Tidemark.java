@@ -5,6 +5,7 @@ import io.tidemark.protocol.Release;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
@@ -42,7 +43,18 @@ public final class Tidemark {
                         && type.getAnnotation(Command.class).name().equals(arguments[0])
                         && type != HelpCommand.class)
                 .toList();
-        System.exit(createRootCommand(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
+        CommandLine command = createRootCommand(named.isEmpty() ? SUBCOMMANDS : named);
+        command.setOut(command.getOut()); // Shares one buffer with all subcommands.
+        int exitCode = command.execute(arguments);
+        command.getOut().flush();
+        // A PrintStream throws no exception.
+        if (System.out.checkError()) {
+            command.getErr()
+                    .println(
+                            "tidemark: cannot write to standard output, so the output is incomplete: the disk is full, or the pipe is closed");
+            exitCode = Math.max(exitCode, ExitCode.SOFTWARE);
+        }
+        System.exit(exitCode);
     }
 
     /** Creates the parser. Commands print to its {@code getOut()} and {@code getErr()}, which tests replace. */

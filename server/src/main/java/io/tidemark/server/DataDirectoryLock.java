@@ -60,8 +60,12 @@ public final class DataDirectoryLock implements AutoCloseable {
         String recordedOwner = content.lines().skip(1).findFirst().orElse("");
         if (previousOwners.contains(recordedOwner) || !content.equals(formatRecord(recordedOwner))) {
             byte[] record = formatRecord(owner).getBytes(ISO_8859_1);
-            Channels.newOutputStream(channel.position(0)).write(record);
-            channel.truncate(record.length);
+            try {
+                Channels.newOutputStream(channel.position(0)).write(record);
+                channel.truncate(record.length);
+            } catch (IOException e) {
+                throw new IOException("storage failure in " + directory + ": " + e.getMessage(), e);
+            }
         } else if (!recordedOwner.equals(owner)) {
             throw new InvalidInputException(directory + " holds the data of " + recordedOwner + ", but this is " + owner
                     + "; restore the topology and exchange files, or use an empty directory");

@@ -9,11 +9,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryLockTest {
     @TempDir
     Path directory;
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void errorOfAFullDiskNamesTheDirectory(@TempDir Path fullDirectory) throws IOException {
+        Files.createSymbolicLink(fullDirectory.resolve(DataDirectoryLock.FILE_NAME), Path.of("/dev/full"));
+
+        assertThatThrownBy(() -> new DataDirectoryLock(fullDirectory, "owner", "previous owner"))
+                .hasMessageContaining("storage failure in " + fullDirectory);
+    }
 
     @Test
     void previousReleaseRefusesAnUpgradedDirectory() throws IOException {

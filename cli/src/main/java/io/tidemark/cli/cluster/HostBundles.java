@@ -40,8 +40,8 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
             Wants=network-online.target
             # Units stop in reverse order, so "systemctl stop tidemark.target" waits for the node.
             After=network-online.target tidemark.target
-            StartLimitIntervalSec=600
-            StartLimitBurst=20
+            # Restarts never stop, so the node returns when a full disk or a busy port is free again.
+            StartLimitIntervalSec=0
 
             [Service]
             User=%2$s

@@ -87,10 +87,8 @@ public final class AdminJson {
             String path = error.getPath().stream()
                     .map(step -> Objects.toString(step.getPropertyName(), Integer.toString(step.getIndex())))
                     .collect(Collectors.joining("."));
-            String problem = error.getCause() instanceof InvalidInputException cause
-                    ? cause.getMessage()
-                    : error.getOriginalMessage();
-            throw new InvalidInputException((path.isEmpty() ? "body" : path) + ": " + problem, error);
+            throw new InvalidInputException(
+                    (path.isEmpty() ? "body" : path) + ": " + JsonErrors.describeError(error), error);
         }
     }
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 public class AdminJsonTest {
+    private static final String LIBRARY_TERMS = "`|Feature|Coercion|java[.]|io[.]tidemark";
     private static final String VALID_BODY = "{'engaged':true,'count':1,'name':'M1','scope':'group','amount':'5.00'}";
 
     public record Body(
@@ -45,7 +46,30 @@ public class AdminJsonTest {
     void repeatedKeyOrValueOfAnotherTypeIsRefused(String validText, String invalidText, String expectedField) {
         assertThatThrownBy(() -> readBody(VALID_BODY.replace(validText, invalidText)))
                 .isInstanceOf(InvalidInputException.class)
-                .hasMessageContaining(expectedField);
+                .hasMessageContaining(expectedField)
+                .message()
+                .doesNotContainPattern(LIBRARY_TERMS);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            true    | null                  | engaged: must be true or false
+            :1      | :1.5                  | count: must be an integer
+            :1      | :99999999999999999999 | count: the number is out of range
+            :1      | :NaN                  | invalid JSON
+            :1      | :1 /* one */          | invalid JSON
+            'M1'    | []                    | name: must be a string
+            'group' | 'desk'                | scope: must be one of member, group, account
+            '5.00'  | '5.00','price':1      | price: unknown field
+            'count' | 'cuont'               | count: must be an integer
+            }       | ""                    | invalid JSON
+            {       | [{                    | body: must be one JSON object
+            """)
+    void errorSaysWhatIsExpectedInTermsOfJson(String validText, String invalidText, String expectedMessage) {
+        assertThatThrownBy(() -> readBody(VALID_BODY.replace(validText, invalidText)))
+                .hasMessageContaining(expectedMessage)
+                .message()
+                .doesNotContainPattern(LIBRARY_TERMS);
     }
 
     private static Body readBody(String json) {
