@@ -19,6 +19,8 @@ import org.agrona.collections.LongArrayList;
 
 /** Adds the shard's fills, transfers and statements to its archive, and attributes each day's profit to accounts. */
 final class ArchiveRecorder {
+    private static final long MODULAR_INVERSE_OF_25 = 0x8F5C28F5C28F5C29L;
+
     private final ArchiveState archive = new ArchiveState();
     private final Shard shard;
     private final Members members;
@@ -26,7 +28,7 @@ final class ArchiveRecorder {
     private final long[] fillFields = new long[RecordType.FILL.getFieldCount()];
 
     /**
-     * By account, the value of its positions at the last settlement plus what it has paid for lots since. The sums wrap
+     * By account, the value of its positions at the last settlement plus what it has paid for lots since, in cents. The sums wrap
      * around, which leaves their differences exact for any profit that a statement can show.
      */
     private final LongArrayList costs = new LongArrayList();
@@ -62,7 +64,7 @@ final class ArchiveRecorder {
             return;
         }
         long signedLots = fill.side() == Side.BUY ? fill.quantity() : -fill.quantity();
-        long paidValue = signedLots * referenceData.computeLotValue(fill.contract(), fill.price());
+        long paidValue = signedLots * computeLotCents(fill.contract(), fill.price());
         setCost(fill.account(), getCost(fill.account()) + paidValue);
         fillFields[0] = fill.account();
         fillFields[1] = fill.contract();
@@ -115,7 +117,9 @@ final class ArchiveRecorder {
         archive.readSnapshot(input);
         for (LedgerMember member : members.listMembers()) {
             for (int index = 0; index < member.accounts.size(); index++) {
-                setCost(member.accounts.getInt(index), input.readLong());
+                int account = member.accounts.getInt(index);
+                long cost = input.readLong();
+                setCost(account, Snapshots.getVersion(input) >= 3 ? cost : convertCost(account, cost));
             }
         }
     }
@@ -158,7 +162,7 @@ final class ArchiveRecorder {
     private void settleAccount(int member, int account, boolean isCostKnown) {
         PositionStore positions = members.getAccountPositions();
         long value = computeSettledValue(account);
-        long profit = MarginMath.roundDownToCents(value - getCost(account));
+        long profit = value - getCost(account);
         setCost(account, value);
         if (isCostKnown && (profit != 0 || positions.getEntryCount(account) > 0)) {
             archive.addRecord(RecordType.ACCOUNT_PROFIT, member, account, profit);
@@ -174,6 +178,17 @@ final class ArchiveRecorder {
                     positions.getEntryShortLots(account, entry),
                     shard.getReferenceData().getContract(contract).settlementPrice());
         }
+    }
+
+    /** Version 2 stored 100 times the cents, modulo 2^64. Their difference from the settled value is exact modulo 2^62. */
+    private long convertCost(int account, long storedCost) {
+        long value = computeSettledValue(account);
+        long quadrupledDifference = (storedCost - value * MarginMath.VALUE_UNITS_PER_CENT) * MODULAR_INVERSE_OF_25;
+        return value + (quadrupledDifference >> 2);
+    }
+
+    private long computeLotCents(int contract, long price) {
+        return MarginMath.roundDownToCents(shard.getReferenceData().computeLotValue(contract, price));
     }
 
     private long getCost(int account) {
@@ -195,7 +210,7 @@ final class ArchiveRecorder {
             int contract = positions.getEntryContract(account, entry);
             long netLots = positions.getEntryLongLots(account, entry) - positions.getEntryShortLots(account, entry);
             value += netLots
-                    * referenceData.computeLotValue(
+                    * computeLotCents(
                             contract, referenceData.getContract(contract).settlementPrice());
         }
         return value;

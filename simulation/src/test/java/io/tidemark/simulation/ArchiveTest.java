@@ -67,6 +67,7 @@ class ArchiveTest {
             .addAccount("M1", "MAKER", 0, "")
             .build());
 
+    private Exchange opening = OPENING;
     private SimulatedExchange exchange;
     private long lastId;
 
@@ -150,6 +151,27 @@ class ArchiveTest {
         assertThatThrownBy(() -> listRows(node, ArchiveQuery.ListFills::new, "FUND", 1, "M1"))
                 .hasMessage("member 'FUND' has no account 'M1'");
         assertThat(runAudit().archive().orElseThrow().statementCount()).isEqualTo(4);
+    }
+
+    @Test
+    void profitOfTenToTheFifteenthKeepsItsSign() {
+        ReferenceData data = ReferenceData.builder()
+                .addProduct("P", "0.01", "0", 10_000_000, 10_000_000)
+                .addContract("C", "P", 0, "10000000", "1", "100", "50", "150", "0", 1)
+                .addMember("FUND", "500000000000000")
+                .addMember("MAKER", "1000000000000000")
+                .addAccount("F1", "FUND", 0, "")
+                .addAccount("F2", "FUND", 0, "")
+                .addAccount("M1", "MAKER", 0, "")
+                .build();
+        opening = new Exchange(data);
+        startExchange(256);
+        trade(FIRST_ACCOUNT, Side.BUY, Effect.OPEN, 1_000_000, "50");
+        settleDay("150");
+
+        assertThat(listRows(listShardNodes().get(0), ArchiveQuery.ListAccountProfits::new, "FUND", 1, null))
+                .containsExactly(new AccountProfit("F1", 1_000_000_000_000_000_00L));
+        assertThat(runAudit().archive().orElseThrow().statementCount()).isEqualTo(2);
     }
 
     @Test
@@ -285,7 +307,7 @@ class ArchiveTest {
                 .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
                 .build();
         exchange = new SimulatedExchange(
-                OPENING,
+                opening,
                 SimulationConfig.withSeed(5).withShardCount(1).withLogFactory(LogFactory.fromConfig(smallLog)));
         exchange.setArchiveConfig(new ArchiveConfig(ArchiveConfig.DEFAULT.retentionDays(), segmentBytes, 0));
         exchange.start();
@@ -364,7 +386,7 @@ class ArchiveTest {
 
     private AuditReport runAudit() {
         return ClusterAudit.run(
-                OPENING,
+                opening,
                 exchange.getLayout(),
                 exchange.getConfig().policy(),
                 node -> Optional.of(exchange.getCluster().getNodes().get(node).getDisk()),
