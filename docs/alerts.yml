@@ -20,6 +20,10 @@ groups:
         expr: max(tidemark_lost_gateways and tidemark_leader == 1) > 0
         labels: { severity: critical }
         annotations: { summary: "{{ $value }} gateways are fenced, and their orders have been cancelled." }
+      - alert: TidemarkCertificateExpiring
+        expr: min(tidemark_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "A TLS certificate expires in {{ $value | humanizeDuration }}. security.md describes the renewal." }
       - alert: TidemarkChannelBacklog
         expr: max by (group) (tidemark_channel_backlog_bytes) > 8e6
         for: 30s

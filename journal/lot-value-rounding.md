@@ -24,6 +24,12 @@ telescope. It suits no contract whose tick is worth less than a cent.
 Margin still uses the unrounded value, so opening slices and freezes are what they were. The multiplier is kept as a fraction in
 lowest terms, which leaves one division on the order path, as before.
 
+## Fills before the upgrade
+
+A snapshot of 0.1.0 has each member's profit, but not its fills, so their fractions of a cent survived the upgrade, and the next
+settlement rounded both sides down. Rounding to the nearest cent conserves the sum for two members only. So before a settlement each shard
+carries the fractions from member to member, and sends the rest to shard 0, ahead of its acknowledgement on the same channel.
+
 ## The range of cash
 
 Cash saturated silently at 10^16. Only a member's shard knows its positions, so each shard now checks the prices during the

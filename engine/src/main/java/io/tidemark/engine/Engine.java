@@ -22,6 +22,7 @@ import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
+import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
@@ -53,6 +54,7 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PeerWatcher;
 import io.tidemark.replication.StateMachine;
@@ -219,6 +221,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 onRemove(Messages.wrapDecoder(cancelDecoder, buffer, offset).gateway(), cancelDecoder.orderKey());
             case CancelAllDecoder.TEMPLATE_ID ->
                 directCancels.onCancelAll(Messages.wrapDecoder(new CancelAllDecoder(), buffer, offset));
+            case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
             default -> requests.onCommand(buffer, offset, length);
@@ -354,6 +357,11 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     @Override
     public @Nullable String findTokenHash(String member) {
         return settings.findTokenHash(member);
+    }
+
+    @Override
+    public TokenRegistry getTokenRegistry() {
+        return settings.getTokenRegistry();
     }
 
     @Override

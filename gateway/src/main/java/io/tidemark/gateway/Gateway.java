@@ -52,6 +52,7 @@ import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
+import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
@@ -248,6 +249,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case RequestBatchDecoder.TEMPLATE_ID -> dispatcher.dispatchBatch(buffer, offset, length);
+            case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
             case FixInputDecoder.TEMPLATE_ID -> fixAcceptor.onInput(buffer, offset);
             case FixDisconnectDecoder.TEMPLATE_ID ->
                 fixAcceptor.onDisconnect(

@@ -14,6 +14,7 @@ import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
 import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.admin.WorkingLots;
 import io.tidemark.protocol.base.InvalidInputException;
 import java.util.ArrayList;
@@ -172,6 +173,11 @@ public final class GatewayReader implements GroupView.GatewayView {
     @Override
     public @Nullable String findTokenHash(String member) {
         return settings.findTokenHash(member);
+    }
+
+    @Override
+    public TokenRegistry getTokenRegistry() {
+        return settings.getTokenRegistry();
     }
 
     @Override

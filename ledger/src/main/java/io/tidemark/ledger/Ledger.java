@@ -22,6 +22,7 @@ import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.SettlementEffect;
 import io.tidemark.protocol.admin.Statement;
+import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
@@ -45,9 +46,11 @@ import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
+import io.tidemark.protocol.wire.ProfitFractionDecoder;
 import io.tidemark.protocol.wire.SettlementProposalDecoder;
 import io.tidemark.protocol.wire.SettlementVerdictDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
+import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
@@ -150,6 +153,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 transfers.onTransfer(Messages.wrapDecoder(new LoggedTransferDecoder(), buffer, offset));
             case LoggedCommandDecoder.TEMPLATE_ID ->
                 authority.onCommand(Messages.wrapDecoder(new LoggedCommandDecoder(), buffer, offset));
+            case TokenStatusDecoder.TEMPLATE_ID ->
+                shard.settings.getTokenRegistry().applyCommand(buffer, offset);
             case ArchiveCheckpointDecoder.TEMPLATE_ID ->
                 getArchive().applyCheckpoint(Messages.wrapDecoder(new ArchiveCheckpointDecoder(), buffer, offset));
             case LoggedCommandPartDecoder.TEMPLATE_ID ->
@@ -184,6 +189,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         }
     }
 
+    Members getMembers() {
+        return members;
+    }
+
     /** Unlike the frequent messages, these may read a requirement. */
     private void onRareMessage(int sourceGroup, DirectBuffer buffer, int offset) {
         feeds.publishFills();
@@ -195,6 +204,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 leases.onBarrier(
                         shard.layout.getIndexInRole(sourceGroup),
                         Messages.wrapDecoder(new BarrierDecoder(), buffer, offset));
+            case ProfitFractionDecoder.TEMPLATE_ID ->
+                ProfitFractions.carryFractions(
+                        shard,
+                        members,
+                        Messages.wrapDecoder(new ProfitFractionDecoder(), buffer, offset)
+                                .amount());
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, shard.writer);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case PeerReportDecoder.TEMPLATE_ID ->
@@ -359,6 +374,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public @Nullable String findTokenHash(String member) {
         return shard.settings.findTokenHash(member);
+    }
+
+    @Override
+    public TokenRegistry getTokenRegistry() {
+        return shard.settings.getTokenRegistry();
     }
 
     @Override

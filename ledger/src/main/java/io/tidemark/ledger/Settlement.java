@@ -68,6 +68,7 @@ final class Settlement {
     void onCloseDay() {
         Invariant.check(!isClosing, "one settlement runs at a time", tradingDay);
         isClosing = true;
+        ProfitFractions.carryFractions(shard, members, /* receivedAmount= */ 0);
     }
 
     void onDayClosed(DayClosedDecoder message) {

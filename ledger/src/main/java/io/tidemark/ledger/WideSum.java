@@ -34,13 +34,17 @@ public final class WideSum {
         if (high == low >> 63) {
             return clampResult(Math.floorDiv(low, divisor));
         }
-        BigInteger sum = new BigInteger(
-                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
+        BigInteger sum = toBigInteger();
         BigInteger wideDivisor = BigInteger.valueOf(divisor);
         BigInteger quotient = sum.subtract(sum.mod(wideDivisor)).divide(wideDivisor);
         return quotient.bitLength() < Long.SIZE
                 ? clampResult(quotient.longValueExact())
                 : quotient.signum() * MAX_RESULT;
+    }
+
+    /** Returns the sum modulo the positive {@code divisor}. */
+    long computeRemainder(long divisor) {
+        return toBigInteger().mod(BigInteger.valueOf(divisor)).longValueExact();
     }
 
     void copyFrom(WideSum other) {
@@ -61,5 +65,10 @@ public final class WideSum {
     void readSnapshot(DataInput input) throws IOException {
         high = input.readLong();
         low = input.readLong();
+    }
+
+    private BigInteger toBigInteger() {
+        return new BigInteger(
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
     }
 }

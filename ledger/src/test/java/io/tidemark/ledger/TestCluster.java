@@ -106,6 +106,12 @@ final class TestCluster {
         return (Engine) groups.get(layout.getEngineGroup(engine));
     }
 
+    /** Applies {@code change} to both replicas of {@code shard}. */
+    void changeLedger(int shard, Consumer<Ledger> change) {
+        change.accept(getLedger(shard));
+        change.accept(secondReplicas.get(layout.getShardGroup(shard)));
+    }
+
     Ledger getLedger(int shard) {
         return (Ledger) groups.get(layout.getShardGroup(shard));
     }

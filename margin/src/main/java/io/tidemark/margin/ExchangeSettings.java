@@ -2,6 +2,7 @@ package io.tidemark.margin;
 
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckEncoder;
@@ -30,7 +31,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state that operators change: reference data, kill switches and member tokens. Every state machine has
+ * The replicated state that operators change: reference data, kill switches and tokens. Every state machine has
  * its own instance and passes it the messages that shard 0 rolls out.
  */
 public final class ExchangeSettings {
@@ -43,6 +44,7 @@ public final class ExchangeSettings {
     private final BitSet blockedGroups = new BitSet();
     private final BitSet blockedAccounts = new BitSet();
     private final Map<Integer, String> tokenHashesByMember = new TreeMap<>();
+    private final TokenRegistry tokenRegistry = new TokenRegistry();
 
     /** The updates of the parts that precede the last one of a change. */
     private final List<ReferenceUpdate> pendingUpdates = new ArrayList<>();
@@ -76,6 +78,10 @@ public final class ExchangeSettings {
     /** Returns the indexes of the members, groups or accounts whose own kill switch is engaged. */
     public IntStream listBlocked(PartyType partyType) {
         return getBlocked(partyType).stream();
+    }
+
+    public TokenRegistry getTokenRegistry() {
+        return tokenRegistry;
     }
 
     /** Returns the token hash that a command set for {@code member}, or null. */
@@ -185,6 +191,7 @@ public final class ExchangeSettings {
         for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
             ArrayCodec.writeInts(output, blocked.stream().toArray(), blocked.cardinality());
         }
+        tokenRegistry.writeSnapshot(output);
         Snapshots.writeEach(output, tokenHashesByMember.entrySet(), entry -> {
             output.writeInt(entry.getKey());
             output.writeUTF(entry.getValue());
@@ -197,6 +204,9 @@ public final class ExchangeSettings {
         referenceData = ReferenceDataCodec.read(Snapshots.getVersion(input) >= 2 ? openingData : null, input);
         for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
             IntStream.of(ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT)).forEach(blocked::set);
+        }
+        if (Snapshots.getVersion(input) >= 3) {
+            tokenRegistry.readSnapshot(input);
         }
         Snapshots.readEach(input, () -> tokenHashesByMember.put(input.readInt(), input.readUTF()));
         if (Snapshots.getVersion(input) >= 2) {

@@ -12,6 +12,7 @@ import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
 import io.tidemark.server.api.UserSessions;
 import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.fix.FixListener;
 import io.tidemark.server.http.HttpListener;
 import io.tidemark.server.http.LoopCaller;
@@ -60,7 +61,10 @@ final class HostedReplica {
         agent = new Agent(loop.getEventLoop(), cause -> loop.stopReplica(settings.node(), resources, cause));
         walWriter = process.sharedLog() == null ? null : process.sharedLog().createWriter(config.id(), agent::wakeUp);
         service = openService(loop.getRouter().createNetwork(config.id()));
-        authenticator = new Authenticator(process.credentials(), service);
+        authenticator = new Authenticator(
+                process.credentials(),
+                TokenEdits.recordCredentials(process.credentials(), config.dataDirectory()),
+                service);
         loop.getRouter().addReplica(config.id(), new AgentListener(agent, service.getReplica()));
         startListeners();
         loop.getEventLoop().addPoller(agent);
@@ -132,7 +136,8 @@ final class HostedReplica {
             agent.addPoller(new FixListener(
                     agent, config.getBindAddress(config.fixAddress()), process.tlsContext(), gateway, authenticator));
         }
-        agent.addPoller(new CredentialsReloader(settings.topology().nodeCredentialsFile(), authenticator, worker));
+        agent.addPoller(new CredentialsReloader(
+                settings.topology().nodeCredentialsFile(), config.dataDirectory(), authenticator, worker));
         TcpListener.listen(agent, config.getBindAddress(config.address()), nodeListener);
         resources.add(new HttpListener(
                 config.getBindAddress(config.httpAddress()), process.tlsContext(), createRouter(clients)));
@@ -142,7 +147,13 @@ final class HostedReplica {
         LoopCaller caller = new LoopCaller(agent);
         Router router = new Router(
                 token -> caller.readOnLoop(() -> Optional.ofNullable(authenticator.authenticateToken(token))));
-        new MonitoringRoutes(agent, service, loop.getConnections(), clients, config.getArchiveDirectory())
+        new MonitoringRoutes(
+                        agent,
+                        service,
+                        loop.getConnections(),
+                        clients,
+                        config.getArchiveDirectory(),
+                        process.certificateExpiry())
                 .addRoutes(router, settings.getMetricsAccess());
         ApiRouter.addRoutes(router, resources.add(new UserSessions(settings.topology(), config, process.tlsContext())));
         StaticFiles.addRoutes(router);

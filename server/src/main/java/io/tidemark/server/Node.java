@@ -5,6 +5,7 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.log.store.ZeroFiles;
+import io.tidemark.server.config.Certificates;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -17,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -149,6 +151,9 @@ public final class Node implements AutoCloseable {
                 opening,
                 NodeCredentials.read(topology.nodeCredentialsFile()),
                 tlsContext,
+                Optional.ofNullable(topology.tlsDirectory())
+                        .map(directory -> Certificates.readExpiry(
+                                directory, replicas.get(0).address().host())),
                 sharedLog,
                 sharedLog == null ? null : new SharedConnections(),
                 sharedLog == null ? null : new ReentrantLock(/* fair= */ true),

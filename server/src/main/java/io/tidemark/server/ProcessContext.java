@@ -4,6 +4,8 @@ import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.peer.SharedConnections;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ record ProcessContext(
         OpeningAllocation opening,
         NodeCredentials credentials,
         @Nullable SSLContext tlsContext,
+        Optional<Instant> certificateExpiry,
         @Nullable SharedLog sharedLog,
         @Nullable SharedConnections sharedConnections,
         @Nullable Lock backgroundSyncLock,

@@ -7,10 +7,15 @@ import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.replication.log.LogConfig;
+import io.tidemark.server.Node;
+import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.Topology;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -40,16 +45,45 @@ class MetricsTest {
                 runPromtool(metrics, "check", "metrics");
                 allMetrics.append(metrics);
             }
+            checkRecoveringReplicaOmitsGroupCounters(cluster);
         }
 
         List<String> alertMetrics = Pattern.compile("tidemark_\\w+")
                 .matcher(Files.readString(ALERTS_FILE))
                 .results()
                 .map(MatchResult::group)
+                // It needs TLS, so NodeProcessTest checks it.
+                .filter(name -> !name.equals("tidemark_certificate_expiry_timestamp_seconds"))
                 .toList();
         assertThat(allMetrics.toString().lines().map(line -> line.replaceFirst("[ {].*", "")))
                 .containsAll(alertMetrics);
         assertThat(allMetrics).contains("tidemark_rejects_total{reason=\"credit_unavailable\"} 0.0");
+    }
+
+    /** Prometheus would count the replayed orders as new ones. */
+    private static void checkRecoveringReplicaOmitsGroupCounters(TestCluster cluster) throws Exception {
+        NodeReport gateway = cluster.awaitLeader("gateway-0");
+        cluster.runCommand("cluster", "stop").assertSuccess();
+        Topology topology = cluster.getDirectory().topology();
+        ProcessConfig process =
+                topology.getProcessOf(topology.getNode(gateway.node()).id());
+        try (var node = new Node(topology, process, group -> LogConfig.NO_REPLICA)) {
+            var eventLoops = new FutureTask<>(() -> {
+                node.run();
+                return node;
+            });
+            new Thread(eventLoops).start();
+            try {
+                assertThat(ApiTestClient.create(cluster, gateway, UserRole.READ_ONLY)
+                                .sendRequest("GET", "/metrics", "")
+                                .body())
+                        .contains("tidemark_recovering 1.0")
+                        .doesNotContain("tidemark_orders_total", "tidemark_rejects_total");
+            } finally {
+                node.requestStop();
+                eventLoops.get();
+            }
+        }
     }
 
     private static void runPromtool(String input, String... arguments) throws Exception {

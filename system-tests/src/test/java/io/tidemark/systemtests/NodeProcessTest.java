@@ -40,6 +40,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -187,6 +188,20 @@ class NodeProcessTest {
                         "tidemark_leader 1.0",
                         "tidemark_accept_latency_seconds_bucket{le=\"0.001\"}",
                         "tidemark_orders_total");
+    }
+
+    @Test
+    void metricsGiveTheExpiryOfTheCertificate() throws Exception {
+        String prefix = "tidemark_certificate_expiry_timestamp_seconds ";
+        String sample = sendGet("/metrics", credentials.getFirstToken(UserRole.READ_ONLY))
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .findFirst()
+                .orElseThrow();
+
+        Instant expiry = Instant.ofEpochSecond((long) Double.parseDouble(sample.substring(prefix.length())));
+        assertThat(Duration.between(Instant.now(), expiry).toDays()).isEqualTo(823);
     }
 
     @Test

@@ -14,6 +14,8 @@ public interface GroupView {
     @Nullable
     String findTokenHash(String member);
 
+    TokenRegistry getTokenRegistry();
+
     /** A gateway or an engine. */
     interface HolderView extends GroupView {
         /** Lists {@code member}, or every member if it is null. Rows that hold nothing may be left out. */

@@ -1,7 +1,9 @@
 package io.tidemark.server.config;
 
+import io.tidemark.protocol.base.InvalidInputException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -10,14 +12,21 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
+import java.security.KeyStoreException;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -66,6 +75,36 @@ public final class Certificates {
             ClusterFiles.writePublicFile(ClusterFiles.getAuthorityFile(tlsDirectory), issuer.formatAuthority());
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("this Java runtime cannot create P-256 certificates", e);
+        }
+    }
+
+    /** Returns when the first certificate expires that a connection to {@code host} needs: one of its chain, or their issuer. */
+    public static Instant readExpiry(Path tlsDirectory, String host) {
+        try (InputStream authorities = Files.newInputStream(ClusterFiles.getAuthorityFile(tlsDirectory))) {
+            KeyStore keyStore = KeyStore.getInstance(
+                    ClusterFiles.getKeyStoreFile(tlsDirectory, host).toFile(), new char[0]);
+            List<X509Certificate> chain = new ArrayList<>();
+            for (String alias : Collections.list(keyStore.aliases())) {
+                Stream.ofNullable(keyStore.getCertificateChain(alias))
+                        .flatMap(Stream::of)
+                        .map(X509Certificate.class::cast)
+                        .forEach(chain::add);
+            }
+            // During a renewal, the file has the old authority and the new one, possibly under one name.
+            CertificateFactory.getInstance("X.509").generateCertificates(authorities).stream()
+                    .map(X509Certificate.class::cast)
+                    .filter(issuer -> chain.stream()
+                            .anyMatch(
+                                    issued -> issued.getIssuerX500Principal().equals(issuer.getSubjectX500Principal())))
+                    .max(Comparator.comparing(X509Certificate::getNotAfter))
+                    .ifPresent(chain::add);
+            return chain.stream()
+                    .map(certificate -> certificate.getNotAfter().toInstant())
+                    .min(Comparator.naturalOrder())
+                    .orElseThrow(() -> new KeyStoreException("the key store has no key"));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new InvalidInputException(
+                    tlsDirectory + ": cannot read the certificates of host " + host + ": " + e, e);
         }
     }
 

@@ -6,6 +6,7 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.margin.Member;
 import io.tidemark.protocol.base.InvalidInputException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -72,7 +73,14 @@ public final class ClusterFiles {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         Files.deleteIfExists(temporaryFile);
         Files.createFile(temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-        Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        try {
+            Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        } catch (IOException e) {
+            throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
+        }
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent(), StandardOpenOption.READ)) {
+            directory.force(true);
+        }
     }
 }

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a node authenticates with: the secret that all nodes share, and the hashes of the users' tokens. Immutable. */
@@ -65,6 +67,10 @@ public final class NodeCredentials {
 
     public byte[] getPeerSecret() {
         return peerSecret.getBytes(UTF_8);
+    }
+
+    public Set<String> getTokenHashes() {
+        return Collections.unmodifiableSet(usersByTokenHash.keySet());
     }
 
     /** The time that this lookup takes depends on the hash only, so it reveals nothing about a token. */

@@ -17,13 +17,19 @@ import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Serves {@code /health}, {@code /ready} and {@code /metrics}. */
 public record MonitoringRoutes(
-        Agent agent, RoleService service, TcpNetwork network, ClientRegistry clients, Path archiveDirectory) {
+        Agent agent,
+        RoleService service,
+        TcpNetwork network,
+        ClientRegistry clients,
+        Path archiveDirectory,
+        Optional<Instant> certificateExpiry) {
     public void addRoutes(Router router, Access metricsAccess) {
         LoopCaller caller = new LoopCaller(agent);
         router.addRoute(
@@ -43,10 +49,10 @@ public record MonitoringRoutes(
     /** Only the event-loop thread may call. */
     public NodeMetrics readMetrics() {
         return new NodeMetrics(
-                Stream.of(readReplicaSamples(), readChannelSamples(), readProcessSamples())
+                Stream.of(readReplicaSamples(), readChannelSamples(), readProcessSamples(), listCertificateSamples())
                         .flatMap(List::stream)
                         .toList(),
-                service.getView().getCounters(),
+                service.getReplica().isReplaying() ? null : service.getView().getCounters(),
                 service instanceof GatewayService gateway
                         ? gateway.getAcceptLatency().takeSnapshot()
                         : null);
@@ -97,6 +103,15 @@ public record MonitoringRoutes(
                 new Sample("log_applied_bytes_total", counters.appliedByteCount(), "Bytes of applied entries"),
                 new Sample("log_pending_bytes", counters.pendingByteCount(), "Input that waits for an entry"),
                 new Sample("snapshots_loaded_total", counters.loadedSnapshotCount(), "Snapshots loaded"));
+    }
+
+    private List<Sample> listCertificateSamples() {
+        return certificateExpiry.stream()
+                .map(expiry -> new Sample(
+                        "certificate_expiry_timestamp_seconds",
+                        expiry.getEpochSecond(),
+                        "Earliest expiry in the node's TLS certificate chain"))
+                .toList();
     }
 
     private List<Sample> readChannelSamples() {

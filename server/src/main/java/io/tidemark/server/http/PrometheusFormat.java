@@ -18,6 +18,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Release;
+import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.server.http.NodeMetrics.Sample;
 import io.tidemark.server.session.LatencyHistogram;
@@ -48,11 +49,15 @@ final class PrometheusFormat {
                 .build());
         metrics.samples().forEach(sample -> snapshots.metricSnapshot(convertSample(sample)));
         readJvmSamples().forEach(sample -> snapshots.metricSnapshot(convertSample(sample)));
-        metrics.groupCounters()
-                .values()
-                .forEach((name, value) -> snapshots.metricSnapshot(convertSample(createGroupSample(name, value))));
+        Counters counters = metrics.groupCounters();
+        if (counters != null) {
+            counters.values()
+                    .forEach((name, value) -> snapshots.metricSnapshot(convertSample(createGroupSample(name, value))));
+            if (metrics.acceptLatency() != null) {
+                snapshots.metricSnapshot(convertRejects(counters.rejectsByReason()));
+            }
+        }
         if (metrics.acceptLatency() != null) {
-            snapshots.metricSnapshot(convertRejects(metrics.groupCounters().rejectsByReason()));
             snapshots.metricSnapshot(convertLatency(metrics.acceptLatency()));
         }
         ByteArrayOutputStream body = new ByteArrayOutputStream();

@@ -6,6 +6,7 @@ import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.NodeCredentials;
+import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.config.Tokens;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,14 +20,22 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
     private final RoleService service;
     private NodeCredentials credentials;
+    private TokenReplicator replicator;
 
-    public Authenticator(NodeCredentials credentials, RoleService service) {
+    public Authenticator(NodeCredentials credentials, TokenEdits edits, RoleService service) {
         this.credentials = credentials;
         this.service = service;
+        replicator = new TokenReplicator(service, credentials, edits);
     }
 
-    public void setCredentials(NodeCredentials credentials) {
+    public void setCredentials(NodeCredentials credentials, TokenEdits edits) {
         this.credentials = credentials;
+        replicator = new TokenReplicator(service, credentials, edits);
+    }
+
+    /** Returns whether it has submitted a command to the log. */
+    boolean replicateTokens() {
+        return replicator.submitUpdates();
     }
 
     /** Returns the holder of {@code token}, or null if it is not valid. */
@@ -93,6 +102,6 @@ public final class Authenticator {
                 return replicatedHash.equals(hash);
             }
         }
-        return principal.equals(credentials.findUser(hash));
+        return principal.equals(credentials.findUser(hash)) && replicator.isPermitted(hash);
     }
 }

@@ -66,6 +66,8 @@ public final class ClientRegistry implements Poller {
     @Override
     public long poll(long nowNs) {
         if (statusReporter.detectChange()) {
+            // A replica that has just caught up may have learned of a revocation.
+            nextTokenCheckNs = nowNs;
             connections.forEach(AuthenticatedConnection::onStatusChange);
             LOG.info("{} in {}", topology.nodes().get(node).name(), statusReporter);
         }
@@ -73,7 +75,7 @@ public final class ClientRegistry implements Poller {
             nextTokenCheckNs = nowNs + TOKEN_CHECK_INTERVAL_NS;
             closeRevokedConnections();
         }
-        return service.submitDeferredCommands() ? nowNs : NO_DEADLINE;
+        return service.submitDeferredCommands() || authenticator.replicateTokens() ? nowNs : NO_DEADLINE;
     }
 
     public int getConnectionCount() {

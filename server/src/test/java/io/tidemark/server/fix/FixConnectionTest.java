@@ -8,6 +8,7 @@ import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.NodeCredentials;
+import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.UserCredentials;
 import io.tidemark.server.session.GatewayService;
@@ -162,7 +163,7 @@ class FixConnectionTest {
         UserCredentials rotated =
                 servers.getCredentials().withToken(new Principal("ALPHA", UserRole.MEMBER), Tokens.generateToken());
 
-        client.leader.authenticator().setCredentials(NodeCredentials.generate(rotated));
+        client.leader.authenticator().setCredentials(NodeCredentials.generate(rotated), TokenEdits.NONE);
         servers.runFor(Duration.ofSeconds(1));
 
         assertThat(client.exchangeText("")).isEmpty();

@@ -17,6 +17,7 @@ import io.tidemark.server.NodeSettings;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.NodeCredentials;
+import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.server.config.UserCredentials;
@@ -158,7 +159,7 @@ public final class SimulatedServers {
                         EXCHANGE, NodeSettings.createOpeningAllocation(topology, EXCHANGE), environment),
                 worker,
                 environment.disk());
-        var authenticator = new Authenticator(NodeCredentials.generate(credentials), service);
+        var authenticator = new Authenticator(NodeCredentials.generate(credentials), TokenEdits.NONE, service);
         servers.put(
                 node,
                 new Server(
