@@ -22,7 +22,7 @@ class DataDirectoryLockTest {
     void errorOfAFullDiskNamesTheDirectory(@TempDir Path fullDirectory) throws IOException {
         Files.createSymbolicLink(fullDirectory.resolve(DataDirectoryLock.FILE_NAME), Path.of("/dev/full"));
 
-        assertThatThrownBy(() -> new DataDirectoryLock(fullDirectory, "owner", "previous owner"))
+        assertThatThrownBy(() -> new DataDirectoryLock(fullDirectory, "owner", List.of()))
                 .hasMessageContaining("storage failure in " + fullDirectory);
     }
 

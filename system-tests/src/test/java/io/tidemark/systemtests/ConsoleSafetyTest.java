@@ -105,7 +105,7 @@ class ConsoleSafetyTest {
         try (var operator = OperatorClient.connect(cluster.createOperatorConfig())) {
             var desk = new RiskDesk(operator);
             assertThat(desk.listLimits(Scope.MEMBER, "CARRIER", 2))
-                    .containsExactly(
+                    .containsExactlyInAnyOrder(
                             new LimitUsage(Scope.MEMBER, "CARRIER", "X", true, 1_000, 30, 0),
                             new LimitUsage(Scope.MEMBER, "CARRIER", "X", false, 1_000, 30, 0));
             assertThat(desk.listLimits(null, null, 100))

@@ -52,8 +52,6 @@ class MetricsTest {
                 .matcher(Files.readString(ALERTS_FILE))
                 .results()
                 .map(MatchResult::group)
-                // It needs TLS, so NodeProcessTest checks it.
-                .filter(name -> !name.equals("tidemark_certificate_expiry_timestamp_seconds"))
                 .toList();
         assertThat(allMetrics.toString().lines().map(line -> line.replaceFirst("[ {].*", "")))
                 .containsAll(alertMetrics);

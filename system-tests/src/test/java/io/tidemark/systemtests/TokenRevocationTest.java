@@ -9,6 +9,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.Topology;
 import java.net.URI;
 import java.net.http.HttpClient;

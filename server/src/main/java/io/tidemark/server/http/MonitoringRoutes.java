@@ -49,7 +49,7 @@ public record MonitoringRoutes(
     /** Only the event-loop thread may call. */
     public NodeMetrics readMetrics() {
         return new NodeMetrics(
-                Stream.of(readReplicaSamples(), readChannelSamples(), readProcessSamples(), listCertificateSamples())
+                Stream.of(readReplicaSamples(), readChannelSamples(), readProcessSamples())
                         .flatMap(List::stream)
                         .toList(),
                 service.getReplica().isReplaying() ? null : service.getView().getCounters(),
@@ -105,15 +105,6 @@ public record MonitoringRoutes(
                 new Sample("snapshots_loaded_total", counters.loadedSnapshotCount(), "Snapshots loaded"));
     }
 
-    private List<Sample> listCertificateSamples() {
-        return certificateExpiry.stream()
-                .map(expiry -> new Sample(
-                        "certificate_expiry_timestamp_seconds",
-                        expiry.getEpochSecond(),
-                        "Earliest expiry in the node's TLS certificate chain"))
-                .toList();
-    }
-
     private List<Sample> readChannelSamples() {
         Replica<?> replica = service.getReplica();
         ChannelCounters counters = replica.getCounters().channels();
@@ -131,6 +122,12 @@ public record MonitoringRoutes(
                         "loop_busy_seconds_total",
                         agent.getLoop().getBusyTimeNs() / 1e9,
                         "Time that the loop did not wait"),
+                new Sample(
+                        "certificate_expiry_timestamp_seconds",
+                        certificateExpiry
+                                .map(expiry -> (double) expiry.getEpochSecond())
+                                .orElse(Double.POSITIVE_INFINITY),
+                        "Earliest expiry in the node's TLS certificate chain"),
                 new Sample("peer_connections", network.countConnectedPeers(), "Authenticated peers"),
                 new Sample("peer_sent_bytes_total", network.getSentByteCount(), "Bytes sent to peers"),
                 new Sample("peer_received_bytes_total", network.getReceivedByteCount(), "Bytes received from peers"),

@@ -38,7 +38,9 @@ class StoredDataTest {
     @MethodSource("listFixtures")
     void clusterContinuesFromTheDataOfARelease(Path fixture, @TempDir Path workDirectory) throws Exception {
         try (var cluster = new TestCluster(Fixtures.restoreCluster(fixture, workDirectory.resolve("data")))) {
-            assertThat(cluster.runCommand("audit").assertSuccess()).contains("3 groups have trimmed their logs");
+            CommandResult audit = cluster.runCommand("audit");
+            assertThat(audit.exitCode()).isEqualTo(2);
+            assertThat(audit.errorOutput()).contains("an earlier release wrote the logs");
             cluster.startMissingNodes();
 
             checkLedger(cluster);
