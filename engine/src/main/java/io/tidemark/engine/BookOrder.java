@@ -266,7 +266,7 @@ final class BookOrder {
         UnsafeApi.putBoolean(getChunk(), offset + CANCELS_ON_DISCONNECT, cancelsOnDisconnect);
     }
 
-    /** Returns a number that is higher for an order that arrived or lost its priority later. Owned by {@link BookOrderTable}. */
+    /** Returns a number that is higher for an order that arrived later, or lost its priority by a later replace. */
     long getSequence() {
         return UnsafeApi.getLong(getChunk(), offset + SEQUENCE);
     }

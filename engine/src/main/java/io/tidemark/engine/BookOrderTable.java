@@ -49,7 +49,7 @@ final class BookOrderTable {
 
     /** Returns an order whose other fields the caller sets. */
     BookOrder addOrder(int gateway, long key) {
-        return insertOrder(gateway, key, pool.takeSlot(), ++lastSequence);
+        return insertOrder(gateway, key, pool.takeSlot(), takeSequence());
     }
 
     /** Like {@link #addOrder}, with a slot that the pool has handed out. */
@@ -123,8 +123,9 @@ final class BookOrderTable {
         return orderCountsByGateway[gateway];
     }
 
-    void renewSequence(BookOrder order) {
-        order.setSequence(++lastSequence);
+    /** Returns the sequence number of a request that arrives now. */
+    long takeSequence() {
+        return ++lastSequence;
     }
 
     /** Returns a value above the sequence numbers of all orders so far, and no higher than that of any later one. */

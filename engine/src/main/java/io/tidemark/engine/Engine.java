@@ -124,7 +124,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         reporter = new Reporter(layout, outbox);
         marks = new MarkPublisher(index, layout, settings::getReferenceData, outbox, writer);
         this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
-        lots = new EngineLots(settings, pool, holder, new DemandReporter(layout, opening, holder, outbox));
+        var deferredOrders = new DeferredOrders(settings, pool);
+        lots = new EngineLots(
+                settings, pool, deferredOrders, holder, new DemandReporter(layout, opening, holder, outbox));
         firstUnfencedEpoch = new int[layout.gatewayCount()];
         pacer = new StepPacer(
                 policy.stepSize(),
@@ -139,13 +141,14 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 books,
                 new WaitingOrders(pool),
                 new HeldOrders(pool),
+                deferredOrders,
                 selected,
                 pacer,
                 holder,
                 lots,
                 reporter,
                 marks);
-        limitCheck = new LimitCheck(lots, holder, matcher, reporter);
+        limitCheck = new LimitCheck(lots, deferredOrders, holder, matcher, reporter);
         cancels = new BulkCancels(selected, pool, orders, matcher, pacer, this::sendCompletion);
         dayCloser = new DayCloser(index, layout.gatewayCount(), settings, cancels, marks, reporter);
         directCancels = new DirectCancels(layout.gatewayCount(), settings, cancels, writer);
@@ -282,7 +285,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         if (hasStepWork() && pacer.tryBeginStep()) {
             runStep();
         }
-        holder.endEntry();
+        do {
+            holder.endEntry();
+        } while (matcher.resumeDeferredOrders());
         marks.endEntry(nowNs);
     }
 
@@ -471,6 +476,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             boolean isFromFirstRelease = message.gatewayQuantity() == AmendOrderDecoder.gatewayQuantityNullValue();
             limitCheck.submitVersion(
                     order,
+                    orders.takeSequence(),
                     message.quantity(),
                     isFromFirstRelease ? message.quantity() : message.gatewayQuantity(),
                     message.price(),

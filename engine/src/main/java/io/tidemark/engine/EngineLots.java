@@ -30,6 +30,7 @@ final class EngineLots {
 
     private final ExchangeSettings settings;
     private final BookOrderPool pool;
+    private final DeferredOrders deferredOrders;
     private final Holder holder;
     private final DemandReporter reporter;
     private final Int2ObjectHashMap<LotWait> waitsBySlot = new Int2ObjectHashMap<>();
@@ -37,9 +38,15 @@ final class EngineLots {
     private long lastClaimId;
     private long nowNs;
 
-    EngineLots(ExchangeSettings settings, BookOrderPool pool, Holder holder, DemandReporter reporter) {
+    EngineLots(
+            ExchangeSettings settings,
+            BookOrderPool pool,
+            DeferredOrders deferredOrders,
+            Holder holder,
+            DemandReporter reporter) {
         this.settings = settings;
         this.pool = pool;
+        this.deferredOrders = deferredOrders;
         this.holder = holder;
         this.reporter = reporter;
     }
@@ -114,7 +121,9 @@ final class EngineLots {
                 holder.abandonClaim(wait.claimId);
             }
             releaseReserved(wait, MEMBER_LIMIT);
-            wait.versions.clear();
+            while (!wait.versions.isEmpty()) {
+                removeVersion(wait);
+            }
             endWait(wait);
         }
     }
@@ -128,6 +137,17 @@ final class EngineLots {
         LotWait wait = new LotWait(new BookOrder(pool).moveTo(order.getSlot()));
         waitsBySlot.put(order.getSlot(), wait);
         return wait;
+    }
+
+    void addVersion(LotWait wait, LotWait.Version version) {
+        wait.versions.add(version);
+        deferredOrders.addWaitingRequest(wait.order, version.sequence());
+    }
+
+    LotWait.Version removeVersion(LotWait wait) {
+        LotWait.Version version = wait.versions.remove();
+        deferredOrders.removeRequest(wait.order, version.sequence());
+        return version;
     }
 
     void endWait(LotWait wait) {
@@ -198,7 +218,8 @@ final class EngineLots {
                     : Objects.requireNonNull(orders.findOrder(input.readInt(), input.readLong()));
             order.setUndecided(isUndecided);
             LotWait wait = startWait(order);
-            wait.readSnapshot(input);
+            wait.readSnapshot(input, orders);
+            wait.versions.forEach(version -> deferredOrders.addWaitingRequest(wait.order, version.sequence()));
             waitsByClaimId.put(wait.claimId, wait);
         });
     }

@@ -6,19 +6,22 @@ import io.tidemark.protocol.wire.Reason;
 
 /**
  * Decides the orders and replaces that lacked lots of a position limit at their gateway, before they touch the book. One
- * that lacks them here too waits for the ledger, and only the later replaces of the same order wait behind it.
+ * that lacks them here too waits for the ledger, and the later replaces of the same order wait behind it. The
+ * account's other orders in that contract are decided meanwhile, and become {@link DeferredOrders}.
  */
 final class LimitCheck {
-    /** The ledger may have to sweep the gateways and then the other engines, and no other order waits behind this one. */
+    /** The ledger may have to sweep the gateways and then the other engines. */
     private static final int PARK_TIMEOUTS_PER_WAIT = 4;
 
     private final EngineLots lots;
+    private final DeferredOrders deferredOrders;
     private final Holder holder;
     private final Matcher matcher;
     private final Reporter reporter;
 
-    LimitCheck(EngineLots lots, Holder holder, Matcher matcher, Reporter reporter) {
+    LimitCheck(EngineLots lots, DeferredOrders deferredOrders, Holder holder, Matcher matcher, Reporter reporter) {
         this.lots = lots;
+        this.deferredOrders = deferredOrders;
         this.holder = holder;
         this.matcher = matcher;
         this.reporter = reporter;
@@ -28,31 +31,50 @@ final class LimitCheck {
         if (order.isUndecided()) {
             submitVersion(
                     order,
+                    order.getSequence(),
                     order.getQuantity(),
                     order.getGatewayQuantity(),
                     order.getPrice(),
                     order.getLotMargin(),
                     refusal);
+        } else if (deferredOrders.hasEarlierRequest(order) && !deferredOrders.hasCapacity(order)) {
+            matcher.endOrder(order, Reason.OVERLOADED);
         } else {
             matcher.placeOrder(order);
         }
     }
 
     /** Decides an undecided order, or a replace, at once unless it has to wait. */
-    void submitVersion(BookOrder order, int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {
+    void submitVersion(
+            BookOrder order,
+            long sequence,
+            int quantity,
+            int gatewayQuantity,
+            long price,
+            long lotMargin,
+            Reason refusal) {
         LotWait wait = lots.findWait(order);
         int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
         if (wait == null && (extraLots <= 0 || lots.tryTakeLots(order, extraLots))) {
-            decideVersion(order, quantity, gatewayQuantity, price, lotMargin, refusal);
+            decideVersion(order, sequence, quantity, gatewayQuantity, price, lotMargin, refusal);
             return;
         }
-        var version = new LotWait.Version(quantity, gatewayQuantity, price, lotMargin, refusal);
+        if (!deferredOrders.hasCapacity(order)) {
+            if (wait == null) {
+                refuseVersion(order, refusal == Reason.NONE ? Reason.OVERLOADED : refusal);
+            } else {
+                // A rejection would overtake the responses to the order's waiting requests.
+                matcher.cancelOrder(order, Reason.OVERLOADED);
+            }
+            return;
+        }
+        var version = new LotWait.Version(sequence, quantity, gatewayQuantity, price, lotMargin, refusal);
         if (wait != null) {
-            wait.versions.add(version);
+            lots.addVersion(wait, version);
             return;
         }
         wait = lots.startWait(order);
-        wait.versions.add(version);
+        lots.addVersion(wait, version);
         wait.deadlineNs = holder.getParkDeadlineNs() + (PARK_TIMEOUTS_PER_WAIT - 1) * holder.getParkTimeoutNs();
         resumeWait(wait);
     }
@@ -60,7 +82,7 @@ final class LimitCheck {
     void onClaimResolved(long claimId, ClaimResult result) {
         LotWait wait = lots.endClaim(claimId, result == ClaimResult.GRANTED);
         if (result != ClaimResult.GRANTED) {
-            Reason refusal = wait.versions.remove().refusal();
+            Reason refusal = lots.removeVersion(wait).refusal();
             if (result == ClaimResult.DENIED) {
                 refusal = wait.claimedLimit == EngineLots.MEMBER_LIMIT
                         ? Reason.MEMBER_POSITION_LIMIT
@@ -82,9 +104,10 @@ final class LimitCheck {
                     wait, Math.max(0, computeExtraLots(wait.order, version.quantity(), version.gatewayQuantity())))) {
                 return;
             }
-            wait.versions.remove();
+            lots.removeVersion(wait);
             decideVersion(
                     wait.order,
+                    version.sequence(),
                     version.quantity(),
                     version.gatewayQuantity(),
                     version.price(),
@@ -96,7 +119,13 @@ final class LimitCheck {
 
     /** The caller has taken the extra lots, if the version needs any. */
     private void decideVersion(
-            BookOrder order, int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {
+            BookOrder order,
+            long sequence,
+            int quantity,
+            int gatewayQuantity,
+            long price,
+            long lotMargin,
+            Reason refusal) {
         int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
         if (refusal != Reason.NONE || quantity <= order.getFilledQuantity()) {
             lots.releaseLots(order, Math.max(0, extraLots));
@@ -109,7 +138,7 @@ final class LimitCheck {
         } else {
             lots.releaseLots(order, Math.max(0, -extraLots));
             order.setGatewayQuantity(gatewayQuantity);
-            matcher.amendOrder(order, quantity, price, lotMargin, holder.getParkDeadlineNs());
+            matcher.amendOrder(order, quantity, price, lotMargin, sequence);
         }
     }
 

@@ -11,7 +11,7 @@ import java.util.Queue;
 /** An order's wait for lots of a position limit from the ledger. */
 final class LotWait {
     /** The terms of a new order or of a replace. Unless {@code refusal} is {@code NONE}, they are only checked. */
-    record Version(int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {}
+    record Version(long sequence, int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {}
 
     final BookOrder order;
 
@@ -35,6 +35,7 @@ final class LotWait {
         Snapshots.writeLongs(output, claimId, claimedLots, deadlineNs);
         output.writeInt(claimedLimit);
         Snapshots.writeEach(output, versions, version -> {
+            output.writeLong(version.sequence);
             output.writeInt(version.quantity);
             output.writeInt(version.gatewayQuantity);
             output.writeLong(version.price);
@@ -43,7 +44,7 @@ final class LotWait {
         });
     }
 
-    void readSnapshot(DataInput input) throws IOException {
+    void readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
         Snapshots.readLongs(input, reservedLots);
         claimId = input.readLong();
         claimedLots = input.readLong();
@@ -52,10 +53,18 @@ final class LotWait {
         Snapshots.readEach(
                 input,
                 () -> versions.add(new Version(
+                        readSequence(input, orders),
                         input.readInt(),
                         input.readInt(),
                         input.readLong(),
                         input.readLong(),
                         Reason.get(input.readShort()))));
+    }
+
+    private long readSequence(DataInput input, BookOrderTable orders) throws IOException {
+        if (Snapshots.getVersion(input) >= 3) {
+            return input.readLong();
+        }
+        return order.isUndecided() && versions.isEmpty() ? order.getSequence() : orders.takeSequence();
     }
 }

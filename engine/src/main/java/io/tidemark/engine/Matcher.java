@@ -43,6 +43,7 @@ final class Matcher {
     private final Books books;
     private final WaitingOrders waitingOrders;
     private final HeldOrders heldOrders;
+    private final DeferredOrders deferredOrders;
     private final SelectedOrders selected;
     private final StepPacer pacer;
     private final int guaranteedMakerCount;
@@ -63,6 +64,7 @@ final class Matcher {
             Books books,
             WaitingOrders waitingOrders,
             HeldOrders heldOrders,
+            DeferredOrders deferredOrders,
             SelectedOrders selected,
             StepPacer pacer,
             Holder holder,
@@ -80,6 +82,7 @@ final class Matcher {
         this.books = books;
         this.waitingOrders = waitingOrders;
         this.heldOrders = heldOrders;
+        this.deferredOrders = deferredOrders;
         this.selected = selected;
         this.pacer = pacer;
         guaranteedMakerCount = Math.min(MAX_GUARANTEED_MAKER_COUNT, pacer.getStepSize());
@@ -98,31 +101,33 @@ final class Matcher {
     }
 
     void placeOrder(BookOrder order) {
-        if (waitingOrders.hasQueue(order.getAccount()) || !tryCompleteOrder(order)) {
+        // Behind a held order it is held too, because that order may yet join the account's queue.
+        boolean isQueued = waitingOrders.hasQueue(order.getAccount()) && !heldOrders.hasEarlierOrder(order);
+        if (deferredOrders.hasEarlierRequest(order)) {
+            deferredOrders.addOrder(order);
+        } else if (isQueued || !tryCompleteOrder(order)) {
             waitingOrders.appendOrder(order);
         }
     }
 
     /** {@code quantity} exceeds the filled lots. */
-    void amendOrder(BookOrder order, int quantity, long price, long lotMargin, long deadlineNs) {
-
+    void amendOrder(BookOrder order, int quantity, long price, long lotMargin, long sequence) {
         reporter.reportAmendment(order, Reason.NONE);
-        boolean losesPriority = (order.isResting() || heldOrders.containsOrder(order))
-                && (price != order.getPrice() || quantity > order.getQuantity());
+        boolean heldClaim = holdsClaim(order);
+        boolean losesPriority = price != order.getPrice() || quantity > order.getQuantity();
         if (losesPriority) {
             dequeueOrder(order);
-            if (selected.findReason(order) == Reason.NONE) {
-                orders.renewSequence(order);
-            }
+            order.setSequence(sequence);
         }
         order.setQuantity(quantity);
         order.setPrice(price);
         order.setLotMargin(lotMargin);
-        if (losesPriority) {
-            order.setDeadlineNs(deadlineNs);
-            placeOrder(order);
-        } else if (holdsClaim(order)) {
+        if (heldClaim) {
             restartQueue(order.getAccount());
+        }
+        if (losesPriority) {
+            order.setDeadlineNs(holder.getParkDeadlineNs());
+            placeOrder(order);
         }
     }
 
@@ -165,6 +170,19 @@ final class Matcher {
         }
     }
 
+    /** Returns whether any order was ready. */
+    boolean resumeDeferredOrders() {
+        boolean hasResumed = false;
+        for (BookOrder order = deferredOrders.removeReadyOrder();
+                order != null;
+                order = deferredOrders.removeReadyOrder()) {
+            order.setDeadlineNs(holder.getParkDeadlineNs());
+            placeOrder(order);
+            hasResumed = true;
+        }
+        return hasResumed;
+    }
+
     void onClaimResolved(int account, ClaimResult result) {
         BookOrder order = waitingOrders.getFirstOrder(account);
         int makerMember = waitingOrders.removeMakerMember(account);
@@ -184,6 +202,7 @@ final class Matcher {
         books.writeSnapshot(output);
         waitingOrders.writeSnapshot(output);
         heldOrders.writeSnapshot(output);
+        deferredOrders.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -192,6 +211,9 @@ final class Matcher {
         waitingOrders.readSnapshot(input, orders);
         if (Snapshots.getVersion(input) >= 2) {
             heldOrders.readSnapshot(input, orders);
+        }
+        if (Snapshots.getVersion(input) >= 3) {
+            deferredOrders.readSnapshot(input, orders);
         }
     }
 
@@ -392,7 +414,7 @@ final class Matcher {
             books.removeOrder(order);
         } else if (heldOrders.containsOrder(order)) {
             heldOrders.removeOrder(order);
-        } else {
+        } else if (!deferredOrders.tryRemoveOrder(order)) {
             waitingOrders.removeOrder(order);
         }
     }

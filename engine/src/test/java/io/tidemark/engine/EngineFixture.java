@@ -57,6 +57,9 @@ final class EngineFixture implements Outbox {
     int epoch;
     int contract;
 
+    /** Whether new orders leave the position limits to the engine. */
+    boolean lacksGatewayLots;
+
     /** The groups that have received a probe and not acknowledged it. */
     final List<Integer> probedGroups = new ArrayList<>();
 
@@ -108,7 +111,7 @@ final class EngineFixture implements Outbox {
                         .account(account)
                         .contract(contract)
                         .quantity(quantity)
-                        .gatewayQuantity(quantity)
+                        .gatewayQuantity(lacksGatewayLots ? 0 : quantity)
                         .refusal(Reason.NONE)
                         .epoch(epoch)
                         .side(side)

@@ -2,15 +2,12 @@ package io.tidemark.escrow;
 
 import io.tidemark.protocol.GroupLayout;
 import java.util.Comparator;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Divides a member's free funds among its requests, in order of urgency: one parked claim of each holder, then the queues
  * from the oldest, then the forecasts from the smallest, and last the surplus that postpones the next request.
  */
 final class Granter {
-    /** After this time the claims behind a request have expired, so it no longer keeps the pool swept. */
-    static final long REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A holder that still lacks credit asks again within one round trip of the response. */
     private static final int BACK_ORDER_ROUND_TRIPS = 2;
@@ -105,7 +102,7 @@ final class Granter {
 
     private void sendGrant(Pool pool, WaitingRequest request, boolean isExact, long nowNs) {
         if (request.isBlocked()) {
-            if (nowNs - request.arrivalTimeNs >= REQUEST_TIMEOUT_NS) {
+            if (nowNs >= request.getDeadlineNs()) {
                 holders.sendResponse(pool, request, 0, request.loan.allowance);
             }
             return;

@@ -249,7 +249,7 @@ public final class Holder {
      * that it is known before the first miss. A response that an outage has delayed is ignored.
      */
     public void recordLedgerRoundTrip(long sendTimeNs) {
-        if (nowNs - sendTimeNs < AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS) {
+        if (nowNs - sendTimeNs < RefillTime.MAX_SAMPLE_NS) {
             refillTime.addSample(nowNs - sendTimeNs);
         }
     }

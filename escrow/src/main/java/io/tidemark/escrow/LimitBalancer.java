@@ -96,7 +96,7 @@ final class LimitBalancer {
             holders.sendDenial(pool, loan, Math.max(0, otherLots) + 1);
             return true;
         }
-        if (nowNs - request.arrivalTimeNs >= Granter.REQUEST_TIMEOUT_NS) {
+        if (nowNs >= request.getDeadlineNs()) {
             holders.sendResponse(pool, request, 0, loan.allowance);
             return true;
         }
@@ -125,7 +125,7 @@ final class LimitBalancer {
             return engineSweepTimeNs;
         }
         pool.loans.forEach(loan -> sweepOtherLoan(pool, request, loan));
-        return request.arrivalTimeNs + Granter.REQUEST_TIMEOUT_NS;
+        return request.getDeadlineNs();
     }
 
     private void sweepOtherLoan(Pool pool, WaitingRequest request, Loan loan) {

@@ -124,7 +124,7 @@ final class Rebalancer {
         for (int index = 0; index < pool.requests.size(); index++) {
             WaitingRequest request = pool.requests.get(index);
             if (request.smallestClaim > 0
-                    && nowNs - pool.lastReleaseTimeNs >= SWEEP_DELAY_ROUND_TRIPS * request.refillTimeNs) {
+                    && nowNs - pool.lastReleaseTimeNs >= SWEEP_DELAY_ROUND_TRIPS * request.getRoundTripNs()) {
                 backlog = SaturatingMath.add(backlog, request.getBacklog());
             }
         }

@@ -10,19 +10,28 @@ final class RefillTime {
     private static final long MIN_DEMAND_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
     /** A request, a trim and a sweep take one round trip each. The fourth allows for the slowest holder. */
-    private static final int ROUND_TRIPS_PER_DECISION = 4;
+    static final int ROUND_TRIPS_PER_DECISION = 4;
 
     /** A cancel, its return and the grant take two round trips. The rest allows for jitter. */
     private static final int ROUND_TRIPS_UNTIL_OVERDUE = 5;
 
     private static final long MIN_OVERDUE_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A longer round trip is an outage. */
+    static final long MAX_SAMPLE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The round trip that extends a timeout counts up to this multiple of that timeout. */
+    private static final int MAX_TIMEOUTS_PER_ROUND_TRIP = 10;
+
     private long meanNs;
     private long demandWindow;
     private long windowStartNs;
 
     void addSample(long refillTimeNs) {
-        long sampleNs = Math.max(0, Math.min(refillTimeNs, AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS));
+        // The mean rises gradually, or the ledger would delay a sweep beyond the deadlines of the claims that already
+        // wait.
+        long maxSampleNs = Math.min(meanNs + AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS, MAX_SAMPLE_NS);
+        long sampleNs = Math.max(0, Math.min(refillTimeNs, maxSampleNs));
         meanNs = meanNs == 0 ? sampleNs : meanNs + (sampleNs - meanNs) / 4;
     }
 
@@ -44,7 +53,7 @@ final class RefillTime {
 
     /** Extends {@code timeoutNs} by the round trips in which a reachable ledger decides a claim. */
     long extendTimeoutNs(long timeoutNs) {
-        return timeoutNs + ROUND_TRIPS_PER_DECISION * Math.min(meanNs, timeoutNs);
+        return timeoutNs + ROUND_TRIPS_PER_DECISION * Math.min(meanNs, MAX_TIMEOUTS_PER_ROUND_TRIP * timeoutNs);
     }
 
     /** Returns whether the credit of all cancels that preceded a claim has had time to arrive within {@code waitNs}. */

@@ -4,12 +4,15 @@ import io.tidemark.protocol.wire.CreditRequestDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A holder's latest {@code CreditRequest} for one resource. What the pool cannot cover stays on back order after the
  * answer, so returned credit is passed on without another round trip.
  */
 final class WaitingRequest {
+    private static final long MIN_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     final Loan loan;
     final long arrivalTimeNs;
 
@@ -22,7 +25,7 @@ final class WaitingRequest {
     final long expectedDemand;
     final long peakClaim;
     private final long claimAgeNs;
-    final long refillTimeNs;
+    private final long refillTimeNs;
 
     boolean isAnswered;
 
@@ -83,7 +86,17 @@ final class WaitingRequest {
 
     /** Returns the time at which the request will have waited here for {@code count} of its holder's round trips. */
     long getTimeAfterRoundTripsNs(int count) {
-        return arrivalTimeNs + count * refillTimeNs;
+        return arrivalTimeNs + count * getRoundTripNs();
+    }
+
+    /** Is bounded, because an outage raises the holder's measurement, and must not delay the sweeps after it. */
+    long getRoundTripNs() {
+        return Math.min(refillTimeNs, AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS);
+    }
+
+    /** Returns a time at which the claims behind the request have expired, so that it no longer keeps the pool swept. */
+    long getDeadlineNs() {
+        return arrivalTimeNs + Math.max(MIN_TIMEOUT_NS, RefillTime.ROUND_TRIPS_PER_DECISION * refillTimeNs);
     }
 
     /** Returns when the oldest parked claim arrived, on the shard's clock and late by the delay of the message. */

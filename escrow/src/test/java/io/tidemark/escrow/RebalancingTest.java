@@ -99,6 +99,25 @@ class RebalancingTest {
         assertThat(claimIds).map(escrow::getResult).containsOnly(UNAVAILABLE);
     }
 
+    @Test
+    void claimThatNeedsASweepOutlastsRoundTripsOfAQuarterSecond() {
+        long hopNs = TimeUnit.MILLISECONDS.toNanos(125);
+        for (int lease = 0; lease < 4; lease++) {
+            escrow.advanceTime(SECOND_NS);
+            escrow.runHolderEntry(0, holder -> holder.recordLedgerRoundTrip(escrow.nowNs - 2 * hopNs));
+        }
+
+        long claimId = escrow.startClaim(0, CAPACITY);
+        for (int hop = 0; escrow.getResult(claimId) == PENDING; hop++) {
+            escrow.advanceTime(hopNs);
+            for (int holder = 0; holder < EscrowFixture.HOLDER_COUNT; holder++) {
+                while (hop % 2 == 0 ? escrow.deliverToLender(holder) : escrow.deliverToHolder(holder)) {}
+            }
+        }
+
+        assertThat(escrow.getResult(claimId)).isEqualTo(GRANTED);
+    }
+
     private void announceQueue(int holder, long amount) {
         escrow.runHolderEntry(holder, target -> target.announceClaim(target.getSlice(FUNDS), amount));
     }

@@ -144,7 +144,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 accounts, contracts, positions, orders, pendingRequests, holder, reserves, engines, events);
         var admission = new Admission(
                 contracts, positions, orders, pendingRequests, credit, reserves, engines, lifecycle, events);
-        parkedRequests = new ParkedRequests(admission, credit);
+        parkedRequests = new ParkedRequests(admission, credit, orders);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
         shortfalls = new Shortfalls(accounts, orders, lifecycle, pacer);
         cancelScan = new CancelScan(settings, contracts, orders, lifecycle, shortfalls, pacer);

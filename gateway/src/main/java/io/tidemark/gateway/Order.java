@@ -150,6 +150,16 @@ final class Order implements OrderEntry.OrderState {
         return !isImmediateOrCancel && !isProtected;
     }
 
+    /** Returns whether a replace would have more lots or a more aggressive price than a version that may be in force. */
+    boolean canTradeMore(long newQuantity, long newPrice) {
+        for (UnconfirmedRequest pending = firstPending; pending != null; pending = pending.next) {
+            if (newQuantity > pending.quantity || (isBuy ? newPrice > pending.price : newPrice < pending.price)) {
+                return true;
+            }
+        }
+        return newQuantity > quantity || (isBuy ? newPrice > price : newPrice < price);
+    }
+
     int getOpenQuantity() {
         return quantity - filledQuantity;
     }

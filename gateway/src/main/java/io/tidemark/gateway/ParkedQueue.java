@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +17,9 @@ final class ParkedQueue {
 
     /** A {@code HashMap} keeps colliding keys in a tree, so chosen order ids cannot slow it. */
     private final Map<Long, Deque<Request>> requestsByOrderId = new HashMap<>();
+
+    /** The contracts of the requests that have joined the queue, including those that have left it. */
+    final BitSet contracts = new BitSet();
 
     /** The log time at which the ledger last answered the first request. */
     long progressTimeNs;

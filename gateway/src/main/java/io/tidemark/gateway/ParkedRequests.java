@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.escrow.ClaimResult;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.StateMachine;
@@ -17,8 +18,8 @@ import java.util.function.Predicate;
 
 /**
  * The slow path. An account whose request waits for credit or a lease has a queue, in which its later new orders wait
- * too, so that they are decided in order of arrival. A replace joins it only behind a request of the same order, or for funds.
- * Other accounts are not delayed.
+ * too, so that they are decided in order of arrival. A replace for which the slice has the funds overtakes the queue,
+ * unless it could add a trade in the contract of a queued request. Other accounts are not delayed.
  */
 final class ParkedRequests {
     static final int MAX_COUNT_PER_ACCOUNT = 1 << 14;
@@ -29,6 +30,7 @@ final class ParkedRequests {
 
     private final Admission admission;
     private final CreditCheck credit;
+    private final OrderTable orders;
 
     private final Set<AccountState> parkedAccounts = new LinkedHashSet<>();
     private int requestCount;
@@ -39,9 +41,10 @@ final class ParkedRequests {
     private long parkTimeoutNs;
     private long nowNs;
 
-    ParkedRequests(Admission admission, CreditCheck credit) {
+    ParkedRequests(Admission admission, CreditCheck credit, OrderTable orders) {
         this.admission = admission;
         this.credit = credit;
+        this.orders = orders;
     }
 
     void beginEntry(long nowNs) {
@@ -57,8 +60,7 @@ final class ParkedRequests {
     boolean decideOrPark(Request request, AccountState account) {
         request.arrivalNs = nowNs;
         request.creditDeadlineNs = nowNs + parkTimeoutNs;
-        request.isOvertaking =
-                account.queue != null && request.isReplace && !account.queue.hasRequests(request.orderId);
+        request.isOvertaking = account.queue != null && request.isReplace && canOvertake(request, account);
         boolean isDecided = (account.queue == null || request.isOvertaking) && admission.tryDecide(request, account);
         request.isOvertaking = false;
         if (isDecided) {
@@ -147,6 +149,7 @@ final class ParkedRequests {
             output.writeInt(account.index);
             Snapshots.writeEach(output, getQueue(account).listRequests(), request -> request.writeSnapshot(output));
             output.writeLong(getQueue(account).progressTimeNs);
+            Snapshots.writeBits(output, getQueue(account).contracts);
         });
     }
 
@@ -160,11 +163,23 @@ final class ParkedRequests {
                 enqueueRequest(request, account);
             });
             getQueue(account).progressTimeNs = input.readLong();
+            if (Snapshots.getVersion(input) >= 3) {
+                Snapshots.readBits(input, getQueue(account).contracts);
+            }
             if (Snapshots.getVersion(input) < 2 && isWaitingForLease(account)) {
                 // It may have waited for a limit, so the next entry evaluates it again.
                 leaseDeadlineNs = 0;
             }
         });
+    }
+
+    private boolean canOvertake(Request replace, AccountState account) {
+        ParkedQueue queue = getQueue(account);
+        Order order = orders.findOrder(account.index, replace.orderId);
+        return !queue.hasRequests(replace.orderId)
+                && (order == null
+                        || !queue.contracts.get(order.contract)
+                        || !order.canTradeMore(replace.quantity, replace.price));
     }
 
     private boolean hasCapacity(AccountState account, int limitFactor) {
@@ -178,6 +193,10 @@ final class ParkedRequests {
             parkedAccounts.add(account);
         }
         account.queue.add(request);
+        int contract = admission.findContract(request, account);
+        if (contract != ReferenceData.NOT_FOUND) {
+            account.queue.contracts.set(contract);
+        }
         requestCount++;
     }
 

@@ -25,18 +25,35 @@ class ParkingTest extends GatewayFixture {
     }
 
     @Test
-    void replaceOfAnotherOrderWaitsOnlyIfTheSliceLacksItsFunds() {
-        placeOrder(ACCOUNT, 1, 1, 100);
+    void replaceInTheContractOfAQueuedOrderOvertakesOnlyIfItCannotTradeMore() {
+        placeOrder(ACCOUNT, 1, 3, 100);
         sendOrder(ACCOUNT, 2, 60, 100);
+
+        sendReplace(ACCOUNT, 1, 2, 99);
         sendReplace(ACCOUNT, 1, 2, 100);
-        sendReplace(ACCOUNT, 1, 40, 100);
         runEngine();
         expectEvents("replaced 1 x2 20.00");
 
         runLedger();
         runEngine();
+        expectEvents("accepted 2 x60 600.00", "replaced 1 x2 20.00");
+    }
 
-        expectEvents("accepted 2 x60 600.00", "replaced 1 x40 400.00");
+    @Test
+    void replaceInAnotherContractWaitsOnlyIfTheSliceLacksItsFunds() {
+        placeOrder(GROUP_ACCOUNT, 9, 22, 100);
+        sendOrder(ACCOUNT, 1, 1, 100, order -> order.contract(LIMITED));
+        expectEvents("accepted 1 x1 1.00");
+        sendOrder(ACCOUNT, 2, 60, 100);
+
+        sendReplace(ACCOUNT, 1, 2, 100);
+        sendReplace(ACCOUNT, 1, 30, 100);
+        runEngine();
+        expectEvents("replaced 1 x2 2.00");
+
+        runLedger();
+        runEngine();
+        expectEvents("accepted 2 x60 600.00", "replaced 1 x30 30.00");
     }
 
     @Test

@@ -21,20 +21,64 @@ class EngineSliceTest extends ScriptedTest {
     }
 
     @Test
-    void orderThatWaitsAtItsEngineDelaysNoOtherOrderOfItsAccount() {
-        assertSucceeds(createSell(0, 1, "100"));
+    void orderThatWaitsAtItsEngineDelaysOnlyTheTradesOfItsAccount() {
+        assertSucceeds(createSell(0, 2, "100"));
         pauseGroup(getCounterpartyShardGroup());
         SimulatedRequest.NewOrder waiting = createBuy(COUNTERPARTY, 30, "99");
         SimulatedRequest.NewOrder later = createBuy(COUNTERPARTY, 1, "100");
+        SimulatedRequest.NewOrder ofOtherAccount = createBuy(COUNTERPARTY_ON_GATEWAY_0, 1, "100");
 
-        exchange.sendRequest(waiting);
-        exchange.sendRequest(later);
-        runForMs(20);
-        assertThat(describeEvents(later)).containsExactly("accepted 1", "filled 1");
+        sendRequests(waiting, later, ofOtherAccount);
+
         assertThat(describeEvents(waiting)).isEmpty();
-
+        assertThat(describeEvents(later)).containsExactly("accepted 1");
+        assertThat(describeEvents(ofOtherAccount)).containsExactly("accepted 1", "filled 1");
         healFaults();
         assertThat(describeEvents(waiting)).containsExactly("accepted 30");
+        assertThat(describeEvents(later)).containsExactly("accepted 1", "filled 1");
+    }
+
+    @Test
+    void offerDoesNotTradeWithABidWhoseReplaceWaitsForLots() {
+        SimulatedRequest.NewOrder bid = createBuy(COUNTERPARTY, 5, "99");
+        SimulatedRequest.NewOrder offer = createSell(COUNTERPARTY, 5, "101");
+        assertSucceeds(bid, offer);
+        SimulatedRequest.NewOrder newOffer = createSell(COUNTERPARTY, 1, "99");
+
+        sendRequests(createReplace(bid, 50, "97"), createReplace(offer, 5, "99"), newOffer);
+        exchange.waitUntilQuiescent();
+
+        assertThat(describeEvents(bid)).containsExactly("accepted 5", "replaced 50");
+        assertSucceeds(createBuy(0, 6, "99"));
+        assertThat(describeEvents(offer)).containsExactly("accepted 5", "replaced 5", "filled 5");
+        assertThat(describeEvents(newOffer)).containsExactly("accepted 1", "filled 1");
+    }
+
+    @Test
+    void offerDoesNotTradeWithABidWhoseReplaceWaitsForFunds() {
+        SimulatedRequest.NewOrder bid = createBuy(0, 1, "99");
+        SimulatedRequest.NewOrder offer = createSell(0, 1, "101");
+        assertSucceeds(bid, offer);
+
+        sendRequests(createReplace(bid, 8, "97"), createReplace(offer, 1, "99"));
+        exchange.waitUntilQuiescent();
+
+        assertThat(describeEvents(bid)).containsExactly("accepted 1", "replaced 8");
+        assertThat(describeEvents(offer)).containsExactly("accepted 1", "replaced 1");
+    }
+
+    @Test
+    void cancelOfAWaitingOrderReleasesTheOrdersBehindIt() {
+        assertSucceeds(createSell(0, 1, "100"));
+        pauseGroup(getCounterpartyShardGroup());
+        SimulatedRequest.NewOrder waiting = createBuy(COUNTERPARTY, 30, "99");
+        SimulatedRequest.NewOrder cancelled = createBuy(COUNTERPARTY, 1, "100");
+        SimulatedRequest.NewOrder later = createBuy(COUNTERPARTY, 1, "100");
+
+        sendRequests(waiting, cancelled, later, createCancel(cancelled), createCancel(waiting));
+
+        assertThat(describeEvents(cancelled)).containsExactly("accepted 1", "cancelled 1 cancel_requested");
+        assertThat(describeEvents(later)).containsExactly("accepted 1", "filled 1");
     }
 
     @Test
@@ -77,6 +121,13 @@ class EngineSliceTest extends ScriptedTest {
 
         assertResponse(createBuy(COUNTERPARTY, 38, "100"), Reason.NONE);
         assertResponse(createBuy(COUNTERPARTY, 1, "100"), Reason.CREDIT_UNAVAILABLE);
+    }
+
+    private void sendRequests(SimulatedRequest... requests) {
+        for (SimulatedRequest request : requests) {
+            exchange.sendRequest(request);
+        }
+        runForMs(20);
     }
 
     private void pauseGroup(int group) {

@@ -1,0 +1,45 @@
+package io.tidemark.engine;
+
+import static io.tidemark.engine.EngineFixture.FUNDED_ACCOUNT;
+import static io.tidemark.engine.EngineFixture.UNFUNDED_ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** The requests that wait off the book while the ledger is silent. */
+class RequestOrderTest {
+    private static final int MAX_WAITING_COUNT = 4_096;
+    private static final int WHOLE_LIMIT = 1_000_000;
+
+    private final EngineFixture fixture = new EngineFixture();
+
+    @Test
+    void memberWithTooManyWaitingRequestsIsOverloadedAndOthersAreNot() throws IOException {
+        fixture.lacksGatewayLots = true;
+        for (int key = 1; key <= MAX_WAITING_COUNT; key++) {
+            fixture.placeOrder(key, FUNDED_ACCOUNT, Side.BUY, WHOLE_LIMIT, 100, TimeInForce.DAY);
+        }
+        fixture.restartFromSnapshot();
+
+        fixture.placeOrder(5_000, FUNDED_ACCOUNT, Side.BUY, WHOLE_LIMIT, 100, TimeInForce.DAY);
+        fixture.placeOrder(5_001, UNFUNDED_ACCOUNT, Side.BUY, WHOLE_LIMIT, 100, TimeInForce.DAY);
+        fixture.removeOrder(1);
+        fixture.placeOrder(5_002, FUNDED_ACCOUNT, Side.BUY, WHOLE_LIMIT, 100, TimeInForce.DAY);
+
+        assertThat(fixture.gatewayOutput).containsExactly("removed 5000 overloaded", "removed 1");
+    }
+
+    @Test
+    void replaceOfAnOrderThatWaitsForATopUpFollowsTheOrdersSentBeforeIt() {
+        fixture.placeOrder(1, FUNDED_ACCOUNT, Side.BUY, 1, 100, TimeInForce.DAY);
+        fixture.placeOrder(2, UNFUNDED_ACCOUNT, Side.SELL, 1, 90, TimeInForce.DAY);
+        fixture.placeOrder(3, UNFUNDED_ACCOUNT, Side.BUY, 1, 105, TimeInForce.IOC);
+
+        fixture.amendOrder(2, 1, 105);
+
+        assertThat(fixture.gatewayOutput).containsExactly("amended 2", "removed 3 ioc_unfilled");
+    }
+}
