@@ -24,7 +24,7 @@ is silent, except to an authenticated client that has confirmed all of its repor
 A gateway can see a billion a day, so no exact set fits. A Bloom filter would reject new orders, and ranges help only clients
 that count. Evicted ids go to a ring of 524,288 hashes, and a session that has lost an entry there gets its `PossResend`
 refused. The first version also refused them for every session that replaced an idle one. An acceptance script caught that, and
-the ring now holds the names of removed sessions too.
+the ring now holds the names of removed sessions too. [FIX retention](fix-retention.md) replaced the ring.
 
 ## Parsing
 
@@ -60,4 +60,5 @@ The guess that this would do for both engines was wrong. QuickFIX/J 2.3.1 had no
 index after each successful TCP connect, and the kernel of the paused leader completes them. Filling that leader's accept queue
 would only make the connect hang, and relaying through followers would add a paused follower to the same trap. QuickFIX C++
 moves on, but took 4.0 to 5.9 s over 14 pauses. Behind HAProxy with a health check both took 1.8 to 2.9 s, so that is the
-documented setup. `FixRecoveryTest` has none, so it lists the leader last for QuickFIX/J.
+documented setup. `FixRecoveryTest` first had none, and listed the leader last for QuickFIX/J. It now runs HAProxy with the manual's
+configuration.

@@ -65,22 +65,59 @@ class FixOrderEntryTest extends GatewayFixture {
         "40=2|38=1.5|44=100, 371=38|373=6",
         "40=2|38=18446744073709551617|44=100, 371=38|373=6",
         "40=2|38=1|38=2|44=100, 371=38|373=13",
-        "40=3|38=1|99=100, 371=40|373=5",
         "40=1|38=1|44=100, 371=44|373=5",
-        "40=2|38=1|44=100|59=1, 371=59|373=5",
         "40=2|38=+1|44=100, 371=38|373=6",
         "40=2|38=1|44=100|126=20270101, 371=126|373=6",
-        "40=2|38=9|44=100|111=1, 371=111|373=5",
-        "40=2|38=9|44=100|210=1, 371=210|373=5",
-        "40=2|38=9|44=100|1138=1, 371=1138|373=5",
-        "40=2|38=9|44=100|7928=1, 371=7928|373=5",
-        "40=2|38=9|44=100|8000=1, 371=8000|373=5",
+        "40=2|38=1|44=100|59=Z, 371=59|373=5",
+        "40=Z|38=1|44=100, 371=40|373=5",
     })
     void malformedOrderIsRejectedByTagAndChangesNothing(String fields, String expectedFields) {
         trader.sendMessage("D", "11=a|1=ACCOUNT|55=MINI|54=1|" + fields + "|");
         trader.sendOrder("a", 1, "100");
 
         trader.expectMessages("35=3|45=2|" + expectedFields, "150=0|17=ACCOUNT:1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "54=1|40=3|38=1|99=100, 40",
+        "54=1|40=2|38=1|44=100|59=1, 59",
+        "54=1|40=2|38=9|44=100|111=1, 111",
+        "54=1|40=2|38=9|44=100|210=1, 210",
+        "54=1|40=2|38=9|44=100|1138=1, 1138",
+        "54=1|40=2|38=9|44=100|7928=1, 7928",
+        "54=1|40=2|38=9|44=100|8000=1, 8000",
+        "54=5|40=2|38=1|44=100, 54",
+        "54=1|40=2|38=1|44=100|77=R, 77",
+    })
+    void validButUnsupportedOrderGetsAnExecutionReport(String fields, int tag) {
+        trader.sendMessage("D", "11=a|1=ACCOUNT|55=MINI|" + fields + "|");
+        trader.sendOrder("a", 1, "100");
+        trader.sendMessage("G", "11=b|41=a|55=MINI|" + fields + "|");
+
+        trader.expectMessages(
+                "35=8|11=a|150=8|39=8|103=11|58=tag " + tag + " or its value is not supported",
+                "150=0|17=ACCOUNT:1",
+                "35=9|11=b|39=0|102=99|58=invalid_field");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"530=3|", "530=7|54=5|", "530=7|1=OTHER_ACCOUNT|"})
+    void refusedMassCancelHasARejectReason(String fields) {
+        trader.sendMessage("q", "11=a|" + fields);
+
+        trader.expectMessages("35=r|531=0|532=0");
+    }
+
+    @Test
+    void rejectOfARepeatedClOrdIdHasTheStatusOfTheFirstOrder() {
+        trader.sendOrder("a", 5, "100");
+        fillOrder(-1, 2, 100);
+        trader.skipMessages();
+
+        trader.sendOrder("a", 9, "101");
+
+        trader.expectMessages("150=8|103=6|11=a|37=ACCOUNT:-1|39=1|38=5|44=100|14=2|151=3");
     }
 
     @Test
@@ -235,7 +272,7 @@ class FixOrderEntryTest extends GatewayFixture {
     void evictedClOrdIdIsNotExecutedAgainUntilTheNextDay() {
         String terms = "|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|";
         trader.sendOrder("a", 1, "100");
-        fillOrder(-1, 1, 100);
+        removeOrder(-1, Reason.EXPIRED);
         trader.sendMessages(33_000, "D", index -> "11=" + index + "|1=ACCOUNT|55=MINI|54=1|40=1|38=0|");
         trader.skipMessages();
 
@@ -245,7 +282,7 @@ class FixOrderEntryTest extends GatewayFixture {
         sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
         trader.sendMessage("D", "11=a" + terms);
 
-        trader.expectMessages("35=j|379=a|380=0", "150=8|103=6", "150=0|11=new", "150=0|11=a");
+        trader.expectMessages("35=j|379=a|380=0", "35=j|379=a|380=0", "150=0|11=new", "150=0|11=a");
     }
 
     @Test
@@ -264,7 +301,7 @@ class FixOrderEntryTest extends GatewayFixture {
     void sessionThatWasForgottenCannotResendARequest() {
         trader.sendOrder("a", 1, "100");
         fillOrder(-1, 1, 100);
-        trader.disconnect();
+        trader.completeLogout();
         for (int index = 0; index < 16; index++) {
             new FixTestConnection(this, MEMBER, "S" + index).logOn("").disconnect();
         }
@@ -272,7 +309,8 @@ class FixOrderEntryTest extends GatewayFixture {
         FixTestConnection returned = new FixTestConnection(this, MEMBER, "TRADER").logOn("");
         returned.sendMessage("D", "97=Y|11=a|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|");
 
-        returned.expectMessages("35=j|379=a|380=0");
+        returned.sendOrder("a", 1, "100");
+        returned.expectMessages("35=j|379=a|380=0", "35=j|379=a|380=0");
         FixTestConnection newcomer = new FixTestConnection(this, MEMBER, "NEW").logOn("");
         newcomer.sendMessage("D", "97=Y|11=a|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|");
         newcomer.expectMessages("150=0");
@@ -291,7 +329,7 @@ class FixOrderEntryTest extends GatewayFixture {
         busy.sendMessages(2, "H", index -> "11=" + longId + index * 64_999 + "|55=MINI|54=1|");
         trader.sendOrder("a", 1, "100");
 
-        busy.expectMessages("35=B|148=resend_gap", "150=I|37=NONE", "150=I|37=ACCOUNT:-65001");
+        busy.expectMessages("35=B|148=resend_gap", "35=j|372=H", "150=I|37=ACCOUNT:-65001");
         trader.expectMessages("58=invalid_quantity", "58=duplicate_order_id");
     }
 

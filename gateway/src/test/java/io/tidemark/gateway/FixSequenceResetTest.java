@@ -69,6 +69,39 @@ class FixSequenceResetTest extends GatewayFixture {
     }
 
     @Test
+    void lowLogonOfANewDayResetsAlthoughNumberOneWasLost() {
+        trader.completeLogout();
+        fillOrder(-1, 1, 100);
+        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+        advanceTime(Duration.ofSeconds(2));
+        trader.nextSeqNum = 3;
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+
+        assertThat(next.refusal).isNull();
+        next.expectMessages("35=A|34=1", "150=F", "35=2|7=1");
+        next.nextSeqNum = 1;
+        String terms = "|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|";
+        next.sendMessage("D", "43=Y|122=" + next.formatTime(-2) + "|11=old" + terms);
+        next.sendMessage("D", "43=Y|122=" + next.formatTime(0) + "|11=queued" + terms);
+        next.expectMessages("35=j|379=old", "150=0|11=queued");
+    }
+
+    @Test
+    void engineThatRestartedBeyondTheExpectedNumberGetsNoConfirmedReport() {
+        fillOrder(-1, 1, 100);
+        trader.completeLogout();
+        fillOrder(-1, 1, 100);
+        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+        FixTestConnection next = trader.reconnect().logOn("");
+
+        next.sendMessage("2", "7=1|16=0|");
+        next.sendMessage("2", "7=1|16=0|");
+
+        assertThat(next.resendRanges).containsExactly("5-6", "1-6");
+    }
+
+    @Test
     void connectedClientMayReset() {
         trader.nextSeqNum = 1;
 

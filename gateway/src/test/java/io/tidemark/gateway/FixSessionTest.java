@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.wire.Reason;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -153,7 +154,7 @@ class FixSessionTest extends GatewayFixture {
 
         assertThat(new FixTestConnection(this, MEMBER, "NEW").sendLogon("").refusal)
                 .contains("session limit");
-        fillOrder(-1, 1, 100);
+        removeOrder(-1, Reason.EXPIRED);
         new FixTestConnection(this, MEMBER, "NEW").logOn("");
     }
 

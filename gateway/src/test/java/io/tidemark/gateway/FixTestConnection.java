@@ -102,7 +102,8 @@ final class FixTestConnection implements ConnectionListener {
     List<String> readMessages() {
         List<String> messages = new ArrayList<>();
         for (; nextReadSeqNum < store.getNextSeqNum(); nextReadSeqNum++) {
-            StoredMessage message = store.readMessage(nextReadSeqNum, new StoredMessage());
+            var message = new StoredMessage();
+            nextReadSeqNum = store.readNext(nextReadSeqNum, message);
             String body = ISO_8859_1.decode(message.getBody()).toString().replace('\1', '|');
             messages.add("35=" + message.getType() + "|34=" + nextReadSeqNum + "|" + body);
         }
@@ -129,8 +130,8 @@ final class FixTestConnection implements ConnectionListener {
     }
 
     @Override
-    public void onResendRequested(long firstSeqNum, long lastSeqNum) {
-        resendRanges.add(firstSeqNum + "-" + lastSeqNum);
+    public void onResendRequested(long firstSeqNum, long firstResentSeqNum, long lastSeqNum) {
+        resendRanges.add(firstResentSeqNum + "-" + lastSeqNum);
     }
 
     @Override

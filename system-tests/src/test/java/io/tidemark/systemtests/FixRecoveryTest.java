@@ -6,11 +6,8 @@ import io.tidemark.cli.cluster.Signals;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
-import io.tidemark.protocol.net.Endpoint;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -21,6 +18,8 @@ import quickfix.field.MsgType;
 
 /** Interrupts the sessions of QuickFIX C++ and QuickFIX/J. Each test has a member and a contract of its own. */
 class FixRecoveryTest {
+    private static final List<String> NAMES = List.of("REFUSED", "RESET", "DAILY", "PAUSED", "SELLER");
+
     private static TestCluster cluster;
     private static Path program;
 
@@ -31,7 +30,7 @@ class FixRecoveryTest {
     static void startCluster(@TempDir Path directory) throws Exception {
         program = CppFixClient.compileProgram(directory);
         ReferenceDataBuilder builder = ReferenceData.builder().addProduct("INDEX", "0.1", "0", 1_000_000, 1_000_000);
-        for (String name : List.of("REFUSED", "RESET", "PAUSED", "SELLER")) {
+        for (String name : NAMES) {
             builder.addContract(name, "INDEX", 0, "1", "0.25", "100", "50", "150", "0", 1)
                     .addMember(name, "1000000")
                     .addAccount(name, name, 0, "");
@@ -84,17 +83,52 @@ class FixRecoveryTest {
         }
     }
 
-    /** QuickFIX/J returns to its first address after each connection, so the leader is its last. */
+    @Test
+    void engineWhoseFirstLogonsOfTheDayWereLostGetsOnlyItsUndeliveredFill() throws Exception {
+        try (CppFixClient client = new CppFixClient.Session(program, cluster, "DAILY", storeDirectory)
+                .startClient("")
+                .awaitLogon()) {
+            enterOrder(client, "DAILY");
+            sellLots("DAILY", 1);
+            client.expectMessage("150=F|14=1");
+            client.logOut();
+        }
+        sellLots("DAILY", 1);
+        Path prices = Files.writeString(
+                storeDirectory.resolve("prices.csv"),
+                "contract,settlement_price,lower_limit,upper_limit\n" + String.join(",100,50,150\n", NAMES)
+                        + ",100,50,150\n");
+        cluster.runCommand("desk", "settle", "1", "--prices", prices.toString()).assertSuccess();
+        Path nextStore = Files.createDirectory(storeDirectory.resolve("next"));
+        Files.writeString(nextStore.resolve("FIX.4.4-CPP-TIDEMARK.seqnums"), "0000000003 : 0000000001");
+
+        try (CppFixClient client = new CppFixClient.Session(program, cluster, "DAILY", nextStore).startClient("")) {
+            client.expectMessage("34=2|150=F|14=2");
+            client.expectMessage("150=C");
+            enterOrder(client, "DAILY");
+        }
+    }
+
+    @Test
+    void stockDictionaryAcceptsTheResponsesToUnsupportedRequests() throws Exception {
+        try (FixClient client = FixClient.logOn(cluster, 0, "SELLER", "UNSUPPORTED")) {
+            client.sendMessage(MsgType.ORDER_SINGLE, "11=a|1=SELLER|55=SELLER|54=5|40=2|38=1|44=100|59=1");
+            client.expectMessage("150=8|103=11|54=5");
+            client.sendMessage(MsgType.ORDER_MASS_CANCEL_REQUEST, "11=b|530=3");
+            client.expectMessage("531=0|532=0");
+        }
+    }
+
+    /** QuickFIX/J connects through the documented load balancer, and QuickFIX C++ to the replicas themselves. */
     @Test
     void ordersWithCancelOnDisconnectSurviveAPausedLeader() throws Exception {
         var session = new CppFixClient.Session(program, cluster, "PAUSED", storeDirectory);
         var leader = cluster.awaitLeader("gateway-0");
-        List<Endpoint> addresses = new ArrayList<>(FixClient.listAddresses(cluster, 0));
-        Collections.rotate(addresses, 'c' - leader.node().charAt("gateway-0-".length()));
-        try (CppFixClient cpp =
+        try (var balancer = new FixLoadBalancer(cluster, storeDirectory);
+                CppFixClient cpp =
                         session.startClient(FixClient.CANCEL_ON_DISCONNECT).awaitLogon();
-                FixClient java =
-                        FixClient.logOn(cluster, addresses, "PAUSED", "JAVA", FixClient.CANCEL_ON_DISCONNECT)) {
+                FixClient java = FixClient.logOn(
+                        cluster, balancer.listAddresses(), "PAUSED", "JAVA", FixClient.CANCEL_ON_DISCONNECT)) {
             enterOrder(cpp, "PAUSED");
             java.sendMessage(MsgType.ORDER_SINGLE, "11=a|1=PAUSED|55=PAUSED|54=1|40=2|38=1|44=100");
             java.expectMessage("150=0");

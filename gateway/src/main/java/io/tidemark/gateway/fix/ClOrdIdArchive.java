@@ -8,34 +8,24 @@ import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import org.agrona.collections.LongArrayList;
-import org.agrona.collections.LongHashSet;
 
 /**
  * The {@code ClOrdID}s of the trading day that no {@link SessionOrders} holds: the evicted ones, and those of mass
- * cancels. It keeps 64 bits of a cryptographic hash of each, so a member cannot forge the entry of another's id. When it
- * is full the oldest entry goes, and its session can no longer tell whether a resent request is new.
+ * cancels. Each session's {@link ClOrdIdHistory} gets 64 bits of a cryptographic hash of an id, and the id as a prefix and
+ * a counter, which is the number at its end.
  */
 final class ClOrdIdArchive {
-    /** The {@link FixSession#firstArchiveIndex} of a session that has no entry. */
-    static final long NO_ENTRY = Long.MAX_VALUE;
+    private static final int MAX_COUNTER_DIGITS = 18;
 
-    /** The {@link FixSession#firstArchiveIndex} of a session that may have used ids which were never archived. */
-    static final long UNKNOWN_HISTORY = -1;
-
-    private final int capacity;
     private final MessageDigest digest;
-    private final ByteBuffer digestBuffer = ByteBuffer.allocate(Long.BYTES + 2 * FixLimits.MAX_ID_LENGTH + 1);
+    private final ByteBuffer digestBuffer = ByteBuffer.allocate(Long.BYTES + FixLimits.MAX_ID_LENGTH);
 
-    /** A ring in the order of insertion. */
-    private final LongArrayList fingerprints = new LongArrayList();
+    /** The fingerprints from a snapshot of version 2, which does not tell their sessions. */
+    private ClOrdIdHistory inheritedHistory = new ClOrdIdHistory();
 
-    private final LongHashSet scrambledFingerprints = new LongHashSet();
-    private long addedCount;
     private int tradingDay;
 
-    ClOrdIdArchive(int capacity) {
-        this.capacity = capacity;
+    ClOrdIdArchive() {
         try {
             digest = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException error) {
@@ -50,85 +40,69 @@ final class ClOrdIdArchive {
 
     void startNextDay(Iterable<FixSession> sessions) {
         tradingDay++;
-        addedCount = 0;
-        fingerprints.clear();
-        scrambledFingerprints.clear();
-        sessions.forEach(session -> session.firstArchiveIndex = NO_ENTRY);
-    }
-
-    void addId(FixSession session, ClOrdId id) {
-        session.firstArchiveIndex = Math.min(session.firstArchiveIndex, addedCount);
-        addFingerprint(computeFingerprint(session.clientId, id));
-    }
-
-    /** Records that the session's ids are lost with it. */
-    void onSessionRemoved(FixSession session) {
-        addFingerprint(computeFingerprint(session));
-    }
-
-    /** Call it for a session that replaces another, as each returning session does. */
-    void onSessionCreated(FixSession session) {
-        if (addedCount > capacity || containsFingerprint(computeFingerprint(session))) {
-            session.firstArchiveIndex = UNKNOWN_HISTORY;
+        inheritedHistory = new ClOrdIdHistory();
+        for (FixSession session : sessions) {
+            session.history = new ClOrdIdHistory();
+            session.hasUnknownHistory = false;
         }
     }
 
-    boolean containsId(FixSession session, ClOrdId id) {
-        return session.firstArchiveIndex != NO_ENTRY && containsFingerprint(computeFingerprint(session.clientId, id));
+    void addId(FixSession session, ClOrdId id) {
+        int prefixLength = findPrefixLength(id);
+        if (session.history.hasAllFingerprints()) {
+            session.history.addFingerprint(computeFingerprint(session, id, id.length()));
+        }
+        session.history.addCounter(computeFingerprint(session, id, prefixLength), parseCounter(id, prefixLength));
     }
 
-    /** Returns whether each id that the session has used today is either here or in its {@link SessionOrders}. */
-    boolean isComplete(FixSession session) {
-        return session.firstArchiveIndex >= addedCount - fingerprints.size();
+    boolean containsId(FixSession session, ClOrdId id) {
+        if (session.history.getEntryCount() + inheritedHistory.getEntryCount() == 0) {
+            return false;
+        }
+        long fingerprint = computeFingerprint(session, id, id.length());
+        return session.history.containsFingerprint(fingerprint) || inheritedHistory.containsFingerprint(fingerprint);
+    }
+
+    /** Returns false only if {@code id} was not archived today. */
+    boolean mayContainId(FixSession session, ClOrdId id) {
+        int prefixLength = findPrefixLength(id);
+        return containsId(session, id)
+                || !(session.history.hasAllFingerprints()
+                        || session.history.exceedsMaxCounter(
+                                computeFingerprint(session, id, prefixLength), parseCounter(id, prefixLength)));
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(tradingDay);
-        output.writeLong(addedCount);
-        output.writeInt(fingerprints.size());
-        for (int index = 0; index < fingerprints.size(); index++) {
-            output.writeLong(fingerprints.getLong(index));
-        }
+        inheritedHistory.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         tradingDay = input.readInt();
-        if (Snapshots.getVersion(input) >= 2) {
-            addedCount = input.readLong();
-            Snapshots.readEach(input, () -> {
-                long fingerprint = input.readLong();
-                fingerprints.addLong(fingerprint);
-                scrambledFingerprints.add(KeyScrambler.scrambleKey(fingerprint));
-            });
-        }
-    }
-
-    private void addFingerprint(long fingerprint) {
-        if (!scrambledFingerprints.add(KeyScrambler.scrambleKey(fingerprint))) {
-            return;
-        }
-        if (addedCount < capacity) {
-            fingerprints.addLong(fingerprint);
+        if (Snapshots.getVersion(input) >= 3) {
+            inheritedHistory.readSnapshot(input);
         } else {
-            long oldest = fingerprints.setLong((int) (addedCount % capacity), fingerprint);
-            scrambledFingerprints.remove(KeyScrambler.scrambleKey(oldest));
+            input.readLong(); // The number of fingerprints ever added.
+            Snapshots.readEach(input, () -> inheritedHistory.addFingerprint(input.readLong()));
         }
-        addedCount++;
     }
 
-    private boolean containsFingerprint(long fingerprint) {
-        return scrambledFingerprints.contains(KeyScrambler.scrambleKey(fingerprint));
+    private static int findPrefixLength(ClOrdId id) {
+        int length = id.length();
+        while (length > Math.max(0, id.length() - MAX_COUNTER_DIGITS) && Character.isDigit(id.charAt(length - 1))) {
+            length--;
+        }
+        return length;
     }
 
-    /** A member's index differs from every client id of a session, which is negative. */
-    private long computeFingerprint(FixSession session) {
-        return computeFingerprint(session.member, session.senderCompId + '\1' + session.targetCompId);
+    private static long parseCounter(ClOrdId id, int prefixLength) {
+        return prefixLength == id.length() ? 0 : Long.parseLong(id, prefixLength, id.length(), 10);
     }
 
-    private long computeFingerprint(long owner, CharSequence text) {
-        digestBuffer.clear().putLong(owner);
-        for (int index = 0; index < text.length(); index++) {
-            digestBuffer.put((byte) text.charAt(index));
+    private long computeFingerprint(FixSession session, ClOrdId id, int length) {
+        digestBuffer.clear().putLong(session.clientId);
+        for (int index = 0; index < length; index++) {
+            digestBuffer.put((byte) id.charAt(index));
         }
         digest.update(digestBuffer.flip());
         try {

@@ -8,8 +8,8 @@ public interface ConnectionListener {
     /** The connection sends the messages of {@code store} from {@code firstSeqNum} on, as they are appended. */
     default void onAttached(MessageStore store, long firstSeqNum) {}
 
-    /** The connection sends this inclusive range of the store again. */
-    default void onResendRequested(long firstSeqNum, long lastSeqNum) {}
+    /** The connection sends this inclusive range of the store again, with a gap fill up to {@code firstResentSeqNum}. */
+    default void onResendRequested(long firstSeqNum, long firstResentSeqNum, long lastSeqNum) {}
 
     /** One {@code FixInput} of the connection is being applied. */
     default void onInputApplied() {}

@@ -1,6 +1,6 @@
 package io.tidemark.gateway.fix;
 
-import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -14,6 +14,7 @@ final class Delivery {
     long confirmedSeqNum;
 
     long lastReportSeqNum;
+    long lastFillSeqNum;
 
     /** The last message that an ended connection may have sent. */
     long lastSentSeqNum;
@@ -26,6 +27,9 @@ final class Delivery {
     /** Whether the client may lack reports from before this connection, for which it has requested no resend. */
     boolean mayHaveGap;
 
+    /** Whether the client has neither confirmed a message nor requested a resend since its Logon. */
+    boolean isNewConnection;
+
     /** The connection whose orderly close confirms {@link #lastSentSeqNum}. */
     long logoutConnectionId = FixSession.NO_CONNECTION;
 
@@ -36,11 +40,13 @@ final class Delivery {
     void confirmMessages(long lastSeqNum) {
         confirmedSeqNum = Math.max(confirmedSeqNum, lastSeqNum);
         mayHaveGap = false;
+        isNewConnection = false;
     }
 
     void onLogon(long nowNs) {
         testRequestSeqNum = confirmedSeqNum;
         testRequestTimeNs = nowNs;
+        isNewConnection = true;
         mayHaveGap = hasUnconfirmedReports();
         logoutConnectionId = FixSession.NO_CONNECTION;
     }
@@ -48,6 +54,7 @@ final class Delivery {
     void reset() {
         confirmedSeqNum = 0;
         lastReportSeqNum = 0;
+        lastFillSeqNum = 0;
         lastSentSeqNum = 0;
     }
 
@@ -59,6 +66,8 @@ final class Delivery {
         output.writeLong(testRequestTimeNs);
         output.writeBoolean(mayHaveGap);
         output.writeLong(logoutConnectionId);
+        output.writeLong(lastFillSeqNum);
+        output.writeBoolean(isNewConnection);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -69,20 +78,7 @@ final class Delivery {
         testRequestTimeNs = input.readLong();
         mayHaveGap = input.readBoolean();
         logoutConnectionId = input.readLong();
-    }
-
-    /** A snapshot of version 1 has no evidence, so the reports since the last Logon or Logout count as unconfirmed. */
-    void deriveFromStore(MessageStore store) {
-        var message = new StoredMessage();
-        lastSentSeqNum = store.getNextSeqNum() - 1;
-        for (confirmedSeqNum = lastSentSeqNum; confirmedSeqNum >= store.getFirstSeqNum(); confirmedSeqNum--) {
-            char type = store.readMessage(confirmedSeqNum, message).getType();
-            if (type == FIX44MsgTypes.Logon || type == FIX44MsgTypes.Logout) {
-                return;
-            }
-            if (Dictionary.isReport(type)) {
-                lastReportSeqNum = Math.max(lastReportSeqNum, confirmedSeqNum);
-            }
-        }
+        lastFillSeqNum = Snapshots.getVersion(input) >= 3 ? input.readLong() : lastReportSeqNum;
+        isNewConnection = Snapshots.getVersion(input) >= 3 && input.readBoolean();
     }
 }

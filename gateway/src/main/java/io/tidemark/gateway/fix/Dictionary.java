@@ -1,7 +1,9 @@
 package io.tidemark.gateway.fix;
 
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.nio.ByteBuffer;
 import java.util.regex.Pattern;
 
 /** What the acceptor needs of the FIX 4.4 data dictionary. */
@@ -11,6 +13,8 @@ final class Dictionary {
 
     /** The types of FIX 4.4, and the user-defined ones, which start with U. */
     private static final Pattern MESSAGE_TYPE = Pattern.compile("[0-9A-HJ-NP-TV-Za-z]|A[A-Z]|B[A-H]|U.*");
+
+    private static final String EXEC_TYPE_PREFIX = "\1" + FIX44Tags.ExecType + "=";
 
     private Dictionary() {}
 
@@ -23,6 +27,17 @@ final class Dictionary {
         return type == FIX44MsgTypes.ExecutionReport
                 || type == FIX44MsgTypes.OrderCancelReject
                 || type == FIX44MsgTypes.OrderMassCancelReport;
+    }
+
+    static boolean isFill(char type, ByteBuffer body) {
+        int matchedCount = 0;
+        for (int index = 0; index < body.limit() && type == FIX44MsgTypes.ExecutionReport; index++) {
+            if (matchedCount == EXEC_TYPE_PREFIX.length()) {
+                return body.get(index) == ExecTypeValues.Trade;
+            }
+            matchedCount = body.get(index) == EXEC_TYPE_PREFIX.charAt(matchedCount) ? matchedCount + 1 : 0;
+        }
+        return false;
     }
 
     static boolean isHeaderField(int tag) {

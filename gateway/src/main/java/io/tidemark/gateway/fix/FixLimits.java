@@ -19,13 +19,17 @@ public final class FixLimits {
     static final long MAX_SEQ_NUM = Long.MAX_VALUE / 2;
     static final int MAX_SESSIONS_PER_MEMBER = 16;
 
+    static final int MAX_REPLACED_SESSIONS_PER_MEMBER = 128;
     static final int MAX_LIVE_ORDERS_PER_SESSION = 1 << 16;
     static final int MAX_UNANSWERED_REQUESTS_PER_SESSION = 1 << 17;
 
     // Of all sessions of a gateway together.
     static final int MAX_SESSION_COUNT = 1 << 10;
-    static final int MAX_STORED_BYTES = 16 << 20;
+    static final int MAX_RECENT_BYTES = 16 << 20;
+    static final int MAX_CONFIRMED_FILL_BYTES = 16 << 20;
+    static final int MAX_FILL_BYTES = 64 << 20;
     static final int MAX_RETIRED_ID_COUNT = 1 << 15;
+    static final int MAX_FILLED_ID_COUNT = 1 << 15;
     static final int MAX_ARCHIVED_ID_COUNT = 1 << 19;
 
     /** The messages that wait behind a gap in their session's sequence numbers. */

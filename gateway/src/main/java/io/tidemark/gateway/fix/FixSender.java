@@ -42,17 +42,27 @@ final class FixSender {
         if (Dictionary.isReport(type)) {
             session.delivery.lastReportSeqNum = session.store.getNextSeqNum();
         }
+        if (Dictionary.isFill(type, encodedBody)) {
+            session.delivery.lastFillSeqNum = session.store.getNextSeqNum();
+        }
         session.store.append(type, wallTimeMs, encodedBody);
         session.lastSendTimeNs = logTimeNs;
         hasSentInEntry = true;
     }
 
     /** Tells the client of evicted messages, which it could not tell from skipped administrative ones. */
-    void sendGapNotice(FixSession session, long firstSeqNum, long lastSeqNum) {
+    void sendGapNotice(FixSession session, MessageStore store, long firstSeqNum, long lastSeqNum) {
+        long lastEvictedSeqNum = Math.min(lastSeqNum, store.getFirstRecentSeqNum() - 1);
+        if (firstSeqNum > lastEvictedSeqNum) {
+            return;
+        }
+        String exception = firstSeqNum > store.getLastEvictedFillSeqNum() ? ", except all of their fills" : "";
         FieldWriter notice = beginBody()
                 .addText(FIX44Tags.Headline, "resend_gap")
                 .addInteger(FIX44Tags.NoLinesOfText, 1)
-                .addText(FIX44Tags.Text, "messages " + firstSeqNum + " to " + lastSeqNum + " are no longer retained");
+                .addText(
+                        FIX44Tags.Text,
+                        "messages " + firstSeqNum + " to " + lastEvictedSeqNum + " are no longer retained" + exception);
         send(session, FIX44MsgTypes.News, notice);
     }
 }

@@ -27,6 +27,13 @@ final class FixSession {
     long lastReceiveTimeNs;
     long lastSendTimeNs;
     boolean hasSentTestRequest;
+    int lastReceiveTradingDay;
+
+    /** The latest {@code SendingTime} of the client, in seconds. */
+    long lastSendingSecond;
+
+    /** A request with no later {@code OrigSendingTime} belongs to the sequence before the latest reset. */
+    long previousSequenceEndSecond = Long.MIN_VALUE;
 
     // When the sequence numbers last started at 1.
     int sequenceTradingDay = -1;
@@ -36,7 +43,10 @@ final class FixSession {
     long resetChargeEndNs;
 
     /** Owned by {@link ClOrdIdArchive}. */
-    long firstArchiveIndex = ClOrdIdArchive.NO_ENTRY;
+    ClOrdIdHistory history = new ClOrdIdHistory();
+
+    /** Whether a snapshot of version 2 may lack some of today's {@code ClOrdID}s. */
+    boolean hasUnknownHistory;
 
     FixSession(long clientId, int member, String senderCompId, String targetCompId, SessionPools pools) {
         this.clientId = clientId;
@@ -45,6 +55,12 @@ final class FixSession {
         this.targetCompId = targetCompId;
         store = new MessageStore(pools.chunks);
         orders = new SessionOrders(pools);
+    }
+
+    boolean hasName(int member, String senderCompId, String targetCompId) {
+        return this.member == member
+                && this.senderCompId.equals(senderCompId)
+                && this.targetCompId.equals(targetCompId);
     }
 
     boolean isConnected() {
@@ -69,7 +85,11 @@ final class FixSession {
         output.writeInt(sequenceTradingDay);
         output.writeLong(sequenceEpochDay);
         output.writeLong(resetChargeEndNs);
-        output.writeLong(firstArchiveIndex);
+        output.writeBoolean(hasUnknownHistory);
+        output.writeInt(lastReceiveTradingDay);
+        output.writeLong(lastSendingSecond);
+        output.writeLong(previousSequenceEndSecond);
+        history.writeSnapshot(output);
     }
 
     static FixSession readSnapshot(DataInput input, SessionPools pools) throws IOException {
@@ -83,15 +103,19 @@ final class FixSession {
         session.lastReceiveTimeNs = input.readLong();
         session.lastSendTimeNs = input.readLong();
         session.hasSentTestRequest = input.readBoolean();
-        if (Snapshots.getVersion(input) >= 2) {
-            session.delivery.readSnapshot(input);
-            session.sequenceTradingDay = input.readInt();
-            session.sequenceEpochDay = input.readLong();
-            session.resetChargeEndNs = input.readLong();
-            session.firstArchiveIndex = input.readLong();
+        session.delivery.readSnapshot(input);
+        session.sequenceTradingDay = input.readInt();
+        session.sequenceEpochDay = input.readLong();
+        session.resetChargeEndNs = input.readLong();
+        if (Snapshots.getVersion(input) >= 3) {
+            session.hasUnknownHistory = input.readBoolean();
+            session.lastReceiveTradingDay = input.readInt();
+            session.lastSendingSecond = input.readLong();
+            session.previousSequenceEndSecond = input.readLong();
+            session.history.readSnapshot(input);
         } else {
-            session.delivery.deriveFromStore(session.store);
-            session.firstArchiveIndex = ClOrdIdArchive.UNKNOWN_HISTORY;
+            // The index of the session's first archived id, if it has any.
+            session.hasUnknownHistory = input.readLong() != Long.MAX_VALUE;
         }
         return session;
     }

@@ -64,7 +64,7 @@ final class FixSessionProtocol {
         boolean isReset =
                 message.getType() == FIX44MsgTypes.SequenceReset && !message.hasValue(FIX44Tags.GapFillFlag, "Y");
         try {
-            MessageChecks.checkOrigin(session, message, sender.getWallTimeMs());
+            session.lastSendingSecond = MessageChecks.checkOrigin(session, message, sender.getWallTimeMs());
         } catch (InvalidFieldException error) {
             rejectHeader(session, message, error, seqNum == expectedSeqNum && !isReset);
             return;
@@ -176,6 +176,15 @@ final class FixSessionProtocol {
                     "a drop-copy session may send no request");
             return;
         }
+        if (message.hasField(FIX44Tags.OrigSendingTime)
+                && message.getEpochSecond(FIX44Tags.OrigSendingTime) <= session.previousSequenceEndSecond) {
+            rejectType(
+                    session,
+                    message,
+                    BusinessRejectReasonValues.Other,
+                    "OrigSendingTime precedes the restart of the sequence numbers");
+            return;
+        }
         switch (message.getType()) {
             case FIX44MsgTypes.NewOrderSingle -> orderRequests.onNewOrder(session, message);
             case FIX44MsgTypes.OrderCancelRequest, FIX44MsgTypes.OrderCancelReplaceRequest ->
@@ -207,10 +216,13 @@ final class FixSessionProtocol {
         long lastSeqNum = request.hasValue(FIX44Tags.EndSeqNo, "0")
                 ? lastSentSeqNum
                 : Math.min(lastSentSeqNum, request.getInteger(FIX44Tags.EndSeqNo, firstSeqNum, FixLimits.MAX_SEQ_NUM));
-        connections.apply(session.connectionId).onResendRequested(firstSeqNum, lastSeqNum);
-        session.delivery.mayHaveGap = false;
-        if (firstSeqNum < session.store.getFirstSeqNum()) {
-            sender.sendGapNotice(session, firstSeqNum, Math.min(lastSeqNum, session.store.getFirstSeqNum() - 1));
-        }
+        Delivery delivery = session.delivery;
+        // An engine that restarted at 1 and got past the expected number would take confirmed reports for new ones.
+        boolean hasRestarted = firstSeqNum == 1 && delivery.isNewConnection && lifecycle.hasDayChanged(session);
+        long firstResentSeqNum = hasRestarted ? delivery.confirmedSeqNum + 1 : firstSeqNum;
+        connections.apply(session.connectionId).onResendRequested(firstSeqNum, firstResentSeqNum, lastSeqNum);
+        delivery.mayHaveGap = false;
+        delivery.isNewConnection = false;
+        sender.sendGapNotice(session, session.store, firstResentSeqNum, lastSeqNum);
     }
 }

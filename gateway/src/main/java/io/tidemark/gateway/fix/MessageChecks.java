@@ -8,8 +8,8 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 final class MessageChecks {
     private MessageChecks() {}
 
-    /** Checks the header fields whose wrong value ends the session. */
-    static void checkOrigin(FixSession session, InboundMessage message, long wallTimeMs) throws InvalidFieldException {
+    /** Checks the header fields whose wrong value ends the session, and returns {@code SendingTime} in seconds. */
+    static long checkOrigin(FixSession session, InboundMessage message, long wallTimeMs) throws InvalidFieldException {
         checkCompId(message, FIX44Tags.SenderCompID, session.senderCompId);
         checkCompId(message, FIX44Tags.TargetCompID, session.targetCompId);
         long sendingSecond = checkSendingTime(message, wallTimeMs);
@@ -21,6 +21,7 @@ final class MessageChecks {
                     SessionRejectReasonValues.SendingTimeAccuracyProblem,
                     "is later than SendingTime");
         }
+        return sendingSecond;
     }
 
     /** Returns {@code SendingTime} in seconds. */

@@ -23,50 +23,18 @@ import io.tidemark.protocol.wire.TimeInForce;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.stream.IntStream;
-import org.agrona.collections.IntHashSet;
 
 /**
  * Translates application messages to the gateway's requests. Each method reads all fields before it changes anything, so
  * a malformed message has no effect.
  */
 final class OrderRequests {
-    /** Instructions that would change how an order executes, so that ignoring them is not safe. */
-    private static final IntHashSet UNSUPPORTED_TAGS = IntStream.of(
-                    FIX44Tags.ExecInst,
-                    FIX44Tags.StopPx,
-                    FIX44Tags.MinQty,
-                    FIX44Tags.MaxFloor,
-                    FIX44Tags.MaxShow,
-                    FIX44Tags.ExpireTime,
-                    FIX44Tags.ExpireDate,
-                    FIX44Tags.EffectiveTime,
-                    FIX44Tags.CashOrderQty,
-                    FIX44Tags.OrderPercent,
-                    FIX44Tags.PegOffsetValue,
-                    FIX44Tags.DiscretionInst,
-                    FIX44Tags.DiscretionOffsetValue,
-                    FIX44Tags.TargetStrategy,
-                    FIX44Tags.PutOrCall,
-                    FIX44Tags.StrikePrice,
-                    1084, // DisplayMethod
-                    1089, // MatchIncrement
-                    1090, // MaxPriceLevels
-                    1094, // PegPriceType
-                    1100, // TriggerType
-                    1138, // DisplayQty
-                    2362, // SelfMatchPreventionID
-                    2964, // SelfMatchPreventionInstruction
-                    7928, // SelfMatchPreventionID, as a user-defined field
-                    8000 // SelfMatchPreventionInstruction, as a user-defined field
-                    )
-            .collect(IntHashSet::new, IntHashSet::add, IntHashSet::addAll);
-
-    private static final String SIDES = "12";
-    private static final String ORDER_TYPES = "12";
-    private static final String TIMES_IN_FORCE = "03";
-    private static final String POSITION_EFFECTS = "OC";
-    private static final String MASS_CANCEL_TYPES = "17";
+    // The values that FIX 4.4 defines.
+    private static final String SIDES = "123456789ABCDEFG";
+    private static final String ORDER_TYPES = "123456789ABCDEFGHIJKLMP";
+    private static final String TIMES_IN_FORCE = "01234567";
+    private static final String POSITION_EFFECTS = "OCRF";
+    private static final String MASS_CANCEL_TYPES = "1234567";
 
     private final int gateway;
     private final OrderEntry orderEntry;
@@ -113,13 +81,17 @@ final class OrderRequests {
         TimeInForce timeInForce = readTimeInForce(message);
         Effect effect = readEffect(message);
 
-        FixOrder resentOrder = message.getFlag(FIX44Tags.PossResend) ? session.orders.findByClOrdId(clOrdId) : null;
-        if (resentOrder != null) {
-            reports.sendStatus(session, resentOrder, null);
-        } else if (isUnverifiableResend(session, message)) {
-            rejectResend(session, message);
-        } else if (isDuplicate(session, clOrdId)) {
-            reports.sendOrderReject(session, order, Reason.DUPLICATE_ORDER_ID);
+        int unsupportedTag = UnsupportedFields.findTag(message);
+
+        FixOrder earlierOrder = session.orders.findByClOrdId(clOrdId);
+        if (earlierOrder != null && message.getFlag(FIX44Tags.PossResend)) {
+            reports.sendStatus(session, earlierOrder, null);
+        } else if (earlierOrder != null && isDuplicate(session, clOrdId)) {
+            reports.sendDuplicateReject(session, earlierOrder, clOrdId);
+        } else if (mayRepeatEvictedRequest(session, message)) {
+            rejectEvictedId(session, message, FIX44Tags.ClOrdID);
+        } else if (unsupportedTag != UnsupportedFields.NO_TAG) {
+            reports.sendUnsupportedReject(session, order, unsupportedTag);
         } else if (account == ReferenceData.NOT_FOUND) {
             reports.sendOrderReject(session, order, Reason.UNKNOWN_ACCOUNT);
         } else if (session.orders.getLiveOrderCount() == FixLimits.MAX_LIVE_ORDERS_PER_SESSION) {
@@ -146,17 +118,22 @@ final class OrderRequests {
         origClOrdId.setText(message.getId(FIX44Tags.OrigClOrdID));
         long quantity = isReplace ? message.getDecimal(FIX44Tags.OrderQty, 0) : 0;
         long price = isReplace ? readPrice(message) : 0;
+        boolean isUnsupported = isReplace
+                && (readTimeInForce(message) != TimeInForce.DAY
+                        || UnsupportedFields.findTag(message) != UnsupportedFields.NO_TAG);
         FixOrder order = session.orders.findByClOrdId(origClOrdId);
 
-        if (order == null || order.hasEnded()) {
+        if (order == null && archive.mayContainId(session, origClOrdId)) {
+            rejectEvictedId(session, message, FIX44Tags.OrigClOrdID);
+        } else if (order == null || order.hasEnded()) {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.UNKNOWN_ORDER);
         } else if (isDuplicate(session, clOrdId)) {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.DUPLICATE_ORDER_ID);
-        } else if (isReplace && isUnverifiableResend(session, message)) {
-            rejectResend(session, message);
+        } else if (isReplace && mayRepeatEvictedRequest(session, message)) {
+            rejectEvictedId(session, message, FIX44Tags.ClOrdID);
         } else if (session.orders.getUnansweredCount() >= FixLimits.MAX_UNANSWERED_REQUESTS_PER_SESSION) {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.OVERLOADED);
-        } else if (!matchesOrder(message, order) || (isReplace && readTimeInForce(message) != TimeInForce.DAY)) {
+        } else if (!matchesOrder(message, order) || isUnsupported) {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.INVALID_FIELD);
         } else {
             int account = findAccount(session, order.account);
@@ -184,14 +161,18 @@ final class OrderRequests {
                 ? orderEntry.getReferenceData().findContract(message.getId(FIX44Tags.Symbol))
                 : OrderEntry.ALL;
         int account = hasAccount ? findAccount(session, message.getId(FIX44Tags.Account)) : OrderEntry.ALL;
-        Side side = message.hasField(FIX44Tags.Side) ? toSide(message.getChoice(FIX44Tags.Side, SIDES)) : Side.NULL_VAL;
+        boolean hasSide = message.hasField(FIX44Tags.Side);
+        Side side = hasSide ? toSide(message.getChoice(FIX44Tags.Side, SIDES)) : Side.NULL_VAL;
 
         Reason reason;
         if (isDuplicate(session, clOrdId)) {
             reason = Reason.DUPLICATE_ORDER_ID;
-        } else if (isUnverifiableResend(session, message)) {
-            rejectResend(session, message);
+        } else if (message.getFlag(FIX44Tags.PossResend) && mayRepeatEvictedRequest(session, message)) {
+            rejectEvictedId(session, message, FIX44Tags.ClOrdID);
             return;
+        } else if (!UnsupportedFields.isSupported(FIX44Tags.MassCancelRequestType, type)
+                || (hasSide && side == Side.NULL_VAL)) {
+            reason = Reason.INVALID_FIELD;
         } else if (hasContract && contract == ReferenceData.NOT_FOUND) {
             reason = Reason.UNKNOWN_CONTRACT;
         } else if (hasAccount && account == ReferenceData.NOT_FOUND) {
@@ -212,7 +193,11 @@ final class OrderRequests {
         CharSequence statusRequestId =
                 message.hasField(FIX44Tags.OrdStatusReqID) ? message.getId(FIX44Tags.OrdStatusReqID) : null;
         FixOrder order = session.orders.findByClOrdId(clOrdId);
-        reports.sendStatus(session, order != null ? order : unknownOrder, statusRequestId);
+        if (order == null && archive.mayContainId(session, clOrdId)) {
+            rejectEvictedId(session, message, FIX44Tags.ClOrdID);
+        } else {
+            reports.sendStatus(session, order != null ? order : unknownOrder, statusRequestId);
+        }
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -234,18 +219,18 @@ final class OrderRequests {
     }
 
     /** Returns whether the message may repeat a request whose result is no longer retained. */
-    private boolean isUnverifiableResend(FixSession session, InboundMessage message) throws InvalidFieldException {
-        return message.getFlag(FIX44Tags.PossResend)
-                && (!archive.isComplete(session) || archive.containsId(session, clOrdId));
+    private boolean mayRepeatEvictedRequest(FixSession session, InboundMessage message) throws InvalidFieldException {
+        return (message.getFlag(FIX44Tags.PossResend) && session.hasUnknownHistory)
+                || archive.mayContainId(session, clOrdId);
     }
 
-    /** An ExecutionReport would call the order rejected, although its first copy may have been filled. */
-    private void rejectResend(FixSession session, InboundMessage message) {
+    /** Any report would have to state an {@code OrdStatus}, which is not known. */
+    private void rejectEvictedId(FixSession session, InboundMessage message, int tag) {
         rejects.sendBusinessReject(
                 session,
                 message,
                 BusinessRejectReasonValues.Other,
-                "PossResend is refused: this ClOrdID may have been applied, and its result is no longer retained");
+                "the id in tag " + tag + " may have been used today, and its result is no longer retained");
     }
 
     /** Returns {@code NOT_FOUND} also for an account of another member or another gateway. */
@@ -279,26 +264,13 @@ final class OrderRequests {
                 && (!message.hasField(FIX44Tags.Account) || message.hasValue(FIX44Tags.Account, order.account));
     }
 
-    /** Returns the price of a plain limit order, or {@link Messages#NO_PRICE} for a plain market order. */
+    /** Returns the price of a limit order, and {@link Messages#NO_PRICE} for any other type. */
     private static long readPrice(InboundMessage message) throws InvalidFieldException {
-        boolean isMarket = message.getChoice(FIX44Tags.OrdType, ORDER_TYPES) == OrdTypeValues.Market;
-        for (int index = 0; index < message.fields.getFieldCount(); index++) {
-            checkSupported(message, message.fields.getTag(index));
-        }
-        if (isMarket && message.hasField(FIX44Tags.Price)) {
+        char type = message.getChoice(FIX44Tags.OrdType, ORDER_TYPES);
+        if (type == OrdTypeValues.Market && message.hasField(FIX44Tags.Price)) {
             throw InboundMessage.createValueError(FIX44Tags.Price, "must be absent from a market order");
         }
-        return isMarket ? Messages.NO_PRICE : message.getDecimal(FIX44Tags.Price, Prices.SCALE);
-    }
-
-    private static void checkSupported(InboundMessage message, int tag) throws InvalidFieldException {
-        if (tag == FIX44Tags.ExpireTime || tag == FIX44Tags.EffectiveTime) {
-            // A session-level error takes precedence.
-            message.getEpochSecond(tag);
-        }
-        if (UNSUPPORTED_TAGS.contains(tag)) {
-            throw InboundMessage.createValueError(tag, "is not supported");
-        }
+        return type == OrdTypeValues.Limit ? message.getDecimal(FIX44Tags.Price, Prices.SCALE) : Messages.NO_PRICE;
     }
 
     private static TimeInForce readTimeInForce(InboundMessage message) throws InvalidFieldException {
@@ -317,6 +289,10 @@ final class OrderRequests {
     }
 
     private static Side toSide(char side) {
-        return side == SideValues.Buy ? Side.BUY : Side.SELL;
+        return switch (side) {
+            case SideValues.Buy -> Side.BUY;
+            case SideValues.Sell -> Side.SELL;
+            default -> Side.NULL_VAL;
+        };
     }
 }

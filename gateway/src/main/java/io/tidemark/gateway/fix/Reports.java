@@ -82,6 +82,25 @@ final class Reports {
         sender.send(session, FIX44MsgTypes.ExecutionReport, report);
     }
 
+    /** Rejects a new order that repeats {@code clOrdId}. The report has the state of the order that owns the id. */
+    void sendDuplicateReject(FixSession session, FixOrder earlierOrder, ClOrdId clOrdId) {
+        FieldWriter report =
+                beginReport(earlierOrder, clOrdId, ExecTypeValues.Rejected).addText(FIX44Tags.ExecID, createLocalId());
+        addRejectReason(report, Reason.DUPLICATE_ORDER_ID);
+        sender.send(session, FIX44MsgTypes.ExecutionReport, report);
+    }
+
+    /** The report omits the order's terms, which a {@link FixOrder} cannot represent. */
+    void sendUnsupportedReject(FixSession session, FixOrder order, int tag) {
+        order.status = OrdStatusValues.Rejected;
+        order.account = "";
+        FieldWriter report = beginReport(order, ExecTypeValues.Rejected)
+                .addText(FIX44Tags.ExecID, createLocalId())
+                .addInteger(FIX44Tags.OrdRejReason, OrdRejReasonValues.UnsupportedOrderCharacteristic)
+                .addText(FIX44Tags.Text, "tag " + tag + " or its value is not supported");
+        sender.send(session, FIX44MsgTypes.ExecutionReport, report);
+    }
+
     void sendStatus(FixSession session, FixOrder order, @Nullable CharSequence statusRequestId) {
         FieldWriter report = beginReport(order, ExecTypeValues.OrderStatus).addText(FIX44Tags.ExecID, STATUS_EXEC_ID);
         if (statusRequestId != null) {
@@ -128,10 +147,13 @@ final class Reports {
                 .addChar(
                         FIX44Tags.MassCancelResponse,
                         reason == Reason.NONE ? requestType : MassCancelResponseValues.CancelRequestRejected);
-        if (reason == Reason.UNKNOWN_CONTRACT) {
-            report.addText(FIX44Tags.MassCancelRejectReason, MassCancelRejectReasonValues.InvalidOrUnknownSecurity);
-        }
         if (reason != Reason.NONE) {
+            // The stock dictionary makes this field one character, so engines would reject its value 99 (other).
+            report.addText(
+                    FIX44Tags.MassCancelRejectReason,
+                    reason == Reason.UNKNOWN_CONTRACT
+                            ? MassCancelRejectReasonValues.InvalidOrUnknownSecurity
+                            : MassCancelRejectReasonValues.MassCancelNotSupported);
             report.addText(FIX44Tags.Text, getCode(reason));
         }
         sender.send(session, FIX44MsgTypes.OrderMassCancelReport, report);
@@ -146,6 +168,10 @@ final class Reports {
     }
 
     private FieldWriter beginReport(FixOrder order, char execType) {
+        return beginReport(order, order.clOrdId, execType);
+    }
+
+    private FieldWriter beginReport(FixOrder order, @Nullable ClOrdId clOrdId, char execType) {
         FieldWriter report = sender.beginBody()
                 .addText(FIX44Tags.OrderID, formatOrderId(order))
                 .addChar(FIX44Tags.ExecType, execType)
@@ -156,10 +182,10 @@ final class Reports {
                 .addInteger(FIX44Tags.CumQty, order.filledQuantity)
                 .addPrice(FIX44Tags.AvgPx, order.averagePrice)
                 .addTimestamp(FIX44Tags.TransactTime, sender.getWallTimeMs());
-        if (order.clOrdId != null) {
-            report.addText(FIX44Tags.ClOrdID, order.clOrdId);
+        if (clOrdId != null) {
+            report.addText(FIX44Tags.ClOrdID, clOrdId);
         }
-        // Only the status of an unknown order has neither an account nor terms.
+        // An unknown or unsupported order has neither an account nor terms.
         if (!order.account.isEmpty()) {
             report.addText(FIX44Tags.Account, order.account).addInteger(FIX44Tags.OrderQty, order.quantity);
             if (order.price == Messages.NO_PRICE) {

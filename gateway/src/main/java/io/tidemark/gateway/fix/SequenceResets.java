@@ -25,7 +25,10 @@ final class SequenceResets {
         this.archive = archive;
     }
 
-    /** An engine with a daily schedule starts its day with number 1, and without {@code ResetSeqNumFlag}. */
+    /**
+     * An engine with a daily schedule starts its day at number 1 without {@code ResetSeqNumFlag}. Each Logon that does not
+     * arrive consumes a number, so the first one that does can have any.
+     */
     boolean hasDayChanged(FixSession session) {
         return session.sequenceTradingDay != archive.getTradingDay() || session.sequenceEpochDay != getEpochDay();
     }
@@ -53,17 +56,17 @@ final class SequenceResets {
         recordSequenceStart(session);
 
         sender.send(session, FIX44MsgTypes.Logon, logon);
-        long firstRetainedSeqNum = Math.max(firstSeqNum, previousStore.getFirstSeqNum());
-        if (firstSeqNum < firstRetainedSeqNum && firstSeqNum <= lastSeqNum) {
-            sender.sendGapNotice(session, firstSeqNum, firstRetainedSeqNum - 1);
-        }
-        for (long seqNum = firstRetainedSeqNum; seqNum <= lastSeqNum; seqNum++) {
-            if (Dictionary.isReport(previousStore.readMessage(seqNum, message).type)) {
+        sender.sendGapNotice(session, previousStore, firstSeqNum, lastSeqNum);
+        long chargeNs = 0;
+        for (long seqNum = previousStore.readNext(firstSeqNum, message);
+                seqNum <= lastSeqNum;
+                seqNum = previousStore.readNext(seqNum + 1, message)) {
+            if (Dictionary.isReport(message.type)) {
                 sender.send(session, message.type, seqNum <= lastSentSeqNum ? markResend(message.body) : message.body);
             }
+            chargeNs += CHARGE_PER_MESSAGE_NS;
         }
         previousStore.reset();
-        long chargeNs = Math.max(0, lastSeqNum - firstRetainedSeqNum) * CHARGE_PER_MESSAGE_NS;
         session.resetChargeEndNs = Math.max(session.resetChargeEndNs, sender.getLogTimeNs()) + chargeNs;
     }
 

@@ -103,8 +103,13 @@ final class SessionLifecycle {
         sessions.getSessions().forEach(this::detachConnection);
     }
 
+    boolean hasDayChanged(FixSession session) {
+        return resets.hasDayChanged(session);
+    }
+
     void recordReceipt(FixSession session) {
         session.lastReceiveTimeNs = sender.getLogTimeNs();
+        session.lastReceiveTradingDay = sessions.archive.getTradingDay();
         session.hasSentTestRequest = false;
     }
 
@@ -137,7 +142,7 @@ final class SessionLifecycle {
         boolean isDropCopy = logon.getFlag(DROP_COPY_TAG);
         boolean cancelsOnDisconnect = logon.getFlag(CANCEL_ON_DISCONNECT_TAG);
         boolean isLow = seqNum < session.inbound.getExpectedSeqNum();
-        boolean isReset = hasResetFlag || (seqNum == 1 && isLow && resets.hasDayChanged(session));
+        boolean isReset = hasResetFlag || (isLow && resets.hasDayChanged(session));
         if (isReset && !resets.isResetAllowed(session)) {
             throw InboundMessage.createValueError(FIX44Tags.MsgSeqNum, "restarts at 1 too soon after the last reset");
         }
@@ -153,6 +158,9 @@ final class SessionLifecycle {
                 .addChar(FIX44Tags.EncryptMethod, encryptMethod)
                 .addInteger(FIX44Tags.HeartBtInt, heartbeatSeconds);
         if (isReset) {
+            // The gateway will request the numbers before this Logon. A client that has not restarted has old orders
+            // there.
+            session.previousSequenceEndSecond = seqNum == 1 ? Long.MIN_VALUE : session.lastSendingSecond;
             resets.resetSequences(session, hasResetFlag ? response.addChar(FIX44Tags.ResetSeqNumFlag, 'Y') : response);
         } else {
             if (session.inbound.getExpectedSeqNum() == 1) {

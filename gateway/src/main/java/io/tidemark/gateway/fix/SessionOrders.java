@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.Object2ObjectHashMap;
@@ -30,6 +31,9 @@ final class SessionOrders {
     private final Map<ClOrdId, ClOrdId> idsByText = new Object2ObjectHashMap<>();
 
     private final Queue<ClOrdId> retiredIds = new ArrayDeque<>();
+
+    /** The first and last ids of today's orders with fills, which outlast the other retired ids. */
+    private final Queue<ClOrdId> filledIds = new ArrayDeque<>();
 
     // The gateway assigns the keys, but a client chooses which of them stay.
     private final Long2ObjectHashMap<ClOrdId> unansweredIds = new Long2ObjectHashMap<>();
@@ -99,13 +103,29 @@ final class SessionOrders {
         retireId(order.getClOrdId());
     }
 
-    /** Returns the id that {@link #evictOldestId} evicts. */
-    ClOrdId getOldestRetiredId() {
-        return retiredIds.element();
+    /** Evicts the oldest retired id, unless its order has traded on {@code tradingDay}. {@code archive} gets that day's ids. */
+    void evictRetiredId(int tradingDay, Consumer<ClOrdId> archive) {
+        ClOrdId id = retiredIds.remove();
+        if (id.getOrder().tradingDay != tradingDay) {
+            evictId(id);
+        } else if (id.getOrder().filledQuantity > 0 && (isCurrentId(id) || id.requestId == id.getOrder().orderId)) {
+            filledIds.add(id);
+        } else {
+            archive.accept(id);
+            evictId(id);
+        }
     }
 
-    void evictOldestId() {
-        ClOrdId id = retiredIds.remove();
+    int getFilledIdCount() {
+        return filledIds.size();
+    }
+
+    void evictFilledId(Consumer<ClOrdId> archive) {
+        archive.accept(filledIds.element());
+        evictId(filledIds.remove());
+    }
+
+    private void evictId(ClOrdId id) {
         ClOrdId latestUse = idsByText.remove(id);
         if (latestUse != null && latestUse.requestId != id.requestId) {
             // The text was used again on a later trading day.
@@ -122,12 +142,16 @@ final class SessionOrders {
                 .distinct()
                 .sorted(Comparator.comparingLong(id -> id.requestId))
                 .toList();
+        writeIds(output, filledIds);
         writeIds(output, retiredIds);
         writeIds(output, activeIds);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Map<Long, FixOrder> restoredOrders = new HashMap<>();
+        if (Snapshots.getVersion(input) >= 3) {
+            Snapshots.readEach(input, () -> filledIds.add(readId(input, restoredOrders)));
+        }
         Snapshots.readEach(input, () -> retireId(readId(input, restoredOrders)));
         Snapshots.readEach(input, () -> {
             FixOrder order = readId(input, restoredOrders).getOrder();

@@ -5,7 +5,7 @@ package io.tidemark.gateway.fix;
  * pause delays every client of the gateway.
  */
 final class SessionPools {
-    final ObjectPool<MessageStore.Chunk> chunks = new ObjectPool<>(MessageStore.Chunk::new);
+    final ObjectPool<MessageQueue.Chunk> chunks = new ObjectPool<>(MessageQueue.Chunk::new);
     final ObjectPool<FixOrder> orders = new ObjectPool<>(FixOrder::new);
     final ObjectPool<ClOrdId> ids = new ObjectPool<>(ClOrdId::new);
 }

@@ -2,29 +2,45 @@ package io.tidemark.gateway.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClOrdIdArchiveTest {
-    private final ClOrdIdArchive archive = new ClOrdIdArchive(2);
-    private final FixSession first = new FixSession(-1, 0, "FIRST", "TIDEMARK", new SessionPools());
-    private final FixSession second = new FixSession(-2, 0, "SECOND", "TIDEMARK", new SessionPools());
+    private final SessionTable table = new SessionTable();
+    private final ClOrdIdArchive archive = table.archive;
+    private final FixSession busy = table.findOrCreate(0, "BUSY", "TIDEMARK");
+    private final FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK");
 
     @Test
-    void onlyTheSessionThatLosesAnEntryIsIncompleteUntilTheNextDay() {
-        archive.addId(first, createId("a"));
-        archive.addId(second, createId("b"));
-        assertThat(archive.containsId(second, createId("a"))).isFalse();
-        assertThat(archive.isComplete(first)).isTrue();
+    void sessionBeyondTheLimitMayUseOnlyHigherCountersUntilTheNextDay() {
+        archive.addId(quiet, createId("order-7"));
+        for (int counter = 1; counter <= FixLimits.MAX_ARCHIVED_ID_COUNT; counter++) {
+            archive.addId(busy, createId("order-" + 2 * counter));
+        }
 
-        archive.addId(second, createId("c"));
+        table.enforceRetention();
 
-        assertThat(archive.containsId(first, createId("a"))).isFalse();
-        assertThat(archive.isComplete(first)).isFalse();
-        assertThat(archive.containsId(second, createId("b"))).isTrue();
-        assertThat(archive.isComplete(second)).isTrue();
-        archive.startNextDay(List.of(first, second));
-        assertThat(archive.isComplete(first)).isTrue();
+        assertThat(busy.history.getEntryCount()).isOne();
+        assertThat(archive.mayContainId(busy, createId("order-2"))).isTrue();
+        assertThat(archive.mayContainId(busy, createId("order-1048576"))).isTrue();
+        assertThat(archive.mayContainId(busy, createId("order-1048577"))).isFalse();
+        assertThat(archive.mayContainId(busy, createId("replace-1"))).isFalse();
+        assertThat(archive.mayContainId(quiet, createId("order-7"))).isTrue();
+        assertThat(archive.mayContainId(quiet, createId("order-2"))).isFalse();
+
+        table.startNextDay();
+        assertThat(archive.mayContainId(busy, createId("order-2"))).isFalse();
+    }
+
+    @Test
+    void sessionWhoseCountersAreEvictedHasNoProvablyNewId() {
+        for (int index = 0; index <= FixLimits.MAX_ARCHIVED_ID_COUNT; index++) {
+            archive.addId(busy, createId(index + "x"));
+        }
+
+        table.enforceRetention();
+
+        assertThat(busy.history.getEntryCount()).isZero();
+        assertThat(archive.mayContainId(busy, createId("0x"))).isTrue();
     }
 
     private static ClOrdId createId(String text) {

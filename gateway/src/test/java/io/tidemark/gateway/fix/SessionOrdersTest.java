@@ -14,7 +14,7 @@ class SessionOrdersTest {
         orders.retireOrder(order);
         orders.retireId(orders.takeRequest(-2));
 
-        orders.evictOldestId();
+        orders.evictRetiredId(0, id -> {});
         addOrder("other", -3);
 
         assertThat(findOrder("new")).isNull();
@@ -26,7 +26,7 @@ class SessionOrdersTest {
         FixOrder order = addOrder("first", -1);
         orders.retireOrder(order);
 
-        orders.evictOldestId();
+        orders.evictRetiredId(0, id -> {});
 
         assertThat(addOrder("second", -2)).isSameAs(order);
         assertThat(findOrder("first")).isNull();

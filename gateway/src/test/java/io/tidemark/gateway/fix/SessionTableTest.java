@@ -2,6 +2,8 @@ package io.tidemark.gateway.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 
 class SessionTableTest {
@@ -35,6 +37,28 @@ class SessionTableTest {
 
         assertThat(quiet.inbound.getWaitingByteCount()).isEqualTo(100);
         assertThat(busy.inbound.getWaitingByteCount()).isLessThan(FixLimits.MAX_OUT_OF_ORDER_BYTES);
+    }
+
+    @Test
+    void fillsShareOneLimitThatSparesAQuietSession() {
+        FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK");
+        FixSession busy = table.findOrCreate(1, "BUSY", "TIDEMARK");
+        var fill =
+                ByteBuffer.wrap(("37=1\u0001150=F\u000158=" + "x".repeat(1_000)).getBytes(StandardCharsets.US_ASCII));
+        quiet.store.append('8', 0, fill);
+        for (int count = 0; count < 100_000; count++) {
+            busy.store.append('8', 0, fill.rewind());
+            table.enforceRetention();
+        }
+
+        assertThat(quiet.store.readNext(1, new StoredMessage())).isOne();
+        assertThat(busy.store.countOlderFillBytes(100_000))
+                .isBetween(FixLimits.MAX_FILL_BYTES / 100 * 99, FixLimits.MAX_FILL_BYTES);
+        assertThat(busy.store.getLastEvictedFillSeqNum()).isEqualTo(busy.store.readNext(1, new StoredMessage()) - 1);
+
+        busy.delivery.confirmMessages(100_000);
+        table.enforceRetention();
+        assertThat(busy.store.countOlderFillBytes(100_000)).isLessThanOrEqualTo(FixLimits.MAX_CONFIRMED_FILL_BYTES);
     }
 
     private boolean tryLogOn(int member) {

@@ -168,8 +168,8 @@ public final class FixConnection implements ConnectionListener {
     }
 
     @Override
-    public void onResendRequested(long firstSeqNum, long lastSeqNum) {
-        requireNonNull(sessionOutput).addResend(firstSeqNum, lastSeqNum);
+    public void onResendRequested(long firstSeqNum, long firstResentSeqNum, long lastSeqNum) {
+        requireNonNull(sessionOutput).addResend(firstSeqNum, firstResentSeqNum, lastSeqNum);
     }
 
     @Override
@@ -193,7 +193,7 @@ public final class FixConnection implements ConnectionListener {
     public void onDetached() {
         SessionOutput lastOutput = requireNonNull(sessionOutput);
         lastOutput.writeMessages(output, service.getWallTimeMs());
-        hasWrittenLogout = !lastOutput.hasFallenBehind() && !lastOutput.hasMessage();
+        hasWrittenLogout = lastOutput.hasWrittenAll();
         close();
     }
 

@@ -24,9 +24,20 @@ final class SessionOutput {
     private long nextSeqNum;
     private boolean hasSentLogon;
 
+    /**
+     * The end of the reports that a reset has put behind the Logon. Some may be evicted however fast the client reads, so they
+     * are skipped, and the client requests the gap.
+     */
+    private long backlogEndSeqNum;
+
+    private boolean hasSkippedBacklog;
+
     // The range to resend, exclusive at its end.
     private long resendSeqNum;
     private long resendEndSeqNum;
+
+    /** A resend replaces the earlier messages with a gap fill. */
+    private long minResentSeqNum = Long.MAX_VALUE;
 
     SessionOutput(MessageStore store, MessageFramer framer, long firstSeqNum) {
         this.store = store;
@@ -35,7 +46,8 @@ final class SessionOutput {
     }
 
     /** Overlapping requests are merged. The client ignores the duplicates that this may cause. */
-    void addResend(long firstSeqNum, long lastSeqNum) {
+    void addResend(long firstSeqNum, long firstResentSeqNum, long lastSeqNum) {
+        minResentSeqNum = Math.min(minResentSeqNum, firstResentSeqNum);
         boolean isResending = resendSeqNum < resendEndSeqNum;
         resendSeqNum = isResending ? Math.min(resendSeqNum, firstSeqNum) : firstSeqNum;
         resendEndSeqNum = isResending ? Math.max(resendEndSeqNum, lastSeqNum + 1) : lastSeqNum + 1;
@@ -43,7 +55,13 @@ final class SessionOutput {
 
     /** Returns whether a message was evicted before this connection sent it for the first time. */
     boolean hasFallenBehind() {
-        return nextSeqNum < store.getFirstSeqNum();
+        return nextSeqNum >= backlogEndSeqNum
+                && nextSeqNum < store.getFirstRecentSeqNum()
+                && store.readNext(nextSeqNum, message) > nextSeqNum;
+    }
+
+    boolean hasWrittenAll() {
+        return !hasSkippedBacklog && !hasFallenBehind() && !hasMessage();
     }
 
     boolean hasMessage() {
@@ -56,8 +74,15 @@ final class SessionOutput {
             if (resendSeqNum < resendEndSeqNum && resendEndSeqNum <= nextSeqNum && hasSentLogon) {
                 writeResend(output, wallTimeMs);
             } else {
-                store.readMessage(nextSeqNum, message);
-                framer.beginHeader(message.getType(), nextSeqNum++, message.getSendingTimeMs());
+                long seqNum = store.readNext(nextSeqNum, message);
+                hasSkippedBacklog |= seqNum > nextSeqNum;
+                if (seqNum == store.getNextSeqNum()) {
+                    nextSeqNum = seqNum;
+                    continue;
+                }
+                nextSeqNum = seqNum + 1;
+                backlogEndSeqNum = hasSentLogon ? backlogEndSeqNum : store.getNextSeqNum();
+                framer.beginHeader(message.getType(), seqNum, message.getSendingTimeMs());
                 framer.writeMessage(message.getBody(), output);
                 hasSentLogon = true;
             }
@@ -77,7 +102,7 @@ final class SessionOutput {
                     output);
             resendSeqNum = gapEndSeqNum;
         } else {
-            store.readMessage(resendSeqNum++, message);
+            store.readNext(resendSeqNum++, message);
             beginDuplicate(message.getType(), seqNum, message.getSendingTimeMs(), wallTimeMs);
             framer.writeMessage(message.getBody(), output);
         }
@@ -85,13 +110,12 @@ final class SessionOutput {
 
     /** Returns the number behind the evicted and administrative messages with which the range starts. */
     private long findGapEnd() {
-        long seqNum = Math.max(resendSeqNum, Math.min(store.getFirstSeqNum(), resendEndSeqNum));
+        long seqNum = store.readNext(Math.max(resendSeqNum, minResentSeqNum), message);
         long endSeqNum = Math.min(resendEndSeqNum, seqNum + MAX_SKIPPED_COUNT);
-        while (seqNum < endSeqNum
-                && SKIPPED_TYPES.indexOf(store.readMessage(seqNum, message).getType()) >= 0) {
-            seqNum++;
+        while (seqNum < endSeqNum && SKIPPED_TYPES.indexOf(message.getType()) >= 0) {
+            seqNum = store.readNext(seqNum + 1, message);
         }
-        return seqNum;
+        return Math.min(seqNum, resendEndSeqNum);
     }
 
     /** A client rejects a duplicate that seems older than its original, as it would if this leader's clock lags. */

@@ -311,6 +311,34 @@ class FixConnectionTest {
         assertThat(replies.get(3)).contains("|35=4|", "|34=4|", "|36=5|");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fillsOutlastTheEvictionOfTheMessagesAroundThem(boolean resets) {
+        Client client = logOn();
+        client.exchangeText(formatOrder(2) + formatMessage("D", 3, "11=3|" + ORDER_TERMS.replace("54=1", "54=2")));
+        int seqNum = 4;
+        while (seqNum < 55_000) {
+            var requests = new StringBuilder();
+            for (int index = 0; index < 2_000; index++) {
+                requests.append(
+                        formatMessage("H", seqNum++, "11=%1$s|55=%1$s|790=%1$s|54=1|".formatted("x".repeat(64))));
+            }
+            client.exchangeText(requests.toString());
+        }
+        client.connection.close();
+
+        Client next = new Client();
+        List<String> messages = next.exchangeText(
+                resets
+                        ? formatMessage("A", 1, "98=0|108=30|141=Y|554=" + servers.getToken("ALPHA") + "|")
+                        : formatLogon(seqNum) + formatMessage("2", seqNum + 1, "7=2|16=0|"));
+
+        assertThat(messages).noneMatch(message -> message.contains("|150=0|"));
+        assertThat(messages).filteredOn(message -> message.contains("|150=F|")).hasSize(2);
+        assertThat(messages).anyMatch(message -> message.contains("except all of their fills"));
+        assertThat(next.connection.isClosing()).isFalse();
+    }
+
     @Test
     void burstBeyondTheWindowGetsBackPressureAndEveryAnswer() {
         Client client = logOn();
