@@ -8,7 +8,7 @@ import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.StepPacer;
 import io.tidemark.gateway.fix.FixAcceptor;
-import io.tidemark.gateway.fix.OrderEntry;
+import io.tidemark.gateway.fix.GatewayLookup;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.OrderSelection;
@@ -49,7 +49,6 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
-import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
@@ -100,6 +99,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final Prefetcher prefetcher;
     private final RequestDispatcher dispatcher;
     private final FixAcceptor fixAcceptor;
+    private final FixDispatcher fixDispatcher;
     private final GatewayReader reader;
     private final UnconfirmedRequests pendingRequests = new UnconfirmedRequests();
     private final GatewayCounters counters = new GatewayCounters();
@@ -138,7 +138,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         reserves = new CloseReserves(accounts, contracts, positions, holder);
         credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, reserves, counters);
         var engines = new EngineChannels(layout, contracts, outbox, this::cancelsOnDisconnect);
-        fixAcceptor = new FixAcceptor(index, new FixOrderEntry(), listener::getFixConnection);
+        fixAcceptor = new FixAcceptor(index, new FixLookup(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
         lifecycle = new OrderLifecycle(
                 accounts, contracts, positions, orders, pendingRequests, holder, reserves, engines, events);
@@ -157,6 +157,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         prefetcher = new Prefetcher(accounts, contracts, positions, orders);
         dispatcher = new RequestDispatcher(
                 deduplicator, prefetcher, accounts, parkedRequests, cancellations, massCancels, listener);
+        fixDispatcher = new FixDispatcher(fixAcceptor, dispatcher, massCancels, cancelOnDisconnect);
         reader = new GatewayReader(
                 settings, accounts, contracts, positions, orders, holder, credit, parkedRequests, counters);
     }
@@ -250,10 +251,15 @@ public final class Gateway implements StateMachine, CommandForwarder {
         switch (templateId) {
             case RequestBatchDecoder.TEMPLATE_ID -> dispatcher.dispatchBatch(buffer, offset, length);
             case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
-            case FixInputDecoder.TEMPLATE_ID -> fixAcceptor.onInput(buffer, offset);
-            case FixDisconnectDecoder.TEMPLATE_ID ->
+            case FixInputDecoder.TEMPLATE_ID -> {
+                fixAcceptor.onInput(buffer, offset);
+                fixDispatcher.dispatchActions();
+            }
+            case FixDisconnectDecoder.TEMPLATE_ID -> {
                 fixAcceptor.onDisconnect(
                         wrapDecoder(new FixDisconnectDecoder(), buffer, offset).connectionId());
+                fixDispatcher.dispatchActions();
+            }
             case ClientConnectedDecoder.TEMPLATE_ID ->
                 onClientConnected(wrapDecoder(new ClientConnectedDecoder(), buffer, offset));
             case ClientDisconnectedDecoder.TEMPLATE_ID ->
@@ -297,6 +303,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         leases.sendRenewals(holder.getEpoch());
         earlyRemovals.endEntry(nowNs);
         fixAcceptor.endEntry();
+        fixDispatcher.dispatchActions();
         cancelOnDisconnect.endEntry(nowNs);
         cancelScan.endEntry();
         lifecycle.adjustDueReserves();
@@ -481,35 +488,15 @@ public final class Gateway implements StateMachine, CommandForwarder {
         }
     }
 
-    private final class FixOrderEntry implements OrderEntry {
+    private final class FixLookup implements GatewayLookup {
         @Override
         public ReferenceData getReferenceData() {
             return settings.getReferenceData();
         }
 
         @Override
-        public void applyRequest(long clientId, long requestId, DirectBuffer request) {
-            dispatcher.dispatchRequest(clientId, requestId, request, 0);
-        }
-
-        @Override
-        public Reason cancelOrders(int member, int account, int contract, Side side) {
-            return massCancels.cancelOrders(member, account, contract, side);
-        }
-
-        @Override
         public @Nullable OrderState findOrder(int account, long orderId) {
             return orders.findOrder(account, orderId);
-        }
-
-        @Override
-        public void onConnected(long clientId, long detectionTimeNs) {
-            cancelOnDisconnect.onConnected(clientId, detectionTimeNs);
-        }
-
-        @Override
-        public void onDisconnected(long clientId) {
-            cancelOnDisconnect.onDisconnected(clientId);
         }
     }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.escrow.StepPacer;
-import io.tidemark.gateway.fix.OrderEntry;
+import io.tidemark.gateway.fix.FixAction.CancelOrders;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.OrderSelection;
 import io.tidemark.protocol.wire.PartyType;
@@ -57,14 +57,14 @@ final class MassCancels {
         this.nowNs = nowNs;
     }
 
-    /** The contract is that of {@link OrderEntry#cancelOrders}. */
+    /** Returns {@code NONE}, or why nothing was cancelled. The parameters are those of {@link CancelOrders}. */
     Reason cancelOrders(int memberIndex, int selectedAccount, int selectedContract, Side selectedSide) {
         GatewayMember member = accounts.findMember(memberIndex);
         AccountState account = accounts.findAccount(selectedAccount);
-        if (selectedAccount != OrderEntry.ALL && (account == null || account.member != member)) {
+        if (selectedAccount != CancelOrders.ALL && (account == null || account.member != member)) {
             return Reason.UNKNOWN_ACCOUNT;
         }
-        if (selectedContract != OrderEntry.ALL && !contracts.isKnown(selectedContract)) {
+        if (selectedContract != CancelOrders.ALL && !contracts.isKnown(selectedContract)) {
             return Reason.UNKNOWN_CONTRACT;
         }
         if (member == null) {
@@ -74,7 +74,7 @@ final class MassCancels {
                 account == null ? PartyType.MEMBER : PartyType.ACCOUNT,
                 account == null ? memberIndex : selectedAccount,
                 OrderSelection.ALL,
-                selectedContract == OrderEntry.ALL ? OrderSelection.ALL : selectedContract,
+                selectedContract == CancelOrders.ALL ? OrderSelection.ALL : selectedContract,
                 selectedSide);
         List<AccountState> candidates = account == null ? member.accounts : List.of(account);
         int orderCount = account == null ? member.orderCount : account.orderCount;

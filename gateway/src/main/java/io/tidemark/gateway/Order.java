@@ -1,6 +1,6 @@
 package io.tidemark.gateway;
 
-import io.tidemark.gateway.fix.OrderEntry;
+import io.tidemark.gateway.fix.GatewayLookup;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * An order that was sent to its engine and has not ended. Instances are pooled and refer to each other by slot, so the order path stores
  * no references that the garbage collector would have to track.
  */
-final class Order implements OrderEntry.OrderState {
+final class Order implements GatewayLookup.OrderState {
     /** Identifies the order at its engine. A later order has a larger key. */
     long key;
 

@@ -8,8 +8,8 @@ final class AccountNames {
     private final Int2ObjectHashMap<String> namesByAccount = new Int2ObjectHashMap<>();
     private final IntFunction<String> nameSource;
 
-    AccountNames(OrderEntry orderEntry) {
-        nameSource = account -> orderEntry.getReferenceData().getAccountName(account);
+    AccountNames(GatewayLookup lookup) {
+        nameSource = account -> lookup.getReferenceData().getAccountName(account);
     }
 
     String getName(int account) {

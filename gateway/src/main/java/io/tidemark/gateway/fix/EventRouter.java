@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns each account event into reports for the session that entered the order and for the member's drop copies. */
 final class EventRouter {
-    private final OrderEntry orderEntry;
+    private final GatewayLookup lookup;
     private final AccountNames accountNames;
     private final Reports reports;
     private final FixOrder binaryOrder = new FixOrder();
 
-    EventRouter(OrderEntry orderEntry, AccountNames accountNames, Reports reports) {
-        this.orderEntry = orderEntry;
+    EventRouter(GatewayLookup lookup, AccountNames accountNames, Reports reports) {
+        this.lookup = lookup;
         this.accountNames = accountNames;
         this.reports = reports;
     }
@@ -75,7 +75,7 @@ final class EventRouter {
     }
 
     private FixOrder describeBinaryOrder(AccountEventDecoder event) {
-        ReferenceData referenceData = orderEntry.getReferenceData();
+        ReferenceData referenceData = lookup.getReferenceData();
         FixOrder order = binaryOrder.reset(
                 accountNames.getName(event.account()),
                 event.contract() < 0
@@ -89,6 +89,6 @@ final class EventRouter {
 
     private void applyEvent(FixOrder order, AccountEventDecoder event) {
         boolean isRejected = event.eventType() == EventType.REJECTED;
-        order.applyEvent(event, isRejected ? null : orderEntry.findOrder(event.account(), event.orderId()));
+        order.applyEvent(event, isRejected ? null : lookup.findOrder(event.account(), event.orderId()));
     }
 }

@@ -6,13 +6,18 @@ import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.FixInputDecoder;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.function.LongFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The FIX 4.4 acceptor of one gateway, as part of its replicated state. The leader only frames, authenticates and logs
@@ -33,16 +38,20 @@ public final class FixAcceptor {
     private final UnsafeBuffer inputFields = new UnsafeBuffer();
     private final InboundMessage message = new InboundMessage();
     private final AccountEventDecoder event = new AccountEventDecoder();
+    private final Queue<FixAction> actions = new ArrayDeque<>();
+
+    /** The session of the latest input, until {@link #pollAction} has applied its waiting messages. */
+    private @Nullable FixSession inputSession;
 
     /** {@code connections} maps a connection id to its listener. */
-    public FixAcceptor(int gateway, OrderEntry orderEntry, LongFunction<ConnectionListener> connections) {
+    public FixAcceptor(int gateway, GatewayLookup lookup, LongFunction<ConnectionListener> connections) {
         this.connections = connections;
         reports = new Reports(gateway, sender);
-        var accountNames = new AccountNames(orderEntry);
+        var accountNames = new AccountNames(lookup);
         var rejects = new Rejects(sender);
-        orderRequests = new OrderRequests(gateway, orderEntry, accountNames, reports, rejects, sessions.archive);
-        eventRouter = new EventRouter(orderEntry, accountNames, reports);
-        lifecycle = new SessionLifecycle(sessions, sender, orderEntry, connections);
+        orderRequests = new OrderRequests(gateway, lookup, accountNames, reports, rejects, sessions.archive, actions);
+        eventRouter = new EventRouter(lookup, accountNames, reports);
+        lifecycle = new SessionLifecycle(sessions, sender, actions, connections);
         protocol = new FixSessionProtocol(sessions, lifecycle, sender, rejects, orderRequests, connections);
     }
 
@@ -71,8 +80,27 @@ public final class FixAcceptor {
             lifecycle.onRepeatedLogon(session, message);
         }
         if (session != null && session.connectionId == connectionId) {
+            inputSession = session;
             protocol.onMessage(session, message);
         }
+    }
+
+    /**
+     * Returns the next action, which the caller executes before the next call. Call it until it returns null after {@link
+     * #onInput}, {@link #onDisconnect} and {@link #endEntry}.
+     */
+    public @Nullable FixAction pollAction() {
+        while (actions.isEmpty() && inputSession != null) {
+            if (!protocol.tryApplyWaitingMessage(inputSession, message)) {
+                inputSession = null;
+            }
+        }
+        return actions.poll();
+    }
+
+    /** {@code reason} is {@code NONE}, or why nothing was cancelled. */
+    public void onMassCancelResult(Reason reason) {
+        orderRequests.onMassCancelResult(Objects.requireNonNull(inputSession), reason);
     }
 
     /** The client has read the response to its Logout, and with that every earlier message. */

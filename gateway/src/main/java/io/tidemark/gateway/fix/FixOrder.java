@@ -64,7 +64,7 @@ final class FixOrder {
     }
 
     /** Applies any event but the rejection of a cancel or a replace. {@code state} is null for a rejected order. */
-    void applyEvent(AccountEventDecoder event, OrderEntry.@Nullable OrderState state) {
+    void applyEvent(AccountEventDecoder event, GatewayLookup.@Nullable OrderState state) {
         if (state == null) {
             quantity = event.quantity();
             price = event.price();

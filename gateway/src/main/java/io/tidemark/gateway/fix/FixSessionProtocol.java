@@ -31,7 +31,7 @@ final class FixSessionProtocol {
         this.connections = connections;
     }
 
-    /** Applies a message as it arrives, an accepted Logon included, and then those that waited for it. */
+    /** Applies a message as it arrives, an accepted Logon included. */
     void onMessage(FixSession session, InboundMessage message) {
         lifecycle.recordReceipt(session);
         try {
@@ -39,10 +39,16 @@ final class FixSessionProtocol {
         } catch (InvalidFieldException invalidHeader) {
             lifecycle.logOut(session, String.valueOf(invalidHeader.getMessage()));
         }
+    }
+
+    /** Applies the expected message if it waited behind a gap. Otherwise requests the resend of a new gap, and returns false. */
+    boolean tryApplyWaitingMessage(FixSession session, InboundMessage message) {
         InboundSequence inbound = session.inbound;
-        for (byte[] fields = inbound.pollExpectedMessage(); fields != null; fields = inbound.pollExpectedMessage()) {
+        byte[] fields = inbound.pollExpectedMessage();
+        if (fields != null) {
             message.parse(new UnsafeBuffer(fields));
             applyInSequence(session, message);
+            return true;
         }
         if (inbound.detectNewGap()) {
             sender.send(
@@ -52,6 +58,7 @@ final class FixSessionProtocol {
                             .addInteger(FIX44Tags.BeginSeqNo, inbound.getExpectedSeqNum())
                             .addInteger(FIX44Tags.EndSeqNo, 0));
         }
+        return false;
     }
 
     private void sequenceMessage(FixSession session, InboundMessage message) throws InvalidFieldException {

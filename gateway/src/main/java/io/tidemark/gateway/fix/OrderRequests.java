@@ -10,7 +10,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
@@ -23,6 +22,7 @@ import io.tidemark.protocol.wire.TimeInForce;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Queue;
 
 /**
  * Translates application messages to the gateway's requests. Each method reads all fields before it changes anything, so
@@ -37,12 +37,13 @@ final class OrderRequests {
     private static final String MASS_CANCEL_TYPES = "1234567";
 
     private final int gateway;
-    private final OrderEntry orderEntry;
+    private final GatewayLookup lookup;
     private final AccountNames accountNames;
     private final Reports reports;
     private final Rejects rejects;
     private final ClOrdIdArchive archive;
-    private final HeapBuffer request = new HeapBuffer(new byte[Messages.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH]);
+    private final Queue<FixAction> actions;
+    private final FixAction.ApplyRequest request = new FixAction.ApplyRequest();
     private final NewOrderEncoder newOrder = new NewOrderEncoder();
     private final CancelOrderEncoder cancel = new CancelOrderEncoder();
     private final ReplaceOrderEncoder replace = new ReplaceOrderEncoder();
@@ -51,19 +52,22 @@ final class OrderRequests {
     private final FixOrder receivedOrder = new FixOrder();
     private final ClOrdId clOrdId = new ClOrdId();
     private final ClOrdId origClOrdId = new ClOrdId();
+    private char massCancelType;
 
     /** Counts down from 0. The id of an order is that of the request that entered it. */
     private long lastRequestId;
 
     OrderRequests(
             int gateway,
-            OrderEntry orderEntry,
+            GatewayLookup lookup,
             AccountNames accountNames,
             Reports reports,
             Rejects rejects,
-            ClOrdIdArchive archive) {
+            ClOrdIdArchive archive,
+            Queue<FixAction> actions) {
+        this.actions = actions;
         this.gateway = gateway;
-        this.orderEntry = orderEntry;
+        this.lookup = lookup;
         this.accountNames = accountNames;
         this.reports = reports;
         this.rejects = rejects;
@@ -98,17 +102,17 @@ final class OrderRequests {
             reports.sendOrderReject(session, order, Reason.OVERLOADED);
         } else {
             long orderId = --lastRequestId;
-            Messages.wrapEncoder(newOrder, request, 0)
+            Messages.wrapEncoder(newOrder, request.buffer, 0)
                     .orderId(orderId)
                     .quantity(order.quantity)
                     .price(order.price)
                     .account(account)
-                    .contract(orderEntry.getReferenceData().findContract(order.symbol))
+                    .contract(lookup.getReferenceData().findContract(order.symbol))
                     .side(toSide(order.side))
                     .effect(effect)
                     .timeInForce(timeInForce);
             session.orders.addOrder(order, orderId, archive.getTradingDay());
-            orderEntry.applyRequest(session.clientId, orderId, request);
+            submitRequest(session, orderId);
         }
     }
 
@@ -138,17 +142,19 @@ final class OrderRequests {
         } else {
             int account = findAccount(session, order.account);
             if (isReplace) {
-                Messages.wrapEncoder(replace, request, 0)
+                Messages.wrapEncoder(replace, request.buffer, 0)
                         .orderId(order.orderId)
                         .quantity(quantity)
                         .price(price)
                         .account(account);
             } else {
-                Messages.wrapEncoder(cancel, request, 0).orderId(order.orderId).account(account);
+                Messages.wrapEncoder(cancel, request.buffer, 0)
+                        .orderId(order.orderId)
+                        .account(account);
             }
             long requestId = --lastRequestId;
             session.orders.addRequest(order, clOrdId, requestId);
-            orderEntry.applyRequest(session.clientId, requestId, request);
+            submitRequest(session, requestId);
         }
     }
 
@@ -158,9 +164,9 @@ final class OrderRequests {
         boolean hasContract = type == MassCancelRequestTypeValues.CancelOrdersForASecurity;
         boolean hasAccount = message.hasField(FIX44Tags.Account);
         int contract = hasContract
-                ? orderEntry.getReferenceData().findContract(message.getId(FIX44Tags.Symbol))
-                : OrderEntry.ALL;
-        int account = hasAccount ? findAccount(session, message.getId(FIX44Tags.Account)) : OrderEntry.ALL;
+                ? lookup.getReferenceData().findContract(message.getId(FIX44Tags.Symbol))
+                : FixAction.CancelOrders.ALL;
+        int account = hasAccount ? findAccount(session, message.getId(FIX44Tags.Account)) : FixAction.CancelOrders.ALL;
         boolean hasSide = message.hasField(FIX44Tags.Side);
         Side side = hasSide ? toSide(message.getChoice(FIX44Tags.Side, SIDES)) : Side.NULL_VAL;
 
@@ -178,12 +184,18 @@ final class OrderRequests {
         } else if (hasAccount && account == ReferenceData.NOT_FOUND) {
             reason = Reason.UNKNOWN_ACCOUNT;
         } else {
-            reason = orderEntry.cancelOrders(session.member, account, contract, side);
+            massCancelType = type;
+            actions.add(new FixAction.CancelOrders(session.member, account, contract, side));
+            return;
         }
+        reports.sendMassCancelReport(session, clOrdId, type, reason);
+    }
+
+    void onMassCancelResult(FixSession session, Reason reason) {
         if (reason == Reason.NONE) {
             archive.addId(session, clOrdId);
         }
-        reports.sendMassCancelReport(session, clOrdId, type, reason);
+        reports.sendMassCancelReport(session, clOrdId, massCancelType, reason);
     }
 
     void onStatusRequest(FixSession session, InboundMessage message) throws InvalidFieldException {
@@ -206,6 +218,12 @@ final class OrderRequests {
 
     void readSnapshot(DataInput input) throws IOException {
         lastRequestId = input.readLong();
+    }
+
+    private void submitRequest(FixSession session, long requestId) {
+        request.clientId = session.clientId;
+        request.requestId = requestId;
+        actions.add(request);
     }
 
     /** An id may be used again on a later trading day, once its order has ended and its request is answered. */
@@ -235,7 +253,7 @@ final class OrderRequests {
 
     /** Returns {@code NOT_FOUND} also for an account of another member or another gateway. */
     private int findAccount(FixSession session, CharSequence name) {
-        ReferenceData referenceData = orderEntry.getReferenceData();
+        ReferenceData referenceData = lookup.getReferenceData();
         int account = referenceData.findAccount(name);
         boolean isUsable = account != ReferenceData.NOT_FOUND
                 && referenceData.getAccountMember(account) == session.member
@@ -245,7 +263,7 @@ final class OrderRequests {
 
     /** Allocates only for an unknown symbol. */
     private FixOrder readOrder(InboundMessage message, String account) throws InvalidFieldException {
-        ReferenceData referenceData = orderEntry.getReferenceData();
+        ReferenceData referenceData = lookup.getReferenceData();
         CharSequence symbol = message.getId(FIX44Tags.Symbol);
         int contract = referenceData.findContract(symbol);
         receivedOrder.reset(

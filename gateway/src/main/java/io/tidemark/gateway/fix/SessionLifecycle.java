@@ -6,6 +6,7 @@ import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ final class SessionLifecycle {
     private final SessionTable sessions;
     private final SequenceResets resets;
     private final FixSender sender;
-    private final OrderEntry orderEntry;
+    private final Queue<FixAction> actions;
     private final LongFunction<ConnectionListener> connections;
 
     /** No later than the first timer of any session. */
@@ -30,12 +31,12 @@ final class SessionLifecycle {
     SessionLifecycle(
             SessionTable sessions,
             FixSender sender,
-            OrderEntry orderEntry,
+            Queue<FixAction> actions,
             LongFunction<ConnectionListener> connections) {
         this.sessions = sessions;
         resets = new SequenceResets(sender, sessions.archive);
         this.sender = sender;
-        this.orderEntry = orderEntry;
+        this.actions = actions;
         this.connections = connections;
     }
 
@@ -95,7 +96,7 @@ final class SessionLifecycle {
 
     void onDisconnected(FixSession session) {
         detachConnection(session);
-        orderEntry.onDisconnected(session.clientId);
+        actions.add(new FixAction.DisconnectClient(session.clientId));
     }
 
     /** The connections are gone, but no order is cancelled yet: the gateway allows each client time to return. */
@@ -171,10 +172,11 @@ final class SessionLifecycle {
         }
         runSessionTimers(session);
         if (cancelsOnDisconnect) {
-            orderEntry.onConnected(session.clientId, TIMEOUT_INTERVAL_COUNT * session.heartbeatIntervalNs);
+            actions.add(new FixAction.ConnectClient(
+                    session.clientId, TIMEOUT_INTERVAL_COUNT * session.heartbeatIntervalNs));
         } else {
             // Ends the grace period of a connection that had the option and was lost in a failover.
-            orderEntry.onDisconnected(session.clientId);
+            actions.add(new FixAction.DisconnectClient(session.clientId));
         }
     }
 

@@ -1,0 +1,38 @@
+package io.tidemark.gateway;
+
+import io.tidemark.gateway.fix.FixAcceptor;
+import io.tidemark.gateway.fix.FixAction;
+
+/** Executes the actions of the FIX acceptor between its calls, so that no account event reaches it during one. */
+final class FixDispatcher {
+    private final FixAcceptor acceptor;
+    private final RequestDispatcher requests;
+    private final MassCancels massCancels;
+    private final CancelOnDisconnect cancelOnDisconnect;
+
+    FixDispatcher(
+            FixAcceptor acceptor,
+            RequestDispatcher requests,
+            MassCancels massCancels,
+            CancelOnDisconnect cancelOnDisconnect) {
+        this.acceptor = acceptor;
+        this.requests = requests;
+        this.massCancels = massCancels;
+        this.cancelOnDisconnect = cancelOnDisconnect;
+    }
+
+    void dispatchActions() {
+        for (FixAction action = acceptor.pollAction(); action != null; action = acceptor.pollAction()) {
+            if (action instanceof FixAction.ApplyRequest request) {
+                requests.dispatchRequest(request.getClientId(), request.getRequestId(), request.getBuffer(), 0);
+            } else if (action instanceof FixAction.CancelOrders cancel) {
+                acceptor.onMassCancelResult(
+                        massCancels.cancelOrders(cancel.member(), cancel.account(), cancel.contract(), cancel.side()));
+            } else if (action instanceof FixAction.ConnectClient connect) {
+                cancelOnDisconnect.onConnected(connect.clientId(), connect.detectionTimeNs());
+            } else {
+                cancelOnDisconnect.onDisconnected(((FixAction.DisconnectClient) action).clientId());
+            }
+        }
+    }
+}
