@@ -141,7 +141,6 @@
     <field name="echoDelayNs" id="5" type="int64" description="The time since that probe was read"/>
     <field name="thirdRoundTripNs" id="6" type="int64" description="Between the sender and the third replica"/>
     <field name="localDelayNs" id="7" type="int64" description="How long the sender waits for its disk and CPU"/>
-    <field name="penaltyNs" id="8" type="int64" description="The delay for which the sender recently handed over, or 0"/>
     <field name="leaderTerm" id="9" type="int64" description="The latest term, if the sender led it, or 0"/>
     <field name="termAgeNs" id="10" type="int64"/>
     <field name="firstPayloadIndex" id="11" type="int64" description="The first entry of that term that is not empty"/>

@@ -133,6 +133,7 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
                 .setBatchesFollowerApplies(host.isShared() || host.hasLongEntryInterval())
                 .setName(node.name())
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
+                .setSuccessorOffset(topology.getSuccessorOffset(node.getGroup()))
                 .setLostReplica(lostReplica)
                 .build();
     }

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
  * @param batchesFollowerApplies whether a follower applies its entries only every 50 ms, which saves cache misses.
  *     It is off unless entries are so far apart that a batch ends before the next arrives (journal/shared-disk.md)
  * @param preferredLeader the replica that campaigns first when the whole group starts, and to which the leadership returns
+ * @param successorOffset 1 or 2. The replica at this offset from the preferred leader leads while that one cannot
  * @param lostReplica the replica that an operator has declared lost, or {@link #NO_REPLICA}. Recovery does not wait for
  *     it. The declaration asserts that the other two disks are intact
  */
@@ -42,6 +43,7 @@ public record LogConfig(
         InlineSyncs inlineSyncs,
         boolean batchesFollowerApplies,
         int preferredLeader,
+        int successorOffset,
         int lostReplica) {
     public static final int NO_REPLICA = -1;
     public static final int MIN_RETENTION_BYTES = 16 << 10;
@@ -59,6 +61,7 @@ public record LogConfig(
         checkRange("electionTimeoutNs", electionTimeoutNs, MIN_ELECTION_TIMEOUT_NS, MAX_ELECTION_TIMEOUT_NS);
         checkRange("pipelineDepth", pipelineDepth, 1, 1024);
         checkRange("preferredLeader", preferredLeader, 0, ReplicaIds.REPLICA_COUNT - 1);
+        checkRange("successorOffset", successorOffset, 1, ReplicaIds.REPLICA_COUNT - 1);
         checkRange("lostReplica", lostReplica, NO_REPLICA, ReplicaIds.REPLICA_COUNT - 1);
         if (Integer.bitCount(bufferBytes) != 1) {
             throw new InvalidInputException("bufferBytes must be a power of two, but is " + bufferBytes);
@@ -101,6 +104,7 @@ public record LogConfig(
         private InlineSyncs inlineSyncs = InlineSyncs.NONE;
         private boolean batchesFollowerApplies;
         private int preferredLeader;
+        private int successorOffset = 1;
         private int lostReplica = NO_REPLICA;
 
         private Builder() {}
@@ -170,6 +174,11 @@ public record LogConfig(
             return this;
         }
 
+        public Builder setSuccessorOffset(int successorOffset) {
+            this.successorOffset = successorOffset;
+            return this;
+        }
+
         public Builder setLostReplica(int lostReplica) {
             this.lostReplica = lostReplica;
             return this;
@@ -190,6 +199,7 @@ public record LogConfig(
                     inlineSyncs,
                     batchesFollowerApplies,
                     preferredLeader,
+                    successorOffset,
                     lostReplica);
         }
     }

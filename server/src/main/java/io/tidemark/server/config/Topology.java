@@ -7,6 +7,7 @@ import io.tidemark.protocol.net.Tls;
 import io.tidemark.replication.ReplicaIds;
 import io.tidemark.upgrade.PreviousReleases;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -90,23 +91,39 @@ public record Topology(
      * then over their processes, and then over those processes' loops.
      */
     public int getPreferredLeader(int group) {
+        return ReplicaIds.getReplica(listPreferredLeaders(group).get(group).id());
+    }
+
+    /** Returns 1 and 2 alternately for the groups that prefer one replica number on one host, so that two hosts share them. */
+    public int getSuccessorOffset(int group) {
+        List<ReplicaDefinition> leaders = listPreferredLeaders(group);
+        ReplicaDefinition leader = leaders.get(group);
+        long rank = leaders.stream()
+                .filter(other -> isOnSameHost(other, leader)
+                        && ReplicaIds.getReplica(other.id()) == ReplicaIds.getReplica(leader.id()))
+                .count();
+        return 2 - (int) (rank % 2);
+    }
+
+    private List<ReplicaDefinition> listPreferredLeaders(int lastGroup) {
         Map<Object, Integer> leaderCounts = new HashMap<>();
-        ReplicaDefinition leader = nodes.get(0);
-        for (int next = 0; next <= group; next++) {
+        List<ReplicaDefinition> leaders = new ArrayList<>();
+        for (int next = 0; next <= lastGroup; next++) {
             Map<ReplicaDefinition, List<Object>> scopes = new LinkedHashMap<>();
             nodes.subList(ReplicaIds.getNode(next, 0), ReplicaIds.getNode(next + 1, 0))
                     .forEach(node -> scopes.put(node, listLeaderScopes(node)));
             Function<ReplicaDefinition, int[]> counts = node -> scopes.getOrDefault(node, List.of()).stream()
                     .mapToInt(scope -> leaderCounts.getOrDefault(scope, 0))
                     .toArray();
-            leader = Collections.min(
+            ReplicaDefinition leader = Collections.min(
                     scopes.keySet(),
                     Comparator.<ReplicaDefinition>comparingInt(node -> counts.apply(node)[0])
                             .thenComparingLong(this::countLaterReplicasOfRoleOnHost)
                             .thenComparing(counts, Arrays::compare));
             listLeaderScopes(leader).forEach(scope -> leaderCounts.merge(scope, 1, Integer::sum));
+            leaders.add(leader);
         }
-        return ReplicaIds.getReplica(leader.id());
+        return leaders;
     }
 
     /** Returns the context with which a client verifies the nodes, or null if TLS is off. */

@@ -10,8 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +56,24 @@ class ReplicaPlacementTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("listHostCounts")
+    void leadersOfOneHostHaveSuccessorsOnSeveralHosts(int hostCount) throws IOException {
+        Topology topology = PlacedTopologies.createTopology(directory, FULL_LAYOUT, hostCount);
+        Map<String, List<String>> successorsByHost = new HashMap<>();
+        for (int group = 0; group < FULL_LAYOUT.getGroupCount(); group++) {
+            int leader = topology.getPreferredLeader(group);
+            int successor = (leader + topology.getSuccessorOffset(group)) % ReplicaIds.REPLICA_COUNT;
+            successorsByHost
+                    .computeIfAbsent(getHost(topology, group, leader), host -> new ArrayList<>())
+                    .add(getHost(topology, group, successor));
+        }
+
+        assertThat(successorsByHost.values())
+                .allSatisfy(hosts ->
+                        assertThat(hosts).allMatch(host -> Collections.frequency(hosts, host) <= hosts.size() / 2 + 1));
+    }
+
     @Test
     void everyProcessCountLeavesNoProcessEmpty() throws IOException {
         var layout = new GroupLayout(4, 2, 1);
@@ -77,6 +99,13 @@ class ReplicaPlacementTest {
         assertThatThrownBy(() -> ReplicaPlacement.planMove(shared, 12, 8)).hasMessageContaining("expected 13");
         TopologyEditor.writePlacement(file, ReplicaPlacement.planMove(shared, 204, 8));
         assertThat(file).hasContent(originalText);
+    }
+
+    private static String getHost(Topology topology, int group, int replica) {
+        return topology.nodes()
+                .get(ReplicaIds.getNode(group, replica))
+                .address()
+                .host();
     }
 
     /** Returns the difference between the processes with the most and the fewest of {@code replicaIds}. */

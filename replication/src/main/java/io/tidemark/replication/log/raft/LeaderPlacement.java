@@ -1,127 +1,127 @@
 package io.tidemark.replication.log.raft;
 
+import static io.tidemark.replication.ReplicaIds.REPLICA_COUNT;
 import static io.tidemark.replication.log.LogConfig.NO_REPLICA;
 
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when a leader hands over by itself: to a clearly faster follower, or back to the preferred replica. Lives for one term
- * (journal/leader-placement.md).
+ * Moves the leadership to the first replica in the group's order of preference that is not slow: away from a slow leader within a
+ * second, and up that order after 10 s. Lives for one term (journal/leader-placement.md).
  */
 final class LeaderPlacement {
-    /** A delay is clearly longer than another above twice that plus this margin, and similar below half of that excess. */
-    private static final long MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(3);
+    /** A delay is slow above twice another plus this margin, which covers the further work of a leader. */
+    private static final long MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(6);
 
-    private static final int MIN_SLOW_ROUND_COUNT = 4;
+    private static final long SLOW_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(350);
 
-    /** Where the followers are slow too, stalls are long, so the leader must stay slower for this many times their delay. */
+    /** Where the followers are slow too, stalls are long, so the leader must also stay slow for this multiple of their delay. */
     private static final int PERSISTENCE_FACTOR = 30;
 
-    /** A new leader connects its channels and compiles its code first. */
-    private static final long MIN_TERM_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RETURN_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final long RETURN_ROUND_COUNT = TimeUnit.SECONDS.toNanos(10) / PeerMonitor.MEAN_ROUND_NS;
+    /** From here on the candidate syncs every entry: a standby's few syncs do not show a limit on operations. */
+    private static final long TRIAL_START_NS = TimeUnit.SECONDS.toNanos(8);
 
-    /** From here on the preferred replica syncs every entry: a standby's few syncs do not show a limit on operations. */
-    private static final long TRIAL_ROUND_COUNT = RETURN_ROUND_COUNT * 4 / 5;
-
-    private static final int ROUNDS_LOST_PER_SLOW_ROUND = 5;
+    /** A round that contradicts a verdict subtracts this multiple of its duration, so that noise restarts no wait. */
+    private static final int CONTRARY_ROUND_WEIGHT = 2;
 
     private final RaftContext context;
     private final Pipeline pipeline;
     private final PeerMonitor monitor;
+    private long lastRoundNs;
 
-    private final long termStartNs;
-    private int slowRoundCount;
-    private long firstSlowNs = Long.MAX_VALUE;
-    private long returnRoundCount;
+    /** The time for which this leader was slow, less the later time for which it was not. */
+    private long slowDurationNs;
+
+    private int candidate = NO_REPLICA;
+    private long candidateDurationNs;
 
     LeaderPlacement(RaftContext context, Pipeline pipeline, PeerMonitor monitor, long nowNs) {
         this.context = context;
         this.pipeline = pipeline;
         this.monitor = monitor;
-
-        termStartNs = nowNs;
+        lastRoundNs = nowNs;
     }
 
     /** Judges the latest round of probes, and returns the follower that is to take over, or {@code NO_REPLICA}. */
     int selectSuccessor(long nowNs) {
+        // One long pause is one round, and no lasting difference.
+        long roundNs = Math.min(nowNs - lastRoundNs, PeerMonitor.MEAN_ROUND_NS * 3 / 2);
+        lastRoundNs = nowNs;
         long delayNs = monitor.computeDelayNs(context.self, nowNs);
-        long hostDelayNs = delayNs - monitor.computeOwnWorkDelayNs();
-        long followerDelayNs = computeFollowerDelayNs(nowNs);
-        slowRoundCount = isClearlyLonger(hostDelayNs, followerDelayNs) ? slowRoundCount + 1 : 0;
-        long requiredNs = 2 * context.config.electionTimeoutNs() + PERSISTENCE_FACTOR * followerDelayNs;
-        int fasterFollower = NO_REPLICA;
-        if (slowRoundCount >= Math.max(MIN_SLOW_ROUND_COUNT, requiredNs / PeerMonitor.MEAN_ROUND_NS)) {
-            firstSlowNs = Math.min(firstSlowNs, nowNs);
-            fasterFollower = findFasterFollower(hostDelayNs, nowNs);
+        boolean isLeaderSlow = trackSlowness(delayNs - monitor.computeOwnWorkDelayNs(), roundNs, nowNs);
+        int follower = findPreferredFollower(isLeaderSlow, delayNs, nowNs);
+        if (!isLeaderSlow || follower == NO_REPLICA) {
+            return trackCandidate(follower, roundNs) ? follower : NO_REPLICA;
         }
-        if (fasterFollower != NO_REPLICA && nowNs - termStartNs >= MIN_TERM_DURATION_NS) {
-            context.logger.warn(
-                    "The disk, CPU and network of this leader add {} us, and those of replica {} add {} us",
-                    TimeUnit.NANOSECONDS.toMicros(delayNs),
-                    fasterFollower,
-                    TimeUnit.NANOSECONDS.toMicros(monitor.computeDelayNs(fasterFollower, nowNs)));
-            context.history.recordSlowTerm(context.getTerm(), delayNs, firstSlowNs - termStartNs, nowNs);
-            slowRoundCount = 0;
-            return fasterFollower;
-        }
-        return isReturnDue(delayNs, nowNs) ? context.config.preferredLeader() : NO_REPLICA;
+        context.logger.warn(
+                "The disk, CPU and network of this leader add {} us, and those of replica {} add {} us",
+                TimeUnit.NANOSECONDS.toMicros(delayNs),
+                follower,
+                TimeUnit.NANOSECONDS.toMicros(monitor.computeDelayNs(follower, nowNs)));
+        context.history.recordSlowHandover(nowNs);
+        slowDurationNs = 0;
+        return follower;
     }
 
-    /**
-     * Returns the longest recent delay of any healthy follower. A standby syncs rarely, so it alone is slow to notice a shared
-     * stall, and an overloaded machine stalls its replicas in turn.
-     */
+    /** Returns whether this leader has been slow for long enough. */
+    private boolean trackSlowness(long delayNs, long roundNs, long nowNs) {
+        long followerDelayNs = computeFollowerDelayNs(nowNs);
+        long requiredNs = SLOW_DURATION_NS + PERSISTENCE_FACTOR * followerDelayNs;
+        boolean isSlow = isSlow(delayNs, followerDelayNs);
+        slowDurationNs = isSlow
+                ? Math.min(requiredNs, slowDurationNs + roundNs)
+                : Math.max(0, slowDurationNs - CONTRARY_ROUND_WEIGHT * roundNs);
+        return isSlow && slowDurationNs == requiredNs;
+    }
+
+    /** Returns whether {@code follower} has been the candidate for long enough. */
+    private boolean trackCandidate(int follower, long roundNs) {
+        candidateDurationNs +=
+                follower == candidate && follower != NO_REPLICA ? roundNs : -CONTRARY_ROUND_WEIGHT * roundNs;
+        if (candidateDurationNs <= 0) {
+            candidate = follower;
+        }
+        boolean isDue = candidateDurationNs >= RETURN_DURATION_NS;
+        candidateDurationNs = isDue ? 0 : Math.max(0, candidateDurationNs);
+        pipeline.setEagerFollower(candidateDurationNs >= TRIAL_START_NS ? candidate : NO_REPLICA);
+        return isDue;
+    }
+
+    /** Returns the longest delay of any healthy follower: a standby syncs rarely, so it is late to notice a shared stall. */
     private long computeFollowerDelayNs(long nowNs) {
         long delayNs = 0;
         for (int follower : context.peers) {
             if (pipeline.getStream(follower).isHealthy(nowNs)) {
-                delayNs = Math.max(delayNs, monitor.computePeakDelayNs(follower, nowNs));
+                delayNs = Math.max(delayNs, monitor.computeDelayNs(follower, nowNs));
             }
         }
         return delayNs;
     }
 
-    private int findFasterFollower(long delayNs, long nowNs) {
-        int fastestFollower = NO_REPLICA;
-        long shortestDelayNs = Long.MAX_VALUE;
-        for (int follower : context.peers) {
-            long expectedDelayNs = Math.max(monitor.computeDelayNs(follower, nowNs), monitor.getPenaltyNs(follower));
-            if (canTakeOver(follower, nowNs)
-                    && isClearlyLonger(delayNs, expectedDelayNs)
-                    && expectedDelayNs < shortestDelayNs) {
-                fastestFollower = follower;
-                shortestDelayNs = expectedDelayNs;
+    /** Returns the first follower that can lead. It must precede this leader in the order of preference, unless that is slow. */
+    private int findPreferredFollower(boolean isLeaderSlow, long leaderDelayNs, long nowNs) {
+        for (int rank = 0; rank < REPLICA_COUNT; rank++) {
+            int replica = (context.config.preferredLeader() + rank * context.config.successorOffset()) % REPLICA_COUNT;
+            if (replica == context.self && !isLeaderSlow) {
+                break;
+            }
+            if (replica != context.self && canLead(replica, leaderDelayNs, nowNs)) {
+                return replica;
             }
         }
-        return fastestFollower;
+        return NO_REPLICA;
     }
 
-    private boolean isReturnDue(long delayNs, long nowNs) {
-        int preferred = context.config.preferredLeader();
-        if (preferred == context.self) {
-            return false;
-        }
-        boolean isSuitable = canTakeOver(preferred, nowNs)
-                && !monitor.declinesLeadership(preferred)
-                && monitor.getPenaltyNs(preferred) == 0
-                && monitor.computeDelayNs(preferred, nowNs) <= delayNs + (delayNs + MARGIN_NS) / 2;
-        returnRoundCount = Math.max(0, returnRoundCount + (isSuitable ? 1 : -ROUNDS_LOST_PER_SLOW_ROUND));
-        pipeline.setEagerFollower(returnRoundCount >= TRIAL_ROUND_COUNT ? preferred : NO_REPLICA);
-        if (returnRoundCount < RETURN_ROUND_COUNT) {
-            return false;
-        }
-        returnRoundCount = 0;
-        return true;
-    }
-
-    private boolean canTakeOver(int follower, long nowNs) {
+    private boolean canLead(int follower, long leaderDelayNs, long nowNs) {
         return monitor.hasRecentReport(follower, nowNs)
-                && pipeline.getStream(follower).isReadyToLead(nowNs);
+                && pipeline.getStream(follower).isReadyToLead(nowNs)
+                && !monitor.declinesLeadership(follower)
+                && !isSlow(monitor.computeDelayNs(follower, nowNs), leaderDelayNs);
     }
 
-    private static boolean isClearlyLonger(long delayNs, long otherDelayNs) {
+    private static boolean isSlow(long delayNs, long otherDelayNs) {
         return delayNs > 2 * otherDelayNs + MARGIN_NS;
     }
 }

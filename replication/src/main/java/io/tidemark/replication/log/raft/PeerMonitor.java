@@ -14,12 +14,9 @@ final class PeerMonitor {
     static final long MEAN_ROUND_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** The minimum of these samples excludes the time for which a busy or paced loop leaves a probe unread. */
-    private static final int ROUND_TRIP_SAMPLE_COUNT = 6;
+    private static final int ROUND_TRIP_SAMPLE_COUNT = 5;
 
     private static final long MAX_REPORT_AGE_NS = 4 * MEAN_ROUND_NS;
-
-    /** A peak loses this fraction with each report, and so halves in about 2 s. */
-    private static final int PEAK_DECAY_DIVISOR = 60;
 
     private final RaftContext context;
     private final LocalDelays localDelays;
@@ -59,7 +56,6 @@ final class PeerMonitor {
                     .thirdRoundTripNs(getRoundTripNs(context.getThirdReplica(replica)))
                     .thirdSilenceNs(peers[context.getThirdReplica(replica)].computeSilenceNs(nowNs))
                     .localDelayNs(localDelayNs)
-                    .penaltyNs(context.history.getPenaltyNs(nowNs))
                     .flags()
                     .clear()
                     .commitStalled(isCommitStalled)
@@ -79,8 +75,6 @@ final class PeerMonitor {
         peer.thirdSilenceNs = probe.thirdSilenceNs();
         peer.isCommitStalled = probe.flags().commitStalled();
         peer.localDelayNs = probe.localDelayNs();
-        peer.peakDelayNs = Math.max(peer.localDelayNs, peer.peakDelayNs - peer.peakDelayNs / PEAK_DECAY_DIVISOR);
-        peer.penaltyNs = probe.penaltyNs();
         peer.declinesLeadership = probe.flags().declinesLeadership();
         // The clock of an earlier process had another origin.
         if (probe.echoNonce() == nonce) {
@@ -110,39 +104,24 @@ final class PeerMonitor {
         return localDelayNs + computeNetworkDelayNs(replica, nowNs);
     }
 
-    /** Like {@link #computeDelayNs} for a peer, with the recent peak of its disk and CPU delays. */
-    long computePeakDelayNs(int replica, long nowNs) {
-        return peers[replica].peakDelayNs + computeNetworkDelayNs(replica, nowNs);
-    }
-
     long computeOwnWorkDelayNs() {
         return localDelays.computeOwnWorkDelayNs();
-    }
-
-    long getPenaltyNs(int replica) {
-        return peers[replica].penaltyNs;
     }
 
     boolean declinesLeadership(int replica) {
         return peers[replica].declinesLeadership;
     }
 
-    /** Each round trip is the sum of the shares of its two ends. Two replicas alone cannot tell which of them is slow. */
+    /** Returns the shorter of the two round trips of {@code replica}. Two replicas alone cannot tell which of them is slow. */
     private long computeNetworkDelayNs(int replica, long nowNs) {
         int first = context.peers[0];
         int second = context.peers[1];
         if (!hasRecentReport(first, nowNs) || !hasRecentReport(second, nowNs)) {
             return 0;
         }
-        long peersRoundTripNs = Math.max(peers[first].thirdRoundTripNs, peers[second].thirdRoundTripNs);
-        long sumNs = (getRoundTripNs(first) + getRoundTripNs(second) + peersRoundTripNs) / 2;
-        long oppositeNs = replica == context.self ? peersRoundTripNs : getRoundTripNs(context.getThirdReplica(replica));
-        // The three samples may be of different ages, as after a restart, but a share never exceeds a round trip that
-        // includes it.
-        long maxShareNs = replica == context.self
+        return replica == context.self
                 ? Math.min(getRoundTripNs(first), getRoundTripNs(second))
-                : getRoundTripNs(replica);
-        return Math.max(0, Math.min(maxShareNs, sumNs - oppositeNs));
+                : Math.min(getRoundTripNs(replica), peers[replica].thirdRoundTripNs);
     }
 
     private long getRoundTripNs(int replica) {
@@ -158,8 +137,6 @@ final class PeerMonitor {
         long receiveTimeNs;
         long thirdRoundTripNs;
         long localDelayNs;
-        long peakDelayNs;
-        long penaltyNs;
         boolean declinesLeadership;
         boolean isCommitStalled;
         long echoTimeNs = Long.MIN_VALUE;
