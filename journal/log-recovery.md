@@ -134,5 +134,9 @@ A leader excluded a follower that only it could not reach. When that leader stop
 commit, and reported ready because they knew a leader. Probes now carry the time since the third replica last echoed one, and a follower is silent
 only if it is silent to both. Readiness now follows commits.
 
+That exclusion had hidden another outage. If the replica between the two restarts, the election must be unanimous, and the replica with the
+longest log cannot reach one voter. A recovering replica now relays votes. When every replica relayed them, two
+one-way partitions of `anyPartitionOfLeaderCostsOneTimeoutAtMost` became outages.
+
 We also made a leader resign when only the excluded replica responds. `exclusionDoesNotEndWithoutPartner` then failed: the campaigns that
 followed spread the pending record, and the group had to wait for all three replicas. We removed that rule.

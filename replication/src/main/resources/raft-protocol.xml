@@ -148,4 +148,9 @@
     <field name="thirdSilenceNs" id="13" type="int64" sinceVersion="3"
            description="The age of the latest probe of the sender that the third replica has echoed"/>
   </sbe:message>
+
+  <!-- A VoteRequest or VoteResponse fills the rest of the message. The third replica passes it on unchanged. -->
+  <sbe:message name="RelayedVote" id="15" sinceVersion="3">
+    <field name="destination" id="1" type="int32"/>
+  </sbe:message>
 </sbe:messageSchema>

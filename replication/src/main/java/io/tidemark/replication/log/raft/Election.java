@@ -183,7 +183,7 @@ final class Election {
                 .kind(isVote ? VoteKind.VOTE : VoteKind.PRE_VOTE);
         ExclusionCodec.encodeExclusion(context.terms.getExclusion(), requestEncoder.exclusion());
         for (int peer : context.peers) {
-            context.sender.sendMessage(peer);
+            context.sender.sendOnBothRoutes(peer, context.getThirdReplica(peer));
         }
     }
 
@@ -203,7 +203,7 @@ final class Election {
                 .nonce(requestNonce)
                 .term(context.getTerm())
                 .result(result);
-        context.sender.sendMessage(candidate);
+        context.sender.sendOnBothRoutes(candidate, context.getThirdReplica(candidate));
     }
 
     /** A granted vote that waits until its term is synced. */

@@ -16,6 +16,7 @@ import io.tidemark.replication.log.raft.wire.ExclusionSyncedDecoder;
 import io.tidemark.replication.log.raft.wire.ExclusionUpdateDecoder;
 import io.tidemark.replication.log.raft.wire.LeaderSyncedDecoder;
 import io.tidemark.replication.log.raft.wire.ProbeDecoder;
+import io.tidemark.replication.log.raft.wire.RelayedVoteDecoder;
 import io.tidemark.replication.log.raft.wire.ResignationDecoder;
 import io.tidemark.replication.log.raft.wire.ResignationEncoder;
 import io.tidemark.replication.log.raft.wire.SnapshotChunkDecoder;
@@ -251,6 +252,8 @@ public final class RaftLog implements ReplicatedLog {
                 onVoteRequest(peer, wrapDecoder(new VoteRequestDecoder(), buffer, offset), nowNs);
             case VoteResponseDecoder.TEMPLATE_ID ->
                 onVoteResponse(peer, wrapDecoder(new VoteResponseDecoder(), buffer, offset), nowNs);
+            case RelayedVoteDecoder.TEMPLATE_ID ->
+                onRelayedVote(peer, wrapDecoder(new RelayedVoteDecoder(), buffer, offset), bodyLength);
             case ResignationDecoder.TEMPLATE_ID ->
                 onResignation(wrapDecoder(new ResignationDecoder(), buffer, offset), nowNs);
             case SnapshotRequestDecoder.TEMPLATE_ID ->
@@ -445,6 +448,16 @@ public final class RaftLog implements ReplicatedLog {
         observeTerm(response.term(), nowNs);
         if (election.recordVote(peer, response)) {
             leaveRole(context.self, nowNs);
+        }
+    }
+
+    /** Only a recovering replica relays, because only its vote makes a candidate need the third. */
+    private void onRelayedVote(int peer, RelayedVoteDecoder vote, int length) {
+        int third = context.getThirdReplica(peer);
+        if (vote.destination() == context.self) {
+            dispatchMessage(third, Messages.getTemplateId(vote.buffer(), vote.limit()), vote.buffer(), vote.limit(), 0);
+        } else if (!recovery.isComplete()) {
+            context.sender.sendRelayed(third, third, vote.buffer(), vote.limit(), length);
         }
     }
 

@@ -6,6 +6,7 @@ import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.raft.wire.AppendRejectedEncoder;
+import io.tidemark.replication.log.raft.wire.RelayedVoteEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -16,6 +17,7 @@ final class RaftSender {
     private final int group;
     private final Network network;
     private final HeapBuffer buffer = new HeapBuffer(new byte[MAX_HEADERS_LENGTH + ReplicatedLog.MAX_ENTRY_LENGTH]);
+    private final HeapBuffer relayBuffer = new HeapBuffer(new byte[MAX_HEADERS_LENGTH]);
     private final AppendRejectedEncoder rejectedEncoder = new AppendRejectedEncoder();
     private int headerLength;
     private boolean hasUnflushedMessages;
@@ -44,6 +46,21 @@ final class RaftSender {
     boolean sendMessage(int replica, DirectBuffer body, int bodyLength) {
         buffer.putBytes(headerLength, body, 0, bodyLength);
         return sendBuffer(replica, headerLength + bodyLength);
+    }
+
+    /** Sends the message directly and through {@code relayReplica}, so that one broken link does not lose it. */
+    void sendOnBothRoutes(int replica, int relayReplica) {
+        sendMessage(replica);
+        sendRelayed(relayReplica, replica, buffer, 0, headerLength);
+    }
+
+    /** Sends a complete message to {@code replica}, in an envelope that is addressed to {@code destination}. */
+    void sendRelayed(int replica, int destination, DirectBuffer message, int offset, int length) {
+        var encoder =
+                Messages.wrapEncoder(new RelayedVoteEncoder(), relayBuffer, 0).destination(destination);
+        relayBuffer.putBytes(encoder.limit(), message, offset, length);
+        hasUnflushedMessages = true;
+        network.send(ReplicaIds.getNode(group, replica), relayBuffer, 0, encoder.limit() + length);
     }
 
     void sendRejection(int replica, long term, long nextIndex, int streamId) {

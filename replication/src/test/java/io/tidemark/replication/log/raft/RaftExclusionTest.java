@@ -195,6 +195,20 @@ class RaftExclusionTest {
         assertThat(group.commitCommand()).isLessThan(1000);
     }
 
+    /** The first replica has the longest log, and needs the vote of the second while the third is recovering. */
+    @Test
+    void groupSurvivesRestartOfThirdReplicaDuringBrokenLink() {
+        network.blockLink(first.getId(), second.getId());
+        network.blockLink(second.getId(), first.getId());
+        group.runLoad(OUTAGE_MS, 100);
+
+        third.crashProcess();
+        group.runLoad(1000, 100);
+        third.startProcess();
+
+        assertThat(group.commitCommand()).isLessThan(1000);
+    }
+
     @Test
     void responsesOfExcludedReplicaDoNotMakeTheGroupReady() {
         network.isolateNode(third.getId());
