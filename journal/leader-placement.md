@@ -1,5 +1,7 @@
 # Leaders follow speed
 
+This is the rule of 0.2.0. [A fixed order of preference](leader-order.md) has replaced its thresholds.
+
 ## Problem
 
 With 20 ms added to what a leader's host sent, or its disk capped at 100 operations/s, that gateway's p99 stayed at 3 to 4 times its
