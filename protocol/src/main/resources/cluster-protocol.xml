@@ -207,12 +207,12 @@
     <data name="tokenHash" id="2" type="Text"/>
   </sbe:message>
 
-  <sbe:message name="TokenStatus" id="290" sinceVersion="3" description="A leader's command to its own group, from its credentials file">
+  <sbe:message name="TokenStatus" id="250" sinceVersion="3" description="A leader's command to its own group, from its credentials file">
     <field name="revoked" id="1" type="Flag"/>
     <data name="tokenHash" id="2" type="Text" description="Empty behind the last token of the file"/>
   </sbe:message>
 
-  <sbe:message name="ProfitFraction" id="291" sinceVersion="3" description="From a shard to shard 0, before it acknowledges a CloseDay">
+  <sbe:message name="ProfitFraction" id="251" sinceVersion="3" description="From a shard to shard 0, before it acknowledges a CloseDay">
     <field name="amount" id="1" type="int64" description="Less than one cent, in units of 10^-4"/>
   </sbe:message>
 
