@@ -4,10 +4,9 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import org.agrona.collections.IntHashSet;
 
 /** One member's single balance. Its portfolio is valued only when a rejection is being judged. */
 final class IdealFunds {
@@ -17,7 +16,7 @@ final class IdealFunds {
     final Headroom available = new Headroom(0);
 
     private final Map<Integer, AccountFigures> figuresByAccount = new HashMap<>();
-    private final Set<Integer> staleAccounts = new HashSet<>();
+    private final IntHashSet staleAccounts = new IntHashSet();
     private long cashCents;
     private long requirementCents;
     private long profit;
@@ -65,7 +64,7 @@ final class IdealFunds {
             valuationTimeUs = nowUs;
         }
         if (!staleAccounts.isEmpty()) {
-            staleAccounts.forEach(account -> revalueAccount(calculator, positions, closes, account));
+            staleAccounts.forEachInt(account -> revalueAccount(calculator, positions, closes, account));
             staleAccounts.clear();
         }
         long recordedEquity = Math.max(0, cashCents + Math.min(0, MarginMath.roundDownToCents(profit)));
