@@ -1,6 +1,7 @@
 package io.tidemark.audit.history;
 
 import io.tidemark.audit.history.IdealExchange.Order;
+import io.tidemark.audit.promise.Tasks;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Effect;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -44,14 +46,8 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     private final MemberCounters[] members;
     private volatile boolean isHistoryPartial;
 
-/**
-* By account, the highest accepted id among the orders that the ideal exchange has reached. It is not in {@link AccountOrders},
-* whose cache line other threads write.
-*/
-private final long[] lastOrderIds;
-
-    /** Applies the steps that earlier batches resolved. It alone uses the ideal exchange while it runs. */
-    private final PipelineStage applicationStage = new PipelineStage();
+    /** Applies the steps that the previous batch resolved. It alone uses the ideal exchange while it runs. */
+    private CompletableFuture<Void> applicationTask = CompletableFuture.completedFuture(null);
 
     private @Nullable HistoryRow firstUnusableDepositReject;
 
@@ -93,7 +89,8 @@ private final long[] lastOrderIds;
     private static final class AccountOrders {
         final UnansweredRequests<Step> requests = new UnansweredRequests<>(step -> step.row);
         final Long2ObjectHashMap<ReceivedOrder> liveOrders = new Long2ObjectHashMap<>();
-        
+        /** The highest id that was accepted, among the orders that the ideal exchange has reached in the order sent. */
+        long lastOrderId;
 
         long lastSequence;
         long orderCount;
@@ -112,7 +109,6 @@ private final long[] lastOrderIds;
     public FalseRejectCounter(Exchange exchange) {
         referenceData = exchange.referenceData();
         ideal = new IdealExchange(exchange);
-lastOrderIds = new long[referenceData.getAccountCount()];
         accounts = Stream.generate(AccountOrders::new)
                 .limit(referenceData.getAccountCount())
                 .toArray(AccountOrders[]::new);
@@ -136,13 +132,14 @@ lastOrderIds = new long[referenceData.getAccountCount()];
             batch.forEachByAccount((row, index) -> batchSteps[index] = createStep(row));
             Collections.addAll(steps, batchSteps);
             List<Step> resolvedSteps = removeResolvedSteps();
-            applicationStage.submitTask(() -> resolvedSteps.forEach(this::applyStep));
+            Tasks.awaitResult(applicationTask);
+            applicationTask = CompletableFuture.runAsync(() -> resolvedSteps.forEach(this::applyStep));
         }
     }
 
     /** Waits until the rows of {@link #addBatch} are applied as far as possible, and throws if that failed. */
     public void awaitBatches() {
-        applicationStage.awaitTasks();
+        Tasks.awaitResult(applicationTask);
     }
 
     /**
@@ -313,7 +310,7 @@ lastOrderIds = new long[referenceData.getAccountCount()];
      * may also cover a close reserve or replaces in flight.
      */
     private void applyVersion(Order order, HistoryRow version) {
-        lastOrderIds[order.account] = Math.max(lastOrderIds[order.account], version.orderId());
+        accounts[order.account].lastOrderId = Math.max(accounts[order.account].lastOrderId, version.orderId());
         long openLots = Math.max(1, version.quantity() - order.removedLots);
         long lotFreezeCents = Math.max(0, version.amount()) / openLots;
         if (lotFreezeCents > 0 && !(order.opening && version.type() == HistoryType.ACCEPTED)) {
@@ -339,7 +336,7 @@ lastOrderIds = new long[referenceData.getAccountCount()];
             return NO_EFFECT;
         }
         RejectReview review = new RejectReview(ideal, order, request.row, rejection);
-        request.effect = () -> review.start(referenceData, lastOrderIds[order.account]);
+        request.effect = () -> review.start(referenceData, accounts[order.account].lastOrderId);
         return () -> {
             switch (review.classifyReject()) {
                 case FALSE -> getCounters(order.account).falseRejectCount++;

@@ -1,24 +1,40 @@
 package io.tidemark.audit.history;
 
+import io.tidemark.audit.promise.Tasks;
 import io.tidemark.workload.history.HistoryReader;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /** Reads a history file once, and passes its rows in order to several consumers, each on its own thread. */
 public final class HistoryPipeline {
-    private HistoryPipeline() {}
+    private final List<Consumer<HistoryBatch>> consumers;
+    private final ExecutorService executor;
+    private List<CompletableFuture<Void>> runningTasks = List.of();
+
+    private HistoryPipeline(List<Consumer<HistoryBatch>> consumers) {
+        this.consumers = consumers;
+        executor = Executors.newFixedThreadPool(consumers.size());
+    }
 
     /** If several consumers throw for one batch of rows, this throws the exception of the first in the list. */
     public static void readFile(Path file, List<Consumer<HistoryBatch>> consumers) {
-        List<PipelineStage> stages =
-                consumers.stream().map(consumer -> new PipelineStage()).toList();
-        HistoryReader.readBatches(file, HistoryBatch::new, batch -> {
-            for (int index = 0; index < stages.size(); index++) {
-                Consumer<HistoryBatch> consumer = consumers.get(index);
-                stages.get(index).submitTask(() -> consumer.accept(batch));
-            }
-        });
-        stages.forEach(PipelineStage::awaitTasks);
+        HistoryPipeline pipeline = new HistoryPipeline(consumers);
+        try {
+            HistoryReader.readBatches(file, HistoryBatch::new, pipeline::dispatchBatch);
+            pipeline.runningTasks.forEach(Tasks::awaitResult);
+        } finally {
+            pipeline.executor.shutdownNow();
+        }
+    }
+
+    private void dispatchBatch(HistoryBatch batch) {
+        runningTasks.forEach(Tasks::awaitResult);
+        runningTasks = consumers.stream()
+                .map(consumer -> CompletableFuture.runAsync(() -> consumer.accept(batch), executor))
+                .toList();
     }
 }

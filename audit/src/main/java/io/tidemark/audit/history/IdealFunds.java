@@ -4,9 +4,10 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import org.agrona.collections.IntHashSet;
+import java.util.Set;
 
 /** One member's single balance. Its portfolio is valued only when a rejection is being judged. */
 final class IdealFunds {
@@ -16,7 +17,7 @@ final class IdealFunds {
     final Headroom available = new Headroom(0);
 
     private final Map<Integer, AccountFigures> figuresByAccount = new HashMap<>();
-    private final IntHashSet staleAccounts = new IntHashSet();
+    private final Set<Integer> staleAccounts = new HashSet<>();
     private long cashCents;
     private long requirementCents;
     private long profit;
@@ -64,7 +65,7 @@ final class IdealFunds {
             valuationTimeUs = nowUs;
         }
         if (!staleAccounts.isEmpty()) {
-            staleAccounts.forEachInt(account -> revalueAccount(calculator, positions, closes, account));
+            staleAccounts.forEach(account -> revalueAccount(calculator, positions, closes, account));
             staleAccounts.clear();
         }
         long recordedEquity = Math.max(0, cashCents + Math.min(0, MarginMath.roundDownToCents(profit)));
