@@ -153,7 +153,11 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     }
 
     private void addOrderRow(HistoryRow row) {
-        AccountHistory account = accounts.computeIfAbsent(row.account(), name -> new AccountHistory());
+        // computeIfAbsent can take a lock even if the key is present.
+        AccountHistory account = accounts.get(row.account());
+        if (account == null) {
+            account = accounts.computeIfAbsent(row.account(), name -> new AccountHistory());
+        }
         trackFirstOrder(account, row, matchRequest(account.requests, row));
         // The client library refuses some requests itself, such as those of an unknown account, without a sequence
         // number.

@@ -4,6 +4,7 @@ import io.tidemark.audit.archive.ArchiveAudit;
 import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.Activity;
 import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.Tasks;
 import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.engine.EngineListener;
@@ -75,14 +76,7 @@ public final class ClusterChecker {
      * also compares loans and positions across groups. May be called whenever no group is within an entry.
      */
     public void checkFinalState() {
-        for (GroupChecker checker : checkers) {
-            try {
-                checker.checkState();
-                checkReceivedMessages(checker);
-            } catch (Violation violation) {
-                throw violation.withLocation(layout.getGroupName(checker.group));
-            }
-        }
+        Tasks.mapInParallel(checkers.length, this::checkGroup);
         if (isQuiescent()) {
             IntStream.range(0, layout.shardCount()).mapToObj(this::getLedger).forEach(this::checkLoansAreHeld);
             checkPositionsAgree();
@@ -175,6 +169,16 @@ public final class ClusterChecker {
                 layout.listGroups(Role.ENGINE)
                         .mapToLong(group -> ((EngineChecker) checkers[group]).getOperatorMarkCount())
                         .sum());
+    }
+
+    private GroupChecker checkGroup(int group) {
+        try {
+            checkers[group].checkState();
+            checkReceivedMessages(checkers[group]);
+            return checkers[group];
+        } catch (Violation violation) {
+            throw violation.withLocation(layout.getGroupName(group));
+        }
     }
 
     private void checkReceivedMessages(GroupChecker receiver) {

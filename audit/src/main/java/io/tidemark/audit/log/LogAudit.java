@@ -7,9 +7,6 @@ import io.tidemark.replication.io.Disk;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -41,32 +38,22 @@ public final class LogAudit {
     /** Runs every check on logs that the previous release may have written. {@code predecessors} is indexed by group. */
     public static Coverage run(
             ClusterChecker checker, IntFunction<PredecessorFactory> predecessors, IntFunction<Optional<Disk>> disks) {
-        ExecutorService executor =
-                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
-        try {
-            List<CompletableFuture<GroupReplay>> replays = IntStream.range(
-                            0, checker.getLayout().getGroupCount())
-                    .mapToObj(group -> CompletableFuture.supplyAsync(
-                            () -> replayGroup(() -> new GroupReplay(checker, group, predecessors.apply(group), disks)),
-                            executor))
-                    .toList();
-            List<GroupReplay> groups = replays.stream().map(Tasks::awaitResult).toList();
-            long uncheckedCount =
-                    groups.stream().filter(GroupReplay::isOfEarlierRelease).count();
-            if (uncheckedCount > 0) {
-                throw new InvalidInputException("an earlier release wrote the logs of " + uncheckedCount
-                        + " groups, and this release checks only its own entries."
-                        + " Audit the data with the release that wrote it");
-            }
-            checker.checkFinalState();
-            return new Coverage(
-                    groups.stream().mapToLong(GroupReplay::getEntryCount).sum(),
-                    groups.stream().flatMap(group -> group.getNotes().stream()).toList(),
-                    groups.stream().allMatch(GroupReplay::isMajorityProven),
-                    () -> checkCompleteness(groups));
-        } finally {
-            executor.shutdownNow();
+        List<GroupReplay> groups = Tasks.mapInParallel(
+                checker.getLayout().getGroupCount(),
+                group -> replayGroup(() -> new GroupReplay(checker, group, predecessors.apply(group), disks)));
+        long uncheckedCount =
+                groups.stream().filter(GroupReplay::isOfEarlierRelease).count();
+        if (uncheckedCount > 0) {
+            throw new InvalidInputException("an earlier release wrote the logs of " + uncheckedCount
+                    + " groups, and this release checks only its own entries."
+                    + " Audit the data with the release that wrote it");
         }
+        checker.checkFinalState();
+        return new Coverage(
+                groups.stream().mapToLong(GroupReplay::getEntryCount).sum(),
+                groups.stream().flatMap(group -> group.getNotes().stream()).toList(),
+                groups.stream().allMatch(GroupReplay::isMajorityProven),
+                () -> checkCompleteness(groups));
     }
 
     private static void checkCompleteness(List<GroupReplay> groups) {

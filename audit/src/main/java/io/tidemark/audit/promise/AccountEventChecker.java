@@ -24,9 +24,9 @@ public final class AccountEventChecker {
     /** Triples of a sequence number, a trade id and a time. */
     private final LongArrayList loggedFills = new LongArrayList();
 
-    // The absolute values of the accepted ids, sorted. A client's are positive, and those of FIX orders negative.
-    private final LongArrayList clientOrderIds = new LongArrayList();
-    private final LongArrayList fixOrderIds = new LongArrayList();
+    // The absolute values of the accepted ids. A client's are positive, and those of FIX orders negative.
+    private final IdRanges clientOrderIds = new IdRanges();
+    private final IdRanges fixOrderIds = new IdRanges();
 
     /** {@code knowsAllOrders} is false if orders from before {@code firstSequence} may be live and are not restored. */
     public AccountEventChecker(String accountName, long firstSequence, boolean knowsAllOrders) {
@@ -109,17 +109,11 @@ public final class AccountEventChecker {
     }
 
     private TrackedOrder acceptOrder(AuditedEvent event) {
-        LongArrayList ids = event.orderId() < 0 ? fixOrderIds : clientOrderIds;
-        long id = Math.abs(event.orderId());
-        // Ids grow in the order sent, but an order that its engine decides is accepted after later ones.
-        int index = ids.size();
-        while (index > 0 && ids.getLong(index - 1) > id) {
-            index--;
-        }
-        if (id == 0 || (index > 0 && ids.getLong(index - 1) == id)) {
+        IdRanges ids = event.orderId() < 0 ? fixOrderIds : clientOrderIds;
+        if (event.orderId() == 0 || !ids.addId(Math.abs(event.orderId()))) {
             throw createViolation(Promise.EXACTLY_ONCE, event, "reuses an id");
         }
-        ids.addLong(index, id);
+
         return restoreOrder(event, 0);
     }
 

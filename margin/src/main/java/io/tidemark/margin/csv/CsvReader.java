@@ -40,8 +40,6 @@ import java.util.zip.GZIPInputStream;
 public final class CsvReader {
     static final int BUFFER_SIZE = 1 << 16;
 
-    private static final int ABSENT_COLUMN = Integer.MAX_VALUE;
-
     private final Path file;
     private final CsvHeader header;
     private final NumberParser numberParser;
@@ -139,7 +137,7 @@ public final class CsvReader {
         if (index != header.names().lastIndexOf(name)) {
             throw createError(file, header.lineNumber(), "the header has column " + name + " more than once");
         }
-        return new Column(name, index < 0 ? ABSENT_COLUMN : index);
+        return new Column(name, index < 0 ? new RowBuffer.Field() : row.getField(index));
     }
 
     static boolean isCompressed(Path file) {
@@ -149,20 +147,20 @@ public final class CsvReader {
     /** A view of one column in the current row. */
     public final class Column {
         private final String name;
-        private final int index;
+        private final RowBuffer.Field field;
 
-        private Column(String name, int index) {
+        private Column(String name, RowBuffer.Field field) {
             this.name = name;
-            this.index = index;
+            this.field = field;
         }
 
         public boolean isEmpty() {
-            return getText().isEmpty();
+            return field.length() == 0;
         }
 
         /** Returns the trimmed field, which is valid until the next row. */
         public CharSequence getText() {
-            return row.getField(index);
+            return field;
         }
 
         public String getString() {
@@ -202,7 +200,7 @@ public final class CsvReader {
 
         /** Returns the one of {@code choices} whose name equals the field in any letter case. */
         public <E extends Enum<E>> E getChoice(List<E> choices) {
-            CharSequence text = getText();
+            RowBuffer.Field text = field;
             for (int choice = 0; choice < choices.size(); choice++) {
                 if (equalsUpperCase(text, choices.get(choice).name())) {
                     return choices.get(choice);
@@ -212,7 +210,7 @@ public final class CsvReader {
                     + choices.stream().map(Codes::getCode).collect(Collectors.joining(", ")));
         }
 
-        private static boolean equalsUpperCase(CharSequence text, String upperCase) {
+        private static boolean equalsUpperCase(RowBuffer.Field text, String upperCase) {
             boolean equal = text.length() == upperCase.length();
             for (int offset = 0; equal && offset < text.length(); offset++) {
                 equal = Character.toUpperCase(text.charAt(offset)) == upperCase.charAt(offset);

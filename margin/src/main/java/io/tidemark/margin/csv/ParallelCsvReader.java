@@ -5,6 +5,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import java.util.function.Function;
 public final class ParallelCsvReader {
     static final int BLOCK_SIZE = 4 << 20;
     private static final int MAX_THREAD_COUNT = 12;
+    private static final long EACH_BYTE = 0x0101010101010101L;
 
     private ParallelCsvReader() {}
 
@@ -73,11 +75,19 @@ public final class ParallelCsvReader {
         return block;
     }
 
+    /** Examines eight bytes at a time, because the one reading thread limits the throughput. */
     private static int countLines(byte[] block) {
+        ByteBuffer words = ByteBuffer.wrap(block);
         int lineCount = 0;
-        for (byte character : block) {
-            // Is 1 for a line feed and otherwise 0, without a branch.
-            lineCount += (((character & 0xFF) ^ '\n') - 1) >>> 31;
+        int offset = 0;
+        for (; offset <= block.length - Long.BYTES; offset += Long.BYTES) {
+            long word = words.getLong(offset) ^ ('\n' * EACH_BYTE);
+            // Has the high bit of each byte that is not 0.
+            long nonZeroBits = (((word & (0x7F * EACH_BYTE)) + 0x7F * EACH_BYTE) | word) & (EACH_BYTE << 7);
+            lineCount += Long.BYTES - Long.bitCount(nonZeroBits);
+        }
+        for (; offset < block.length; offset++) {
+            lineCount += block[offset] == '\n' ? 1 : 0;
         }
         return lineCount;
     }

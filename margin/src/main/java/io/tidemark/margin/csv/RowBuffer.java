@@ -1,14 +1,11 @@
 package io.tidemark.margin.csv;
 
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.stream.Stream;
 
 /** The trimmed fields of the parser's current row, in buffers that are reused for every row. */
 final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
-    private static final Field EMPTY_FIELD = new Field();
-
-    private final List<Field> fields = new ArrayList<>();
+    private Field[] fields = {};
     private int usedFieldCount;
 
     long getLineNumber() {
@@ -20,13 +17,21 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
         return usedFieldCount;
     }
 
-    /** Returns a field, which is empty if the row ends before {@code index}. */
-    CharSequence getField(int index) {
-        return index < usedFieldCount ? fields.get(index) : EMPTY_FIELD;
+    /** Returns a view that follows the current row. It is empty if the row ends before {@code index}. */
+    Field getField(int index) {
+        if (index >= fields.length) {
+            fields = Stream.concat(Stream.of(fields), Stream.generate(Field::new))
+                    .limit(2L * index + 1)
+                    .toArray(Field[]::new);
+        }
+        return fields[index];
     }
 
     @Override
     protected void handleBegin(long lineNumber) {
+        for (int index = 0; index < usedFieldCount; index++) {
+            fields[index].length = 0;
+        }
         usedFieldCount = 0;
     }
 
@@ -40,11 +45,8 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
         while (start < end && isBlank(buffer[end - 1])) {
             end--;
         }
-        if (index == fields.size()) {
-            fields.add(new Field());
-        }
-        fields.get(index).copyFrom(buffer, start, end - start);
         if (start < end) {
+            getField(index).copyFrom(buffer, start, end - start);
             usedFieldCount = index + 1;
         }
     }
@@ -58,7 +60,7 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
         return character == ' ' || character == '\t' || character == '\u00a0';
     }
 
-    private static final class Field implements CharSequence {
+    static final class Field implements CharSequence {
         private char[] characters = new char[0];
         private int length;
 
