@@ -31,7 +31,6 @@
     <set name="AppendFlags" encodingType="uint8">
       <choice name="logStart" description="The leader has no earlier entry: on a mismatch, fetch its snapshot">0</choice>
       <choice name="snapshotDue" description="The receiver is to save the next snapshot of the group">1</choice>
-      <choice name="reportsSyncs" description="The leader sends LeaderSynced after each of its syncs">2</choice>
     </set>
     <set name="FollowerFlags" encodingType="uint8">
       <choice name="recovering">0</choice>
@@ -114,12 +113,6 @@
     <field name="fileOffset" id="2" type="int64"/>
   </sbe:message>
 
-  <!-- Lets a follower commit what it has synced itself, one network hop before the leader can. -->
-  <sbe:message name="LeaderSynced" id="11">
-    <field name="term" id="1" type="int64"/>
-    <field name="firstIndex" id="2" type="int64" description="The first entry of this term"/>
-    <field name="syncedIndex" id="3" type="int64" description="The log of the leader is durable up to here"/>
-  </sbe:message>
 
   <!-- From a leader, until the follower confirms this record or a later one. -->
   <sbe:message name="ExclusionUpdate" id="12" sinceVersion="2">

@@ -23,9 +23,6 @@ final class CancelForwarder {
     private final FixedMessage<ForwardedCancelEncoder> forwardedCancel;
     private MessageSink engines = (group, buffer, offset, length) -> {};
 
-    /** Above the keys of all orders that precede the latest entry. */
-    private long entryKeyBound;
-
     CancelForwarder(int gateway, RequestDeduplicator deduplicator, Contracts contracts, OrderTable orders) {
         this.gateway = gateway;
         this.deduplicator = deduplicator;
@@ -36,17 +33,11 @@ final class CancelForwarder {
                 (group, buffer, offset, length) -> engines.send(group, buffer, offset, length));
     }
 
-    void beginEntry() {
-        entryKeyBound = orders.getKeyBound();
-    }
-
-    void forwardCancels(DirectBuffer buffer, int offset, int length, boolean isSpeculative, MessageSink peers) {
+    void forwardCancels(DirectBuffer buffer, int offset, int length, MessageSink peers) {
         if (Messages.getTemplateId(buffer, offset) != RequestBatchDecoder.TEMPLATE_ID) {
             return;
         }
         engines = peers;
-        // The key of an uncommitted order can go to another order under the next leader.
-        long keyBound = isSpeculative ? entryKeyBound : Long.MAX_VALUE;
         long requestId = Messages.wrapDecoder(batch, buffer, offset).firstRequestId();
         // A repeated cancel may have been rejected before its order existed.
         long firstNewRequestId = deduplicator.getNextRequestId(batch.clientId());
@@ -54,19 +45,15 @@ final class CancelForwarder {
         for (; position < offset + length; position += Messages.getFixedLength(buffer, position), requestId++) {
             if (requestId >= firstNewRequestId
                     && Messages.getTemplateId(buffer, position) == CancelOrderDecoder.TEMPLATE_ID) {
-                forwardCancel(Messages.wrapDecoder(cancel, buffer, position), keyBound);
+                forwardCancel(Messages.wrapDecoder(cancel, buffer, position));
             }
         }
     }
 
     /** An order that awaits a response of its engine keeps the order of its requests. */
-    private void forwardCancel(CancelOrderDecoder request, long keyBound) {
+    private void forwardCancel(CancelOrderDecoder request) {
         Order order = orders.findOrder(request.account(), request.orderId());
-        if (order != null
-                && order.key < keyBound
-                && !order.isBeingCancelled()
-                && !order.isUndecided
-                && order.firstPending == null) {
+        if (order != null && !order.isBeingCancelled() && !order.isUndecided && order.firstPending == null) {
             forwardedCancel.getEncoder().orderKey(order.key).gateway(gateway);
             forwardedCancel.sendTo(contracts.getEngineGroup(order.contract));
         }

@@ -228,7 +228,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
         parkedRequests.beginEntry(logTimeNs);
         massCancels.beginEntry(logTimeNs);
         reserves.getSearches().beginEntry(logTimeNs);
-        cancelForwarder.beginEntry();
         pacer.beginEntry(logTimeNs);
         fixAcceptor.beginEntry(logTimeNs, wallTimeUs);
     }
@@ -289,8 +288,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
     }
 
     @Override
-    public void forwardCommand(DirectBuffer buffer, int offset, int length, boolean isSpeculative, MessageSink peers) {
-        cancelForwarder.forwardCancels(buffer, offset, length, isSpeculative, peers);
+    public void forwardCommand(DirectBuffer buffer, int offset, int length, MessageSink peers) {
+        cancelForwarder.forwardCancels(buffer, offset, length, peers);
     }
 
     @Override

@@ -11,8 +11,6 @@ public interface CommandForwarder {
      *
      * <p>What is sent to {@code peers} becomes a command in the receiver's log, outside the channel. It may be lost, arrive
      * late or overtake messages, and it may arrive although the original command never commits.
-     *
-     * @param isSpeculative whether the latest applied entry is uncommitted, so that nothing may be derived from it
      */
-    void forwardCommand(DirectBuffer buffer, int offset, int length, boolean isSpeculative, MessageSink peers);
+    void forwardCommand(DirectBuffer buffer, int offset, int length, MessageSink peers);
 }

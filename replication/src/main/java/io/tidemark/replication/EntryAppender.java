@@ -84,11 +84,6 @@ final class EntryAppender {
         return log.canAppend() ? getDueTimeNs() : Math.max(getDueTimeNs(), log.getNextAppendTimeNs());
     }
 
-    /** Returns the earliest time of the next entry, if all earlier ones are applied. */
-    long getPacedUntilNs() {
-        return appendedCount == appliedCount ? lastAppendNs + minEntryIntervalNs : Long.MIN_VALUE;
-    }
-
     /** Notes an applied entry of this term. Both arguments are log times. */
     void onEntryApplied(long termStartTimeNs, long nextDeadlineNs) {
         appliedCount++;

@@ -1,7 +1,5 @@
 package io.tidemark.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.replication.channel.ChannelTransport;
@@ -32,10 +30,8 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     private final MessageSink forwardingSink;
     private final ReplicatedLog log;
     private LeadershipListener leadershipListener = isLeader -> {};
-    private @Nullable SpeculationListener speculationListener;
     private @Nullable ReplicaExtension extension;
     private ReplicatedState<S> state;
-    private boolean isSpeculative;
     private @Nullable EntryAppender appender;
     private long term;
     private long appliedIndex;
@@ -84,11 +80,6 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         this.extension = extension;
     }
 
-    /** Enables {@link #applySpeculatively}. The caller must reveal nothing of the state while {@link #isSpeculative}. */
-    public void enableSpeculation(SpeculationListener listener) {
-        speculationListener = listener;
-    }
-
     /** Connects to {@code group} whenever this node leads, so that the first message to it does not wait for that. */
     public void openChannel(int group) {
         channels.openChannel(group);
@@ -112,9 +103,8 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
             return false;
         }
         leader.getRecords().addCommand(buffer, offset, length);
-        // An entry interval is set where packets are the bottleneck, and forwarding would double those to a group.
-        if (config.minEntryIntervalNs() == 0 && getStateMachine() instanceof CommandForwarder forwarder) {
-            forwarder.forwardCommand(buffer, offset, length, isSpeculative, forwardingSink);
+        if (getStateMachine() instanceof CommandForwarder forwarder) {
+            forwarder.forwardCommand(buffer, offset, length, forwardingSink);
         }
         return true;
     }
@@ -131,7 +121,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     }
 
     /**
-     * Does the work that is due. All callbacks are made from here or from {@link #applySpeculatively}.
+     * Does the work that is due. All callbacks are made from here.
      *
      * @return the clock time by which to call again, or {@link Long#MAX_VALUE}
      */
@@ -146,42 +136,14 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
             }
             long nowNs = environment.clock().nanoTime();
             long commitTimeNs = log.getNetworkCommitTimeNs();
-            deadlineNs = Math.min(
-                    deadlineNs,
-                    isSpeculative
-                            ? channels.pollForwardedCommands(nowNs, commitTimeNs)
-                            : channels.poll(nowNs, commitTimeNs));
+            deadlineNs = Math.min(deadlineNs, channels.poll(nowNs, commitTimeNs));
             if (!appender.tryAppendEntry(nowNs, channels)) {
                 return Math.min(deadlineNs, appender.getDeadlineNs());
             }
         }
     }
 
-    /**
-     * Applies a leader's oldest uncommitted entry while the disks sync it, so that its output is ready at the commit. Call it
-     * after {@link #poll}, once the earlier output is sent. If a later leader replaces the entry, this replica rebuilds its
-     * state from the latest snapshot. Does nothing on a slow network, where followers answer first.
-     */
-    public void applySpeculatively() {
-        if (speculationListener != null && isLeader() && log.getNetworkCommitTimeNs() == 0) {
-            log.deliverUncommittedEntry();
-        }
-    }
-
-    /** Returns whether the state includes an entry that is not known to be committed. That can outlast the leadership. */
-    public boolean isSpeculative() {
-        return isSpeculative;
-    }
-
-    /**
-     * Returns the clock time before which further input would only wait for the next entry. Until then, or an earlier
-     * deadline of {@link #poll}, the caller need not read its sockets.
-     */
-    public long getPacedUntilNs() {
-        return appender == null ? Long.MIN_VALUE : appender.getPacedUntilNs();
-    }
-
-    /** Returns the current instance, which a snapshot or a failed speculation replaces. Callers must not modify it. */
+    /** Returns the current instance, which a snapshot replaces. Callers must not modify it. */
     public S getStateMachine() {
         return state.getStateMachine();
     }
@@ -219,16 +181,6 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     /** Returns whether this replica leads, and has measured that a hop to its followers outlasts a sync. */
     public boolean isNetworkSlow() {
         return log.getNetworkCommitTimeNs() > 0;
-    }
-
-    /** Returns whether this replica is a follower that learns of commits before its leader. */
-    public boolean commitsEarly() {
-        return log.commitsEarly();
-    }
-
-    /** Returns whether this follower has applied entries beyond the commit index that its leader last sent. */
-    public boolean isAheadOfLeader() {
-        return log.isAheadOfLeader();
     }
 
     /** Starts a planned transfer of leadership. Does nothing unless this node leads. */
@@ -321,10 +273,6 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     private void replaceState(ReplicatedState<S> newState) {
         Invariant.check(!isLeader(), "an established leader keeps its state");
         state = newState;
-        if (isSpeculative) {
-            isSpeculative = false;
-            requireNonNull(speculationListener).onSpeculationDiscarded();
-        }
     }
 
     private void onOwnEntryApplied(EntryAppender leader) {
@@ -363,28 +311,10 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
             appliedIndex = index;
             appliedEntryCount++;
             appliedByteCount += length;
-            if (isSpeculative) {
-                isSpeculative = false;
-                requireNonNull(speculationListener).onSpeculationCommitted();
-            } else {
-                state.applyEntry(buffer, offset, length);
-            }
+            state.applyEntry(buffer, offset, length);
             if (appender != null && entryTerm == term) {
                 onOwnEntryApplied(appender);
             }
-        }
-
-        @Override
-        public void onSpeculation(DirectBuffer buffer, int offset, int length) {
-            requireNonNull(speculationListener).onSpeculationStarted();
-            isSpeculative = true;
-            state.applyEntry(buffer, offset, length);
-        }
-
-        @Override
-        public Runnable buildInitialState() {
-            ReplicatedState<S> newState = createState();
-            return () -> replaceState(newState);
         }
 
         @Override

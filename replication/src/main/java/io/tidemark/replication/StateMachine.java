@@ -7,8 +7,7 @@ import java.io.IOException;
 import org.agrona.DirectBuffer;
 
 /**
- * The deterministic logic of a replica group. Every replica makes the same calls in the same order. An instance
- * that has applied an entry that does not commit is discarded.
+ * The deterministic logic of a replica group. Every replica makes the same calls in the same order.
  *
  * <p>Behaviour and snapshot bytes must depend on nothing else, and in particular not on whether the state was
  * restored from a snapshot. Buffers are valid only during the call.

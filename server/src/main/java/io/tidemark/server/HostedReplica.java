@@ -7,7 +7,6 @@ import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
-import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
 import io.tidemark.server.api.UserSessions;
@@ -23,7 +22,6 @@ import io.tidemark.server.loop.AgentListener;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.Worker;
-import io.tidemark.server.peer.SharedConnections;
 import io.tidemark.server.session.Authenticator;
 import io.tidemark.server.session.ClientRegistry;
 import io.tidemark.server.session.GatewayService;
@@ -35,7 +33,6 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.SystemEpochMicroClock;
-import org.jspecify.annotations.Nullable;
 
 /** One replica of one group with its listeners, wired to the event loop and the log that its process provides. */
 final class HostedReplica {
@@ -46,7 +43,6 @@ final class HostedReplica {
     private final ReplicaLoop loop;
     private final Resources resources;
     private final Agent agent;
-    private final @Nullable WalWriter walWriter;
     private final RoleService service;
     private final Authenticator authenticator;
 
@@ -59,7 +55,6 @@ final class HostedReplica {
         this.loop = loop;
         config = settings.node();
         agent = new Agent(loop.getEventLoop(), cause -> loop.stopReplica(settings.node(), resources, cause));
-        walWriter = process.sharedLog() == null ? null : process.sharedLog().createWriter(config.id(), agent::wakeUp);
         service = openService(loop.getRouter().createNetwork(config.id()));
         authenticator = new Authenticator(
                 process.credentials(),
@@ -93,7 +88,7 @@ final class HostedReplica {
                 disk,
                 new SplittableRandom(),
                 ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-                walWriter);
+                process.sharedLog().createWriter(config.id(), agent::wakeUp));
         if (settings.topology().layout().getRole(config.getGroup()) == Role.LEDGER) {
             Files.createDirectories(config.getArchiveDirectory());
             disk.syncDirectory();
@@ -115,21 +110,12 @@ final class HostedReplica {
         var nodeListener = new NodeListener(agent, process.tlsContext(), loop.getConnections(), clients);
         Replica<?> replica = service.getReplica();
         agent.addPoller(nowNs -> replica.poll());
-        if (walWriter == null) {
-            loop.getEventLoop().setIdleTask(() -> {
-                replica.applySpeculatively();
-                loop.getEventLoop().deferSocketsUntil(replica.getPacedUntilNs());
-            });
-        }
-        SharedConnections sharedConnections = process.sharedConnections();
-        if (sharedConnections != null) {
-            agent.addPoller(nowNs -> {
-                if (replica.isNetworkSlow()) {
-                    sharedConnections.markNetworkSlow();
-                }
-                return Poller.NO_DEADLINE;
-            });
-        }
+        agent.addPoller(nowNs -> {
+            if (replica.isNetworkSlow()) {
+                process.sharedConnections().markNetworkSlow();
+            }
+            return Poller.NO_DEADLINE;
+        });
         agent.addPoller(clients);
         agent.addPoller(nodeListener);
         if (config.fixAddress() != null && service instanceof GatewayService gateway) {

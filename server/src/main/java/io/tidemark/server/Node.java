@@ -3,8 +3,6 @@ package io.tidemark.server;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.admin.AdminJson;
-import io.tidemark.replication.io.FileDisk;
-import io.tidemark.replication.log.store.ZeroFiles;
 import io.tidemark.server.config.Certificates;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ProcessConfig;
@@ -68,22 +66,14 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    /** Writes the zeros of a new log, which the constructor otherwise does. Blocks. */
-    public static void preallocateLog(NodeSettings settings, int accountCount) throws IOException {
-        try (DataDirectoryLock lock = lockDataDirectory(settings.topology(), settings.node());
-                var disk = new FileDisk(settings.node().dataDirectory(), () -> {})) {
-            ZeroFiles.createFiles(disk, settings.createLogConfig(accountCount));
-        }
-    }
-
     /**
      * Copies the entries that a shared process has left in its write-ahead log to its replicas' directories, which are then
      * complete by themselves. Blocks, and fails if the process is running.
      */
     public static void releaseReplicas(Topology topology, ProcessConfig process) throws IOException {
-        if (process.isShared() && Files.isDirectory(process.dataDirectory())) {
+        if (Files.isDirectory(process.dataDirectory())) {
             try (var locks = new Resources()) {
-                locks.add(lockProcessDirectory(topology, process));
+                lockProcessDirectory(topology, process, locks);
                 for (ReplicaDefinition replica : topology.listReplicas(process)) {
                     locks.add(lockDataDirectory(topology, replica));
                     SharedLog.checkOwner(process, replica);
@@ -133,17 +123,18 @@ public final class Node implements AutoCloseable {
                 settings.describePreviousOwners());
     }
 
-    private static DataDirectoryLock lockProcessDirectory(Topology topology, ProcessConfig process) throws IOException {
-        String owner = "process %s of cluster %016x".formatted(process.name(), topology.clusterId());
-        return new DataDirectoryLock(process.dataDirectory(), owner, List.of());
+    /** A process of one replica uses that replica's directory, and its lock. */
+    private static void lockProcessDirectory(Topology topology, ProcessConfig process, Resources locks)
+            throws IOException {
+        if (process.isShared()) {
+            String owner = "process %s of cluster %016x".formatted(process.name(), topology.clusterId());
+            locks.add(new DataDirectoryLock(process.dataDirectory(), owner, List.of()));
+        }
     }
 
     private ProcessContext createContext(List<ReplicaDefinition> replicas) throws IOException {
-        SharedLog sharedLog = null;
-        if (config.isShared()) {
-            resources.add(lockProcessDirectory(topology, config));
-            sharedLog = resources.add(new SharedLog(config, replicas, termination::completeExceptionally));
-        }
+        lockProcessDirectory(topology, config, resources);
+        SharedLog sharedLog = resources.add(new SharedLog(config, replicas, termination::completeExceptionally));
         Exchange exchange = Exchange.readBinaryFile(topology.exchangeFile());
         OpeningAllocation opening = NodeSettings.createOpeningAllocation(topology, exchange);
         return new ProcessContext(
@@ -155,8 +146,8 @@ public final class Node implements AutoCloseable {
                         .map(directory -> Certificates.readExpiry(
                                 directory, replicas.get(0).address().host())),
                 sharedLog,
-                sharedLog == null ? null : new SharedConnections(),
-                sharedLog == null ? null : new ReentrantLock(/* fair= */ true),
+                new SharedConnections(),
+                new ReentrantLock(/* fair= */ true),
                 resources);
     }
 

@@ -7,7 +7,6 @@ import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
@@ -40,11 +39,8 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
     /** Raised when a log or a snapshot changes its meaning, so that a node refuses it instead of misreading it. */
     static final int STATE_MACHINE_VERSION = 4;
 
-    /**
-     * The groups of a shared process also share its packets. Fewer entries in flight, and no events from followers, gave a
-     * lower p99 between hosts (journal/shared-nodes.md).
-     */
-    private static final int SHARED_PIPELINE_DEPTH = 3;
+    /** Fewer entries in flight gave a lower p99 between hosts (journal/shared-nodes.md). */
+    private static final int PIPELINE_DEPTH = 3;
 
     public NodeSettings(Topology topology, ReplicaDefinition node) {
         this(topology, node, LogConfig.NO_REPLICA);
@@ -76,7 +72,7 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
                 topology.tuning().createAllocationPolicy(),
                 topology.createPreviousReleases(),
                 topology.tuning(),
-                createReplicaConfig(exchange.referenceData().getAccountCount()),
+                createReplicaConfig(),
                 environment);
     }
 
@@ -117,32 +113,19 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
         return isOpen ? Access.PUBLIC : Access.READ_ONLY;
     }
 
-    LogConfig createLogConfig(int accountCount) {
+    private ReplicaConfig createReplicaConfig() {
         Tuning tuning = topology.tuning();
-        var host = new HostSharing(topology, node);
-        LogConfig.Builder config = LogConfig.builder();
-        if (host.isShared()) {
-            config.setPipelineDepth(SHARED_PIPELINE_DEPTH);
-        }
-        return config.setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
-                .setPreallocatedBytes(host.computePreallocatedBytes(accountCount))
-                .setElectionTimeoutNs(MILLISECONDS.toNanos(host.getElectionTimeoutMs()))
-                .setAllowsEarlyCommit(!host.isShared() && topology.layout().getRole(node.getGroup()) == Role.GATEWAY)
-                .setFillsSegments(host.fillsSegments())
-                .setInlineSyncs(host.selectInlineSyncs())
-                .setBatchesFollowerApplies(host.isShared() || host.hasLongEntryInterval())
+        LogConfig logConfig = LogConfig.builder()
+                .setPipelineDepth(PIPELINE_DEPTH)
+                .setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
+                .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
+                .setBatchesFollowerApplies(true)
                 .setName(node.name())
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
                 .setSuccessorOffset(topology.getSuccessorOffset(node.getGroup()))
                 .setLostReplica(lostReplica)
                 .build();
-    }
-
-    private ReplicaConfig createReplicaConfig(int accountCount) {
         return ReplicaConfig.createDefault(
-                        node.id(),
-                        topology.layout().getGroupCount(),
-                        LogFactory.fromConfig(createLogConfig(accountCount)))
-                .withMinEntryIntervalNs(new HostSharing(topology, node).getEntryIntervalNs());
+                node.id(), topology.layout().getGroupCount(), LogFactory.fromConfig(logConfig));
     }
 }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the replicas of one process share.
  *
- * @param sharedLog null if the process runs one replica
  * @param backgroundSyncLock held during each sync of a replica's own files, so that a sync of the shared log waits behind
  *     one of them at most
  */
@@ -23,7 +22,7 @@ record ProcessContext(
         NodeCredentials credentials,
         @Nullable SSLContext tlsContext,
         Optional<Instant> certificateExpiry,
-        @Nullable SharedLog sharedLog,
-        @Nullable SharedConnections sharedConnections,
-        @Nullable Lock backgroundSyncLock,
+        SharedLog sharedLog,
+        SharedConnections sharedConnections,
+        Lock backgroundSyncLock,
         Resources resources) {}

@@ -20,7 +20,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.agrona.LangUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,11 +54,9 @@ final class ReplicaLoop {
         Topology topology = replicaSettings.get(0).topology();
         SharedLog sharedLog = process.sharedLog();
         loop = process.resources().add(new EventLoop());
-        if (sharedLog != null) {
-            boolean isGateway =
-                    topology.layout().getRole(replicaSettings.get(0).node().getGroup()) == Role.GATEWAY;
-            loop.setMinPeriodNs(isGateway ? GATEWAY_PERIOD_NS : OTHER_PERIOD_NS);
-        }
+        boolean isGateway =
+                topology.layout().getRole(replicaSettings.get(0).node().getGroup()) == Role.GATEWAY;
+        loop.setMinPeriodNs(isGateway ? GATEWAY_PERIOD_NS : OTHER_PERIOD_NS);
         var routes = new PeerRoutes(
                 topology,
                 replicaSettings.stream().map(settings -> settings.node().id()).toList());
@@ -70,12 +67,7 @@ final class ReplicaLoop {
                 process.tlsContext(),
                 loop);
         SharedConnections shared = process.sharedConnections();
-        router = new MessageRouter(
-                loop,
-                routes,
-                shared == null ? connections : shared.createNetwork(routes, connections),
-                routersByReplica,
-                shared != null);
+        router = new MessageRouter(loop, routes, shared.createNetwork(routes, connections), routersByReplica);
         connections.setListener(router);
         loop.addPoller(nowNs -> {
             router.drainInbox();
@@ -84,16 +76,14 @@ final class ReplicaLoop {
         for (NodeSettings settings : replicaSettings) {
             openReplica(settings);
         }
-        if (shared != null && address == PeerRoutes.findSharedAddress(topology, topology.getProcessOf(address))) {
+        if (address == PeerRoutes.findSharedAddress(topology, topology.getProcessOf(address))) {
             loop.addPoller(shared.attachOwner(loop, connections, router));
-        } else if (shared != null) {
+        } else {
             shared.addListener(loop, routes, router);
         }
         // What a commit waits for leaves first: the local sync, then the packets to the followers.
         loop.addPoller(nowNs -> {
-            if (sharedLog != null) {
-                sharedLog.flush();
-            }
+            sharedLog.flush();
             long deadlineNs = connections.poll(nowNs);
             router.wakeReceivers();
             return Math.min(deadlineNs, pollStop(nowNs));
@@ -127,15 +117,10 @@ final class ReplicaLoop {
     }
 
     /**
-     * Ends one replica of a shared process, and closes its {@code resources}. Without a shared process, it throws {@code
-     * cause}. The failure of one entry or one directory must not stop the other groups.
+     * Ends one replica, and closes its {@code resources}.
+     * The failure of one entry or one directory must not stop the other groups.
      */
     void stopReplica(ReplicaDefinition replica, Resources resources, Throwable cause) {
-        SharedLog sharedLog = process.sharedLog();
-        if (sharedLog == null) {
-            LangUtil.rethrowUnchecked(cause);
-            return;
-        }
         if (cause instanceof StorageException) {
             LOG.error("{} stops until its process is restarted: {}", replica.name(), cause.getMessage());
         } else {
@@ -143,7 +128,7 @@ final class ReplicaLoop {
         }
         // Not at once, since the other loops may still be opening.
         loop.execute(() -> router.stopReplica(replica.id()));
-        sharedLog.retireReplica(replica, resources);
+        process.sharedLog().retireReplica(replica, resources);
         if (replica.id() == address) {
             listenForPeers(replica.getBindAddress(replica.address()));
         }

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
-/** The {@link WriteAheadLog} of a process with several replicas: its directory, its thread, its recovery and its end. */
+/** The {@link WriteAheadLog} of a process: its directory, its thread, its recovery and its end. */
 final class SharedLog implements AutoCloseable {
     /** In a replica's directory: the name of the process whose write-ahead log may hold entries that the directory lacks. */
     private static final String OWNER_FILE = "write-ahead-log-owner";
@@ -59,8 +59,8 @@ final class SharedLog implements AutoCloseable {
         replicaDisks = openDisks(replicas);
         retirements.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         WalRecovery.emptyLog(disk, replicaDisks);
-        for (ReplicaDefinition replica : replicas) {
-            writeOwner(new FileDisk(replica.dataDirectory(), () -> {}), process.name());
+        for (Disk replicaDisk : replicaDisks.values()) {
+            writeOwner(replicaDisk, process.name());
         }
         log = new WriteAheadLog(disk, Math.min(MAX_CAPACITY, BYTES_PER_REPLICA * replicas.size()), new SecureRandom());
         thread.start();
@@ -71,7 +71,7 @@ final class SharedLog implements AutoCloseable {
         Path file = replica.dataDirectory().resolve(OWNER_FILE);
         String owner = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
         // Any other content is damage, which must not prevent the replica's recovery.
-        if (ProcessConfig.isValidName(owner) && !owner.equals(process.name())) {
+        if ((ProcessConfig.isValidName(owner) || owner.equals(replica.name())) && !owner.equals(process.name())) {
             throw new InvalidInputException(replica.name() + " was last run by " + owner
                     + ", which did not stop cleanly; start and stop " + owner + " with its former topology first");
         }

@@ -81,16 +81,6 @@ final class GroupMonitor {
             public Runnable buildState(DataInput snapshot) throws IOException {
                 return host.buildState(snapshot);
             }
-
-            @Override
-            public void onSpeculation(DirectBuffer buffer, int offset, int length) {
-                host.onSpeculation(buffer, offset, length);
-            }
-
-            @Override
-            public Runnable buildInitialState() {
-                return host.buildInitialState();
-            }
         };
     }
 

@@ -26,7 +26,6 @@ import io.tidemark.replication.Outbox;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.ReplicaIds;
-import io.tidemark.replication.SpeculationListener;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.ChannelState;
 import io.tidemark.replication.entry.ReplicatedState;
@@ -67,7 +66,6 @@ public final class SimulatedExchange {
     private final List<AuditedEvent> events = new ArrayList<>();
     private final Map<Integer, Archiver> archiversByNode = new HashMap<>();
     private ArchiveConfig archiveConfig = ArchiveConfig.DEFAULT;
-    private long discardedSpeculationCount;
 
     /** Creates the exchange with all nodes stopped. */
     public SimulatedExchange(Exchange exchange, SimulationConfig config) {
@@ -191,10 +189,6 @@ public final class SimulatedExchange {
         return Collections.unmodifiableList(events);
     }
 
-    public long getDiscardedSpeculationCount() {
-        return discardedSpeculationCount;
-    }
-
     public Exchange getOpeningBooks() {
         return exchange;
     }
@@ -315,15 +309,6 @@ public final class SimulatedExchange {
                     environment);
             replica.setExtension(archiver);
             archiversByNode.put(node, archiver);
-        }
-        if (layout.getRole(group) == Role.GATEWAY) {
-            replica.enableSpeculation(new SpeculationListener() {
-                @Override
-                public void onSpeculationDiscarded() {
-                    output.takeHash();
-                    discardedSpeculationCount++;
-                }
-            });
         }
         return replica;
     }

@@ -65,30 +65,22 @@ class ForwardedCancelTest extends ScriptedTest {
     }
 
     @Test
-    void repeatedCancelAndUncommittedOrderAreNotForwarded() {
+    void repeatedCancelIsNotForwarded() {
         SimulatedRequest.NewOrder order = createBuy(0, 2, "100");
         long clientId = 1L << 32;
         assertResponse(createCancel(order), Reason.UNKNOWN_ORDER);
         assertResponse(order, Reason.NONE);
-        // The monitor has applied the order's entry last, as a speculating leader would have.
 
-        assertThat(listForwardTargets(createBatch(clientId, createCancel(order)), false))
+        assertThat(listForwardTargets(createBatch(clientId, createCancel(order))))
                 .isEmpty();
-        assertThat(listForwardTargets(createBatch(OTHER_CLIENT_ID, createCancel(order)), true))
-                .isEmpty();
-        assertThat(listForwardTargets(createBatch(OTHER_CLIENT_ID, createCancel(order)), false))
+        assertThat(listForwardTargets(createBatch(OTHER_CLIENT_ID, createCancel(order))))
                 .containsExactly(getEngineGroup(0));
     }
 
-    private List<Integer> listForwardTargets(UnsafeBuffer batch, boolean isSpeculative) {
+    private List<Integer> listForwardTargets(UnsafeBuffer batch) {
         List<Integer> groups = new ArrayList<>();
         exchange.getGateway(0)
-                .forwardCommand(
-                        batch,
-                        0,
-                        batch.capacity(),
-                        isSpeculative,
-                        (group, buffer, offset, length) -> groups.add(group));
+                .forwardCommand(batch, 0, batch.capacity(), (group, buffer, offset, length) -> groups.add(group));
         return groups;
     }
 

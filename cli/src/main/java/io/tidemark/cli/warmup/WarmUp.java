@@ -9,8 +9,6 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.DataDirectoryLock;
-import io.tidemark.server.Node;
-import io.tidemark.server.NodeSettings;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Setting;
@@ -29,7 +27,6 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -91,8 +88,6 @@ public final class WarmUp {
         if (cpuBudget.toSeconds() == 0 || isGroupRunning(topology, node)) {
             return;
         }
-        CompletableFuture<Void> preallocation =
-                CompletableFuture.runAsync(() -> preallocateLog(new NodeSettings(topology, node), accountCount));
         try (var ports = new PortReservations()) {
             for (ReplicaDefinition replica : replicas) {
                 for (Endpoint endpoint : replica.listEndpoints()) {
@@ -116,16 +111,6 @@ public final class WarmUp {
             System.gc();
         } catch (IOException | RuntimeException e) {
             LOG.warn("starting without a complete warm-up: {}", e.toString());
-        }
-        preallocation.join();
-    }
-
-    /** Uses the disk while the warm-up uses the cores. */
-    private static void preallocateLog(NodeSettings settings, int accountCount) {
-        try {
-            Node.preallocateLog(settings, accountCount);
-        } catch (IOException | RuntimeException e) {
-            LOG.debug("opening the log repeats the preallocation, and reports this error", e);
         }
     }
 

@@ -82,19 +82,12 @@ final class ChannelLink {
         }
     }
 
-    /** Sends the forwarded commands if they are due, and returns the next deadline. Reads no replicated state. */
-    long pollForwardedCommands(long nowNs, long nextRoundNs) {
-        sender.setNextRoundNs(nextRoundNs);
-        return sendForwardedCommands(nowNs, sender.getNextFlushNs());
-    }
-
     void logDeferredAck() {
         sender.logDeferredAck();
     }
 
     /** Sends what is due and returns the next deadline. Messages behind a packet sent now wait for {@code nextRoundNs}. */
     long poll(long nowNs, long nextRoundNs) {
-        receiver.updateCommittedPosition();
         sender.setNextRoundNs(nextRoundNs);
         sender.updateResponsiveness(nowNs);
         isResponseDue |= route.updateInboundRoute(nowNs);

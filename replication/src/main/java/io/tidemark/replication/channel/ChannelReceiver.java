@@ -14,9 +14,6 @@ final class ChannelReceiver {
      */
     private long acceptedPosition;
 
-    /** A copy, because a probe may be sent while the state includes an uncommitted entry. */
-    private long committedPosition;
-
     private long lastAckPosition;
     private long probedPosition;
     private long ackDeadlineNs = Long.MAX_VALUE;
@@ -25,8 +22,7 @@ final class ChannelReceiver {
     ChannelReceiver(int sourceGroup, LeaderContext context) {
         this.sourceGroup = sourceGroup;
         this.context = context;
-        updateCommittedPosition();
-        acceptedPosition = committedPosition;
+        acceptedPosition = getCommittedPosition();
         lastAckPosition = acceptedPosition;
     }
 
@@ -54,18 +50,13 @@ final class ChannelReceiver {
         return false;
     }
 
-    /** The state must include no uncommitted message of this channel. */
-    void updateCommittedPosition() {
-        committedPosition = context.state().getReceivedPosition(sourceGroup);
-    }
-
     long getCommittedPosition() {
-        return committedPosition;
+        return context.state().getReceivedPosition(sourceGroup);
     }
 
     /** Starts the timer if more has been committed, and returns when an acknowledgement needs a packet of its own. */
     long scheduleAck(long nowNs) {
-        long unacknowledgedLength = committedPosition - lastAckPosition;
+        long unacknowledgedLength = getCommittedPosition() - lastAckPosition;
         if (unacknowledgedLength > 0) {
             boolean isUrgent = lastAckPosition < probedPosition
                     || unacknowledgedLength >= context.config().windowBytes() / EAGER_ACK_DIVISOR;

@@ -115,7 +115,7 @@ public final class ChannelTransport implements Network.Listener {
     }
 
     /**
-     * Sends what is due and returns the next deadline. The state must include no uncommitted entry.
+     * Sends what is due and returns the next deadline.
      *
      * @param commitTimeNs the length of a round. It rises when packets queue, so that the paced channels yield
      *     to the log (journal/packet-rate.md)
@@ -143,20 +143,6 @@ public final class ChannelTransport implements Network.Listener {
         if (link != null) {
             link.forwardCommand(buffer, offset, length);
         }
-    }
-
-    /** The part of {@link #poll} that may run while the state includes an uncommitted entry. */
-    public long pollForwardedCommands(long nowNs, long commitTimeNs) {
-        advanceRound(nowNs, commitTimeNs);
-        long deadlineNs = Long.MAX_VALUE;
-        for (int group = 0; group < links.length; group++) {
-            ChannelLink link = links[group];
-            if (link != null) {
-                deadlineNs =
-                        Math.min(deadlineNs, link.pollForwardedCommands(nowNs, paced[group] ? nextRoundNs : nowNs));
-            }
-        }
-        return deadlineNs;
     }
 
     /** Adds the acknowledgements that do not justify an entry of their own. Call it when an entry is due anyway. */

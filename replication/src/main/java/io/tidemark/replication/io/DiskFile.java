@@ -16,4 +16,11 @@ public interface DiskFile extends Closeable {
 
     /** Makes the content and size durable ({@code fdatasync}). */
     void sync() throws IOException;
+
+    default void writeZeros(long startPosition, long endPosition) throws IOException {
+        ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(1 << 20, Math.max(0, endPosition - startPosition)));
+        for (long position = startPosition; position < endPosition; position += zeros.capacity()) {
+            write(position, zeros.clear().limit((int) Math.min(zeros.capacity(), endPosition - position)));
+        }
+    }
 }

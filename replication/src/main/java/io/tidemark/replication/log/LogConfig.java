@@ -10,7 +10,6 @@ import java.util.concurrent.TimeUnit;
  * @param name of the replica, for log messages
  * @param retentionBytes the disk budget for segments and snapshots. The latest snapshot and the entries after it are kept
  *     even if they exceed it
- * @param preallocatedBytes how much of that budget a new log fills with zeros before it opens
  * @param bufferBytes the memory for recent entries, a power of two. It bounds how far a disk may lag
  * @param electionTimeoutNs how long a leader may be silent before it is replaced
  * @param exclusionDelayNs how long a follower may be silent before the other two replicas exclude it
@@ -18,12 +17,8 @@ import java.util.concurrent.TimeUnit;
  * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches.
  *     Turning it off gains the faster of two answers, for 1.5 times the syncs and twice the packets, which pays only where
  *     neither is scarce (journal/commit-pipeline.md)
- * @param allowsEarlyCommit whether the leader reports its syncs where the network is slower than the disk, so that
- *     followers commit before it does
- * @param fillsSegments whether further new segments are zero-filled or sparse. Filling shortens the syncs but doubles the
- *     bytes written
  * @param batchesFollowerApplies whether a follower applies its entries only every 50 ms, which saves cache misses.
- *     It is off unless entries are so far apart that a batch ends before the next arrives (journal/shared-disk.md)
+ *     A node always does; tests that inspect a follower leave it off
  * @param preferredLeader the replica that campaigns first when the whole group starts, and to which the leadership returns
  * @param successorOffset 1 or 2. The replica at this offset from the preferred leader leads while that one cannot
  * @param lostReplica the replica that an operator has declared lost, or {@link #NO_REPLICA}. Recovery does not wait for
@@ -32,15 +27,11 @@ import java.util.concurrent.TimeUnit;
 public record LogConfig(
         String name,
         long retentionBytes,
-        long preallocatedBytes,
         int bufferBytes,
         long electionTimeoutNs,
         long exclusionDelayNs,
         int pipelineDepth,
         boolean isStandbyLazy,
-        boolean fillsSegments,
-        boolean allowsEarlyCommit,
-        InlineSyncs inlineSyncs,
         boolean batchesFollowerApplies,
         int preferredLeader,
         int successorOffset,
@@ -93,15 +84,11 @@ public record LogConfig(
     public static final class Builder {
         private String name = "replica";
         private long retentionBytes = 256 << 20;
-        private long preallocatedBytes;
         private int bufferBytes = 4 << 20;
         private long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(110);
         private long exclusionDelayNs = TimeUnit.SECONDS.toNanos(5);
         private int pipelineDepth = 8;
         private boolean isStandbyLazy = true;
-        private boolean allowsEarlyCommit = true;
-        private boolean fillsSegments = true;
-        private InlineSyncs inlineSyncs = InlineSyncs.NONE;
         private boolean batchesFollowerApplies;
         private int preferredLeader;
         private int successorOffset = 1;
@@ -116,11 +103,6 @@ public record LogConfig(
 
         public Builder setRetentionBytes(long retentionBytes) {
             this.retentionBytes = retentionBytes;
-            return this;
-        }
-
-        public Builder setPreallocatedBytes(long preallocatedBytes) {
-            this.preallocatedBytes = preallocatedBytes;
             return this;
         }
 
@@ -149,21 +131,6 @@ public record LogConfig(
             return this;
         }
 
-        public Builder setAllowsEarlyCommit(boolean allowsEarlyCommit) {
-            this.allowsEarlyCommit = allowsEarlyCommit;
-            return this;
-        }
-
-        public Builder setFillsSegments(boolean fillsSegments) {
-            this.fillsSegments = fillsSegments;
-            return this;
-        }
-
-        public Builder setInlineSyncs(InlineSyncs inlineSyncs) {
-            this.inlineSyncs = inlineSyncs;
-            return this;
-        }
-
         public Builder setBatchesFollowerApplies(boolean batchesFollowerApplies) {
             this.batchesFollowerApplies = batchesFollowerApplies;
             return this;
@@ -188,15 +155,11 @@ public record LogConfig(
             return new LogConfig(
                     name,
                     retentionBytes,
-                    preallocatedBytes,
                     bufferBytes,
                     electionTimeoutNs,
                     exclusionDelayNs,
                     pipelineDepth,
                     isStandbyLazy,
-                    fillsSegments,
-                    allowsEarlyCommit,
-                    inlineSyncs,
                     batchesFollowerApplies,
                     preferredLeader,
                     successorOffset,

@@ -11,8 +11,7 @@ import org.agrona.DirectBuffer;
  * replicas. Only the event-loop thread may call.
  *
  * <p>The host forwards all network events of the other two nodes of the group, and calls {@link #poll} after any event or
- * append and before it waits. The log calls its {@link Host} only from within {@link #poll} and {@link
- * #deliverUncommittedEntry}.
+ * append and before it waits. The log calls its {@link Host} only from within {@link #poll}.
  */
 public interface ReplicatedLog extends Network.Listener {
     int MAX_ENTRY_LENGTH = 256 * 1024;
@@ -45,9 +44,6 @@ public interface ReplicatedLog extends Network.Listener {
      */
     long poll();
 
-    /** Passes a leader's oldest uncommitted entry to {@link Host#onSpeculation}, if all earlier ones are delivered. */
-    void deliverUncommittedEntry();
-
     /** Returns the replica (0 to 2) that is believed to lead, or {@link #NO_LEADER}. */
     int getLeaderReplica();
 
@@ -59,12 +55,6 @@ public interface ReplicatedLog extends Network.Listener {
 
     /** Returns true from a restart until this replica has recovered and then applied every committed entry once. */
     boolean isReplaying();
-
-    /** Returns whether this replica is a follower that learns of commits before its leader. */
-    boolean commitsEarly();
-
-    /** Returns whether this follower has applied entries beyond the commit index that its leader last sent. */
-    boolean isAheadOfLeader();
 
     /** Returns a leader's smoothed commit latency where a network hop outlasts a sync, and otherwise 0. */
     long getNetworkCommitTimeNs();
@@ -106,23 +96,14 @@ public interface ReplicatedLog extends Network.Listener {
         void onCommit(long index, long term, DirectBuffer buffer, int offset, int length);
 
         /**
-         * Delivers the next entry before its commit. What follows is either {@link #onCommit} for the same entry, or a
-         * replacement of the state.
-         */
-        void onSpeculation(DirectBuffer buffer, int offset, int length);
-
-        /** Like {@link #buildState}, for the state before the first entry. */
-        Runnable buildInitialState();
-
-        /**
          * Writes the state as of the last delivered entry. May run on a background thread. Until it returns the log calls
          * neither {@link #onCommit} nor {@link #buildState}.
          */
         void saveSnapshot(DataOutput output) throws IOException;
 
         /**
-         * Builds a new state from a snapshot on a background thread: at start-up, behind the leader's retained log, or after a failed
-         * speculation. Returns the action that makes it the current state, which the log runs before it delivers another entry.
+         * Builds a new state from a snapshot on a background thread: at start-up, or behind the leader's retained log.
+         * Returns the action that makes it the current state, which the log runs before it delivers another entry.
          */
         Runnable buildState(DataInput input) throws IOException;
     }

@@ -113,9 +113,7 @@ class SimulatedProcess {
     /** Runs one iteration of the event loop for {@code node}, and returns its next deadline. */
     long pollNode(SimulatedNode<?> node) {
         getEndpoint().readEvents(node.getReplica());
-        long deadlineNs = node.getReplica().poll();
-        node.getReplica().applySpeculatively();
-        return deadlineNs;
+        return node.getReplica().poll();
     }
 
     void onReplicaFailure(SimulatedNode<?> node) {

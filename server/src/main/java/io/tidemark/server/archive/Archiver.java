@@ -77,7 +77,7 @@ public final class Archiver implements ReplicaExtension {
     public long poll() {
         disk.pollCompletions();
         ArchiveState archive = state.get();
-        if (!directory.isListed() || !archive.isStarted() || replica.isSpeculative()) {
+        if (!directory.isListed() || !archive.isStarted()) {
             return Long.MAX_VALUE;
         }
         long nowNs = environment.clock().nanoTime();

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  *
  * @param name such as {@code node-2}. A process with one replica has that replica's name
  * @param loops for each event loop, the ids of its replicas in ascending order
- * @param dataDirectory holds the write-ahead log of a shared process
+ * @param dataDirectory holds the write-ahead log. A process with one replica uses that replica's directory
  */
 public record ProcessConfig(String name, List<List<Integer>> loops, Path dataDirectory) {
     private static final Pattern SHARED_NAME = Pattern.compile("node-(0|[1-9][0-9]{0,2})");
@@ -27,7 +27,7 @@ public record ProcessConfig(String name, List<List<Integer>> loops, Path dataDir
         return loops.stream().flatMap(List::stream).sorted().toList();
     }
 
-    /** Returns whether the process has a write-ahead log, and outlives the failure of one replica. */
+    /** Returns whether the process has a name and a directory of its own, rather than its only replica's. */
     public boolean isShared() {
         return isValidName(name);
     }

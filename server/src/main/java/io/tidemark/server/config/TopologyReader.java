@@ -141,7 +141,10 @@ final class TopologyReader {
             Map<Integer, List<Integer>> loops = replicas.stream()
                     .collect(groupingBy(
                             this::readLoop, TreeMap::new, mapping(ReplicaDefinition::id, toUnmodifiableList())));
-            processes.add(new ProcessConfig(name, List.copyOf(loops.values()), dataDirectory.resolve(name)));
+            Path directory = ProcessConfig.isValidName(name)
+                    ? dataDirectory.resolve(name)
+                    : replicas.get(0).dataDirectory();
+            processes.add(new ProcessConfig(name, List.copyOf(loops.values()), directory));
         });
         return List.copyOf(processes);
     }

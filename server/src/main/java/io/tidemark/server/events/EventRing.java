@@ -24,7 +24,6 @@ public final class EventRing {
     private final HeapBuffer members;
     private long startPosition;
     private long endPosition;
-    private long firstWithheldPosition = Long.MAX_VALUE;
 
     /** Rounds {@code capacity} up to a power of two. */
     public EventRing(int capacity) {
@@ -53,34 +52,18 @@ public final class EventRing {
         }
     }
 
-    /** Hides the events from {@code position} on, the next to be appended, from readers. */
-    public void withholdEvents(long position) {
-        continueAt(position);
-        firstWithheldPosition = position;
-    }
-
-    public void releaseWithheldEvents() {
-        firstWithheldPosition = Long.MAX_VALUE;
-    }
-
-    /** Empties the ring, because the withheld events may have overwritten older ones. */
-    public void discardWithheldEvents() {
-        continueAt(getEndPosition());
-        releaseWithheldEvents();
-    }
-
     public int getCapacity() {
         return capacity;
     }
 
     /** Returns the position of the oldest event. */
     public long getStartPosition() {
-        return Math.min(Math.max(startPosition, endPosition - capacity), firstWithheldPosition);
+        return Math.max(startPosition, endPosition - capacity);
     }
 
-    /** Returns the position behind the last event that may be read. */
+    /** Returns the position behind the last event. */
     public long getEndPosition() {
-        return Math.min(endPosition, firstWithheldPosition);
+        return endPosition;
     }
 
     public int getMember(long position) {

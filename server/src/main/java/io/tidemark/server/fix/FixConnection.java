@@ -94,11 +94,6 @@ public final class FixConnection implements ConnectionListener {
         return isClosing;
     }
 
-    /** Returns whether the output must wait, because an uncommitted entry may have added the closing messages. */
-    public boolean isOutputWithheld() {
-        return isClosing && service.getReplica().isSpeculative();
-    }
-
     /** Consumes the complete messages of {@code input}. Returns false if one has to wait, which is back pressure. */
     public boolean readMessages(ByteBuffer input, long nowNs) {
         try {
@@ -136,7 +131,7 @@ public final class FixConnection implements ConnectionListener {
                 onRefused("the token has been revoked");
             }
         }
-        if (sessionOutput == null || service.getReplica().isSpeculative()) {
+        if (sessionOutput == null) {
             return false;
         }
         if (sessionOutput.hasFallenBehind()) {

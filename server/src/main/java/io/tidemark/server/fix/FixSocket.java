@@ -101,10 +101,6 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
 
     private boolean writeOutput(long nowNs) throws IOException {
         boolean hasMoreMessages = connection.writeMessages(nowNs);
-        if (connection.isOutputWithheld()) {
-            isWriteBlocked = false;
-            return false;
-        }
         if (isSelected || (output.position() > 0 && !isWriteBlocked)) {
             transport.write(output.flip());
             isWriteBlocked = output.hasRemaining();

@@ -37,7 +37,8 @@ public final class MessageRouter implements Network.Listener {
     private final @Nullable MessageRouter[] routersByReplica;
     private final Network.@Nullable Listener[] listenersByReplica;
     private final List<Network.Listener> listeners = new ArrayList<>();
-    private final @Nullable RingBuffer inbox;
+    private final RingBuffer inbox = new ManyToOneRingBuffer(
+            new UnsafeBuffer(ByteBuffer.allocateDirect(INBOX_CAPACITY + RingBufferDescriptor.TRAILER_LENGTH)));
     private final MessageHandler inboxHandler = this::onQueuedFrame;
     private final HeapBuffer queuedFrame = new HeapBuffer(new byte[MAX_QUEUED_LENGTH]);
     private final List<MessageRouter> routersToWake = new ArrayList<>();
@@ -45,20 +46,12 @@ public final class MessageRouter implements Network.Listener {
 
     /** {@code routersByReplica} is shared by the loops of the process, and is filled by {@link #addReplica}. */
     public MessageRouter(
-            EventLoop loop,
-            PeerRoutes routes,
-            Network connections,
-            @Nullable MessageRouter[] routersByReplica,
-            boolean isSharedProcess) {
+            EventLoop loop, PeerRoutes routes, Network connections, @Nullable MessageRouter[] routersByReplica) {
         this.loop = loop;
         this.routes = routes;
         this.connections = connections;
         this.routersByReplica = routersByReplica;
         listenersByReplica = new Network.Listener[routes.getReplicaCount()];
-        inbox = isSharedProcess
-                ? new ManyToOneRingBuffer(new UnsafeBuffer(
-                        ByteBuffer.allocateDirect(INBOX_CAPACITY + RingBufferDescriptor.TRAILER_LENGTH)))
-                : null;
     }
 
     /** Must be called before any loop of the process runs. */
@@ -74,7 +67,7 @@ public final class MessageRouter implements Network.Listener {
         listenersByReplica[replicaId] = new StoppedReplica(replicaId, createNetwork(replicaId), loop);
     }
 
-    /** Returns the network of one replica. In a shared process, the end of the loop's iteration flushes for all. */
+    /** Returns the network of one replica. The end of the loop's iteration flushes for all. */
     public Network createNetwork(int replicaId) {
         return new Network() {
             @Override
@@ -89,18 +82,14 @@ public final class MessageRouter implements Network.Listener {
             }
 
             @Override
-            public void flush() {
-                if (inbox == null) {
-                    connections.flush();
-                }
-            }
+            public void flush() {}
         };
     }
 
     /** Delivers what the loops of this process have queued. Call it before the replicas are polled. */
     public void drainInbox() {
         // A read ends at the end of the buffer.
-        while (inbox != null && inbox.size() > 0 && inbox.read(inboxHandler) > 0) {}
+        while (inbox.size() > 0 && inbox.read(inboxHandler) > 0) {}
     }
 
     /** Wakes each loop that this iteration has queued messages for, once. Call it after the replicas are polled. */

@@ -12,7 +12,6 @@ import io.tidemark.protocol.wire.HandoverRequestDecoder;
 import io.tidemark.protocol.wire.HeartbeatDecoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
-import io.tidemark.protocol.wire.SubscribeDecoder;
 import io.tidemark.protocol.wire.TransferDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.loop.Poller;
@@ -40,7 +39,6 @@ final class AuthenticatedConnection implements Poller {
     private final ClientOutput output;
     private final Identity identity;
     private final QueryBudget queryBudget;
-    private final FollowerFeed followerFeed;
     private final RateLimiter controlLimiter = new RateLimiter(CONTROL_UNITS_PER_SECOND);
     private @Nullable Session session;
     private long sessionClientId;
@@ -66,7 +64,6 @@ final class AuthenticatedConnection implements Poller {
         this.output = output;
         this.identity = identity;
         queryBudget = registry.getQueryBudget(identity);
-        followerFeed = new FollowerFeed(service, identity, output);
     }
 
     /** Returns false if the frame must be offered again later. */
@@ -98,11 +95,11 @@ final class AuthenticatedConnection implements Poller {
             if (session != null) {
                 session.onHeartbeat();
             }
-            statusReporter.sendStatus(output, identity, followerFeed.isOffered());
+            statusReporter.sendStatus(output, identity);
         }
         long deadlineNs = Math.min(controlLimiter.getDeadlineNs(nowNs), queryBudget.getDeadlineNs(nowNs));
         if (session == null) {
-            return Math.min(deadlineNs, followerFeed.poll(nowNs));
+            return deadlineNs;
         }
         deadlineNs = Math.min(deadlineNs, session.poll(nowNs));
         return Math.min(deadlineNs, scheduleHeartbeat(nowNs));
@@ -144,7 +141,7 @@ final class AuthenticatedConnection implements Poller {
 
     private int getControlUnits(int templateId) {
         return switch (templateId) {
-            case OpenSessionDecoder.TEMPLATE_ID, SubscribeDecoder.TEMPLATE_ID -> OPEN_SESSION_UNITS;
+            case OpenSessionDecoder.TEMPLATE_ID -> OPEN_SESSION_UNITS;
             case DirectoryRequestDecoder.TEMPLATE_ID -> DIRECTORY_UNITS;
             case AdminCallDecoder.TEMPLATE_ID -> identity.isMember() ? MEMBER_QUERY_UNITS : 1;
             default -> 1;
@@ -160,8 +157,6 @@ final class AuthenticatedConnection implements Poller {
             }
             case OpenSessionDecoder.TEMPLATE_ID ->
                 onOpenSession(LogonOptions.parse(wrapFrame(new OpenSessionDecoder(), buffer, offset, length)));
-            case SubscribeDecoder.TEMPLATE_ID ->
-                followerFeed.onSubscribe(wrapFrame(new SubscribeDecoder(), buffer, offset, length));
             case DirectoryRequestDecoder.TEMPLATE_ID -> {
                 var request = wrapFrame(new DirectoryRequestDecoder(), buffer, offset, length);
                 pendingCallCount++;
@@ -200,9 +195,8 @@ final class AuthenticatedConnection implements Poller {
     }
 
     private void onOpenSession(LogonOptions options) {
-        if (isAheadOfNode(options) || service.getReplica().isSpeculative()) {
-            // The barrier completes on a committed state. It also tells whether a client that is ahead is wrong, or
-            // this node has been deposed without knowing.
+        if (isAheadOfNode(options)) {
+            // The barrier tells whether the client is wrong, or this node has been deposed without knowing.
             isConfirmingLeadership = service.getReplica().addReadBarrier(isCurrent -> openSession(options, isCurrent));
             isStatusDue |= !isConfirmingLeadership;
         } else {

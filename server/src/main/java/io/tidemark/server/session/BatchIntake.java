@@ -116,7 +116,7 @@ final class BatchIntake {
 
     /** Accounts for newly applied requests, and returns when the rate limit next admits a batch. */
     long poll(long nowNs) {
-        if (firstUnappliedId < firstUnsubmittedId && !service.getReplica().isSpeculative()) {
+        if (firstUnappliedId < firstUnsubmittedId) {
             // An id below firstUnappliedId means that the group has evicted the client and drops its requests.
             long nextRequestId = nextRequestIdSource.getAsLong();
             releaseWindow(

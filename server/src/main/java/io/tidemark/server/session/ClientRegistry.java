@@ -101,7 +101,7 @@ public final class ClientRegistry implements Poller {
                 .replica(ReplicaIds.getReplica(node))
                 .idleTimeoutMs(getIdleTimeoutMs())
                 .userRole(identity.getRole()));
-        statusReporter.sendStatus(output, identity, service.getReplica().commitsEarly());
+        statusReporter.sendStatus(output, identity);
         var connection = new AuthenticatedConnection(this, service, statusReporter, parent, output, identity);
         connections.add(connection);
         return connection;

@@ -60,9 +60,6 @@ public final class GatewayService extends RoleService {
         eventStream = new EventStream(ring, archive, archiveWorker);
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
-        if (context.environment().walWriter() == null) {
-            replica.enableSpeculation(output);
-        }
     }
 
     @Override
@@ -128,7 +125,7 @@ public final class GatewayService extends RoleService {
 
     @Override
     long getEventPosition() {
-        return replica.isSpeculative() ? ring.getEndPosition() : getGateway().getEventPosition();
+        return getGateway().getEventPosition();
     }
 
     @Override

@@ -40,7 +40,7 @@ final class StatusReporter {
         return hasChanged;
     }
 
-    void sendStatus(ClientOutput output, Identity identity, boolean offersEvents) {
+    void sendStatus(ClientOutput output, Identity identity) {
         Replica<?> replica = service.getReplica();
         boolean hasCounters = !identity.isMember() && service.getRole() == Role.GATEWAY;
         Counters counters = hasCounters ? service.getView().getCounters() : NO_COUNTERS;
@@ -53,7 +53,7 @@ final class StatusReporter {
                 .leaderReplica(replica.getLeaderReplica())
                 .isLeader(Messages.toFlag(replica.isLeader()))
                 .isReady(Messages.toFlag(service.isReady()))
-                .offersEvents(Messages.toFlag(offersEvents))
+                .offersEvents(Messages.toFlag(false))
                 .channelBacklogBytes(identity.isMember() ? 0 : replica.getChannelBacklogBytes())
                 .eventPosition(identity.isMember() ? 0 : service.getEventPosition())
                 .creditCheckCount(sliceHitCount + counters.getValue(Counters.SLICE_MISSES))

@@ -233,7 +233,6 @@ class FixConnectionTest {
         Client client = logOn();
         servers.pauseFollowers(SimulatedServers.GATEWAY);
         assertThat(client.exchangeText(formatOrder(2))).isEmpty();
-        assertThat(client.leader.service().getReplica().isSpeculative()).isTrue();
 
         servers.resumeNodes();
 
@@ -245,13 +244,11 @@ class FixConnectionTest {
         Client client = logOn();
         servers.pauseFollowers(SimulatedServers.GATEWAY);
         client.sendText(formatOrder(2) + formatMessage("5", 3, ""));
-        servers.runUntil(client.connection::isClosing);
-        assertThat(client.connection.isOutputWithheld()).isTrue();
+        assertThat(client.exchangeText("")).isEmpty();
 
         servers.resumeNodes();
 
         assertThat(client.exchangeText("")).hasSize(2).last().asString().contains("|35=5|");
-        assertThat(client.connection.isOutputWithheld()).isFalse();
     }
 
     @ParameterizedTest
@@ -274,11 +271,11 @@ class FixConnectionTest {
                 selector.select();
                 socket.onSelected();
                 socket.poll(servers.getTimeNs());
-                servers.runUntil(service.getReplica()::isSpeculative);
+                servers.runFor(Duration.ofMillis(20));
                 socket.poll(servers.getTimeNs());
                 if (commits) {
                     servers.resumeNodes();
-                    servers.runUntil(() -> !service.getReplica().isSpeculative());
+                    servers.runFor(Duration.ofMillis(20));
                     socket.poll(servers.getTimeNs());
                 }
             }

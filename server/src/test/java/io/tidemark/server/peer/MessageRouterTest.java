@@ -39,11 +39,7 @@ class MessageRouterTest {
             for (List<Integer> replicaIds : process.loops()) {
                 int address = replicaIds.get(0);
                 var router = new MessageRouter(
-                        loop,
-                        new PeerRoutes(topology, replicaIds),
-                        new Connections(address),
-                        routersByReplica,
-                        /* isSharedProcess= */ true);
+                        loop, new PeerRoutes(topology, replicaIds), new Connections(address), routersByReplica);
                 routersByAddress.put(address, router);
                 replicaIds.forEach(id -> router.addReplica(id, new Recorder(id)));
             }

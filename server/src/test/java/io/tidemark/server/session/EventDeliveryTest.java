@@ -6,15 +6,10 @@ import static io.tidemark.server.session.SimulatedServers.GATEWAY;
 import static io.tidemark.server.session.TestFrames.encodeOpenSession;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.ErrorCode;
-import io.tidemark.protocol.wire.Flag;
-import io.tidemark.protocol.wire.FollowerBatchDecoder;
-import io.tidemark.protocol.wire.NodeStatusDecoder;
 import io.tidemark.protocol.wire.ResumeGapDecoder;
-import io.tidemark.protocol.wire.SubscribeEncoder;
 import io.tidemark.server.session.TestClient.Event;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -145,32 +140,6 @@ class EventDeliveryTest {
 
         assertThat(quiet.nextPosition).isEqualTo(10);
         assertThat(latest.awaitEvents(1)).extracting(Event::sequence).containsExactly(11L);
-    }
-
-    @Test
-    void distantFollowerSendsAMembersOwnEventsBeforeTheLeader() throws IOException {
-        var servers = new SimulatedServers(directory, Map.of());
-        servers.getCluster().getNetwork().setLatency(5_000_000, 0);
-        // Each term measures the network anew.
-        servers.logOn(servers.awaitLeader(GATEWAY), "admin").send(TestFrames.HANDOVER_REQUEST);
-        servers.runFor(Duration.ofSeconds(1));
-        TestClient trader = servers.openSession(GATEWAY, "ALPHA", "BETA");
-        TestClient subscriber = servers.logOn((servers.awaitLeader(GATEWAY) + 1) % 3, "ALPHA");
-        assertThat(subscriber.awaitFrame(new NodeStatusDecoder()).offersEvents())
-                .isEqualTo(Flag.TRUE);
-        subscriber.send(Messages.encode(
-                new SubscribeEncoder(), request -> request.position(0).eventIndex(7)));
-
-        trader.sendOrders(BETA_ACCOUNT, 3);
-        trader.awaitEvents(3);
-        for (int orderCount = 0; orderCount < 2; orderCount++) {
-            trader.sendOrders(ALPHA_ACCOUNT, 1);
-            FollowerBatchDecoder batch = subscriber.awaitFrame(new FollowerBatchDecoder());
-            assertThat(batch.eventIndex()).isEqualTo(7 + orderCount);
-            assertThat(batch.nextPosition()).isEqualTo(4 + orderCount);
-            assertThat(trader.events).hasSize(3 + orderCount);
-            trader.awaitEvents(4 + orderCount);
-        }
     }
 
     @Test

@@ -61,7 +61,6 @@ final class RandomCluster {
         exchange.addCommitListener(new PromiseCheck(exchange));
         exchange.addCommitListener(new DurabilityCheck(exchange.getCluster()));
         exchange.addCommitListener(changeCheck);
-        exchange.addCommitListener((group, buffer, offset, length) -> countEarlyCommit(group));
     }
 
     Scheduler getScheduler() {
@@ -132,16 +131,8 @@ final class RandomCluster {
                 .withReplicaTuning(config -> config.withChannels(channels).withMinEntryIntervalNs(entryIntervalNs));
     }
 
-    private void countEarlyCommit(int group) {
-        exchange.getCluster()
-                .findLeader(group)
-                .filter(leader -> leader.getReplica().getCounters().commitIndex() < exchange.getAppliedIndex(group))
-                .ifPresent(leader -> addCount("log entries committed first by a follower", 1));
-    }
-
     private void countOutcomes() {
         addCount("requests", calls.size());
-        addCount("discarded speculations", exchange.getDiscardedSpeculationCount());
         addCount(
                 "simulated seconds",
                 TimeUnit.NANOSECONDS.toSeconds(

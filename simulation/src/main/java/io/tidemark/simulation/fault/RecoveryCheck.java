@@ -208,7 +208,6 @@ final class RecoveryCheck {
                 "node " + node.getId() + " catches up",
                 () -> node.isRunning()
                         && !node.getReplica().isRecovering()
-                        && !node.getReplica().isSpeculative()
                         && node.getReplica().getAppliedIndex() == exchange.getAppliedIndex(group));
         Invariant.check(
                 Arrays.equals(

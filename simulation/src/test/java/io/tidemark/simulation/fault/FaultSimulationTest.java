@@ -17,9 +17,6 @@ class FaultSimulationTest {
                 .isEmpty();
         assertThat(sweep.counts().get("fenced epochs")).isPositive();
         assertThat(sweep.counts().get("orders that a change in force forbade")).isPositive();
-        assertThat(sweep.counts().get("discarded speculations")).isPositive();
-        assertThat(sweep.counts().get("log entries committed first by a follower"))
-                .isGreaterThan(sweep.counts().get("log entries") / 10);
         assertThat(sweep.counts())
                 .containsKeys(
                         "checks of commands during a fault",

@@ -1,7 +1,6 @@
 package io.tidemark.replication.log.raft;
 
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.store.ReadAhead;
 import io.tidemark.replication.log.store.RecordBatch;
@@ -11,24 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers committed entries to the host, and saves and loads its snapshots. */
 final class Applier {
-    /** Bounds the time of one poll, so that a replica with a backlog still acknowledges and votes promptly. */
-    private static final int MAX_BYTES_PER_POLL = 16 << 10;
-
-    /** A follower in a shared process also delays the leaders on its loop. */
-    private static final int MAX_SHARED_BYTES_PER_POLL = 2 << 10;
-
-    private static final long NO_TERM = -1;
+    /** Bounds the time of one poll, so that a replica with a backlog does not delay the commits on its event loop. */
+    private static final int MAX_BYTES_PER_POLL = 2 << 10;
 
     private final RaftContext context;
     private final ReplicatedLog.Host host;
     private final RecordBatch records = new RecordBatch();
     private final ReadAhead readAhead;
-    private final Disk disk;
     private long appliedIndex;
     private long appliedTerm;
-
-    /** The term of the entry behind {@code appliedIndex}, if the host has received that before its commit. */
-    private long speculativeTerm = NO_TERM;
 
     private boolean isSnapshotDue;
     private boolean isSavingSnapshot;
@@ -39,8 +29,7 @@ final class Applier {
 
     private @Nullable Snapshot builtSnapshot;
 
-    Applier(RaftContext context, Disk disk, ReplicatedLog.Host host) {
-        this.disk = disk;
+    Applier(RaftContext context, ReplicatedLog.Host host) {
         readAhead = context.log.createReadAhead();
         this.context = context;
         this.host = host;
@@ -78,7 +67,7 @@ final class Applier {
         Snapshot snapshot = context.snapshots.getLatest();
         boolean needsSnapshot = appliedIndex < snapshot.index()
                 && (appliedIndex == 0 || appliedIndex + 1 < context.log.getFirstIndex());
-        if (needsSnapshot || hasSpeculationFailed()) {
+        if (needsSnapshot) {
             restoreState(snapshot);
             return false;
         }
@@ -88,8 +77,7 @@ final class Applier {
             }
             applyEntries();
         }
-        // A deposed leader's state may still include an entry behind appliedIndex.
-        boolean isAtCommitIndex = appliedIndex == context.getCommitIndex() && speculativeTerm == NO_TERM;
+        boolean isAtCommitIndex = appliedIndex == context.getCommitIndex();
         if (isSnapshotDue && isAtCommitIndex && appliedIndex > snapshot.index()) {
             isSavingSnapshot = true;
             context.snapshots.saveSnapshot(appliedIndex, appliedTerm, host::saveSnapshot, this::onSnapshotSaved);
@@ -97,39 +85,10 @@ final class Applier {
         return canApplyEntry();
     }
 
-    /** Delivers the next entry ahead of its commit, unless it is internal or already delivered. */
-    void deliverUncommittedEntry() {
-        if (speculativeTerm != NO_TERM
-                || isSavingSnapshot
-                || isRestoring
-                || canApplyEntry()
-                || appliedIndex == context.log.getLastIndex()) {
-            return;
-        }
-        context.log.readRecords(appliedIndex + 1, appliedIndex + 1, 0, records);
-        Invariant.check(records.nextRecord(), "an appended record is intact", appliedIndex + 1);
-        if (records.getPayloadLength() > 0) {
-            speculativeTerm = records.getTerm();
-            host.onSpeculation(records.getBuffer(), records.getPayloadOffset(), records.getPayloadLength());
-        }
-    }
-
-    /** An index and a term identify an entry, so another committed term means that a later leader has replaced it. */
-    private boolean hasSpeculationFailed() {
-        return speculativeTerm != NO_TERM
-                && speculativeTerm != context.getTerm()
-                && canApplyEntry()
-                && context.log.getTerm(appliedIndex + 1) != speculativeTerm;
-    }
-
     private void restoreState(Snapshot snapshot) {
         isRestoring = true;
-        Runnable completion = () -> builtSnapshot = snapshot;
-        if (snapshot.index() == 0) {
-            disk.submitTask(Disk.Queue.BULK, Disk.Task.of(() -> stateInstaller = host.buildInitialState(), completion));
-        } else {
-            context.snapshots.loadSnapshot(snapshot, input -> stateInstaller = host.buildState(input), completion);
-        }
+        context.snapshots.loadSnapshot(
+                snapshot, input -> stateInstaller = host.buildState(input), () -> builtSnapshot = snapshot);
     }
 
     private void installState(Snapshot snapshot) {
@@ -139,7 +98,6 @@ final class Applier {
         isRestoring = false;
         appliedIndex = snapshot.index();
         appliedTerm = snapshot.term();
-        speculativeTerm = NO_TERM;
     }
 
     private boolean canApplyEntry() {
@@ -147,9 +105,8 @@ final class Applier {
     }
 
     private void applyEntries() {
-        speculativeTerm = NO_TERM;
-        int maxByteCount = context.sharesProcess ? MAX_SHARED_BYTES_PER_POLL : MAX_BYTES_PER_POLL;
-        long lastIndex = context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), maxByteCount, records);
+        long lastIndex =
+                context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), MAX_BYTES_PER_POLL, records);
         while (appliedIndex < lastIndex) {
             appliedIndex++;
             Invariant.check(

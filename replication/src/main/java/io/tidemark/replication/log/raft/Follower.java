@@ -5,7 +5,6 @@ import io.tidemark.replication.log.raft.wire.AppendAcceptedEncoder;
 import io.tidemark.replication.log.raft.wire.AppendDecoder;
 import io.tidemark.replication.log.raft.wire.ExclusionSyncedEncoder;
 import io.tidemark.replication.log.raft.wire.ExclusionUpdateDecoder;
-import io.tidemark.replication.log.raft.wire.LeaderSyncedDecoder;
 import io.tidemark.replication.log.store.RecordBatch;
 import io.tidemark.replication.log.store.SegmentStore;
 
@@ -26,10 +25,6 @@ final class Follower {
     private long nextResponseNs;
     private long nextApplyNs = Long.MIN_VALUE;
     private boolean isResponseDue;
-    private boolean receivesSyncReports;
-    private long termFirstIndex = Long.MAX_VALUE;
-    private long leaderSyncedIndex;
-    private long leaderCommitIndex;
 
     /**
      * Starts to follow {@code leader}.
@@ -74,8 +69,6 @@ final class Follower {
         // unsynced entries still answers once per heartbeat interval.
         isResponseDue |= recordsLength == 0 || (nowNs >= nextResponseNs && acknowledgedIndex < matchIndex);
         streamId = append.streamId();
-        leaderCommitIndex = append.commitIndex();
-        receivesSyncReports = append.flags().reportsSyncs();
         matchIndex = Math.max(matchIndex, Math.max(append.previousIndex(), context.getCommitIndex()));
         records.copyFrom(append.buffer(), append.limit(), recordsLength);
         appendRecords();
@@ -85,11 +78,6 @@ final class Follower {
         if (append.snapshotIndex() <= applier.getAppliedIndex()) {
             snapshotTransfer.fetchSnapshot(leader, append.snapshotIndex(), nowNs);
         }
-    }
-
-    void onLeaderSynced(LeaderSyncedDecoder report) {
-        termFirstIndex = report.firstIndex();
-        leaderSyncedIndex = report.syncedIndex();
     }
 
     /** Responds only to a repetition if the record has to be saved first. */
@@ -106,17 +94,9 @@ final class Follower {
         }
     }
 
-    boolean isAheadOfLeader() {
-        return applier.getAppliedIndex() > leaderCommitIndex;
-    }
-
-    boolean commitsEarly() {
-        return receivesSyncReports && recovery.isComplete();
-    }
-
     /** The leader's heartbeats end a deferral, so it needs no timer. */
     boolean isApplyDeferred(long nowNs) {
-        return nowNs < nextApplyNs && !commitsEarly() && !failureDetector.isExpired();
+        return nowNs < nextApplyNs && !failureDetector.isExpired();
     }
 
     void onAllApplied(long nowNs) {
@@ -131,23 +111,10 @@ final class Follower {
         if (syncedIndex >= catchUpIndex) {
             recovery.markCaughtUp();
         }
-        commitSyncedEntries(syncedIndex);
         if (isResponseDue || syncedIndex > acknowledgedIndex) {
             sendAcknowledgement(syncedIndex, nowNs);
         }
         return failureDetector.poll(nowNs);
-    }
-
-    /**
-     * Applies the leader's commit rule to the pair of the leader and this replica: an entry of this term that both have
-     * synced during the term is committed, whether or not the leader ever learns it. If the leader loses its copy, it is
-     * recovering, and every election then needs the vote of this replica.
-     */
-    private void commitSyncedEntries(long syncedIndex) {
-        long majorityIndex = Math.min(syncedIndex, leaderSyncedIndex);
-        if (majorityIndex >= termFirstIndex && recovery.isComplete()) {
-            context.raiseCommitIndex(majorityIndex);
-        }
     }
 
     /** Stops at a damaged record or a full buffer. The next message then leaves a gap, and the leader rewinds. */

@@ -12,9 +12,6 @@ import org.agrona.DirectBuffer;
  * syncs its own copy. The <em>standby</em> receives entries in batches, a few times a second, which saves a third of the syncs
  * and half of the packets. When the primary or the leader's own disk is overdue, the standby receives everything at once,
  * and if it overtakes the primary the two swap roles (journal/commit-pipeline.md).
- *
- * <p>Between machines the leader also reports each of its syncs. A follower that has synced the same entry then knows of
- * two copies, and answers clients without the hop back to the leader (journal/follower-answers.md).
  */
 final class Pipeline {
 
@@ -122,19 +119,14 @@ final class Pipeline {
      * @param snapshotFollower the replica that is to save the next snapshot, or {@link LogConfig#NO_REPLICA}
      */
     long replicateEntries(int snapshotFollower, long nowNs) {
-        boolean reportsSyncs = context.config.allowsEarlyCommit() && timer.isHopSlowerThanSync();
         primary.releaseEntries();
         long overdueNs = timer.getOverdueTimeNs(Math.min(log.getSyncedIndex(), primary.getCountedIndex()) + 1);
         if (nowNs >= overdueNs || !context.config.isStandbyLazy() || standby.getFollower() == eagerFollower) {
             standby.releaseEntries();
             overdueNs = Long.MAX_VALUE;
         }
-        long primarySendNs = primary.poll(primary.getFollower() == snapshotFollower, reportsSyncs, nowNs);
-        long standbySendNs = standby.poll(standby.getFollower() == snapshotFollower, reportsSyncs, nowNs);
-        if (reportsSyncs) {
-            primary.reportLeaderSync(firstIndex);
-            standby.reportLeaderSync(firstIndex);
-        }
+        long primarySendNs = primary.poll(primary.getFollower() == snapshotFollower, nowNs);
+        long standbySendNs = standby.poll(standby.getFollower() == snapshotFollower, nowNs);
         return Math.min(overdueNs, Math.min(primarySendNs, standbySendNs));
     }
 }

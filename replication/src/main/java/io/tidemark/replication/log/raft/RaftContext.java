@@ -24,7 +24,6 @@ final class RaftContext {
     final int[] peers;
     final LogConfig config;
     final Logger logger;
-    final boolean sharesProcess;
     final long heartbeatIntervalNs;
 
     /** For a response that may need a round trip and a sync. The election timeout only has to cover a gap between heartbeats. */
@@ -43,7 +42,6 @@ final class RaftContext {
     RaftContext(int node, LogConfig config, NodeEnvironment environment) {
         this.config = config;
         logger = LoggerFactory.getLogger(config.name());
-        sharesProcess = environment.walWriter() != null;
         self = ReplicaIds.getReplica(node);
         peers = new int[] {(self + 1) % ReplicaIds.REPLICA_COUNT, (self + 2) % ReplicaIds.REPLICA_COUNT};
         heartbeatIntervalNs = config.electionTimeoutNs() / HEARTBEATS_PER_TIMEOUT;

@@ -14,7 +14,6 @@ import io.tidemark.replication.log.raft.wire.AppendDecoder;
 import io.tidemark.replication.log.raft.wire.AppendRejectedDecoder;
 import io.tidemark.replication.log.raft.wire.ExclusionSyncedDecoder;
 import io.tidemark.replication.log.raft.wire.ExclusionUpdateDecoder;
-import io.tidemark.replication.log.raft.wire.LeaderSyncedDecoder;
 import io.tidemark.replication.log.raft.wire.ProbeDecoder;
 import io.tidemark.replication.log.raft.wire.RelayedVoteDecoder;
 import io.tidemark.replication.log.raft.wire.ResignationDecoder;
@@ -35,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Recovery} and {@link Election}, and the commit path is in {@link Pipeline}.
  */
 public final class RaftLog implements ReplicatedLog {
+    /** A replica's segments are at most this far behind the write-ahead log, and less if it is idle: the audit reads them. */
+    private static final long MAX_CHECKPOINT_INTERVAL_NS = 2_000_000_000;
+
     private final Host host;
     private final NanoClock clock;
     private final Disk disk;
@@ -42,19 +44,18 @@ public final class RaftLog implements ReplicatedLog {
     private final Recovery recovery;
     private final Election election;
     private final Applier applier;
-    private final SyncScheduler syncScheduler;
     private final SnapshotTransfer snapshotTransfer;
     private final LocalDelays localDelays;
     private final PeerMonitor peerMonitor;
     private final ProbeDecoder probeDecoder = new ProbeDecoder();
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final AppendAcceptedDecoder acceptedDecoder = new AppendAcceptedDecoder();
-    private final LeaderSyncedDecoder syncedDecoder = new LeaderSyncedDecoder();
     private @Nullable Leader leader;
     private @Nullable Follower follower;
     private int reportedLeader = NO_LEADER;
     private long reportedTerm;
     private boolean isReplaying = true;
+    private long nextCheckpointNs = Long.MIN_VALUE;
 
     /** Recovers the log from the environment's disk, which may be empty. Blocks, and does not call {@code host}. */
     public RaftLog(int node, LogConfig config, NodeEnvironment environment, Host host) {
@@ -64,8 +65,7 @@ public final class RaftLog implements ReplicatedLog {
         context = new RaftContext(node, config, environment);
         recovery = new Recovery(context, clock.nanoTime());
         election = new Election(context, recovery);
-        applier = new Applier(context, disk, host);
-        syncScheduler = new SyncScheduler(context, clock);
+        applier = new Applier(context, host);
         snapshotTransfer = new SnapshotTransfer(context, clock);
         localDelays = new LocalDelays(context.log, environment.threadCpuClock(), clock.nanoTime());
         peerMonitor = new PeerMonitor(context, localDelays, clock.nanoTime());
@@ -111,13 +111,8 @@ public final class RaftLog implements ReplicatedLog {
         localDelays.recordSyncProgress(nowNs);
         // The peers and the disk work while this replica applies.
         context.sender.flushMessages();
-        if (syncScheduler.syncEntries(leader != null, nowNs)) {
-            localDelays.recordSyncProgress(clock.nanoTime());
-            deadlineNs = pollRole(clock.nanoTime());
-            reportLeader();
-            context.sender.flushMessages();
-            context.log.startSync();
-        }
+        scheduleCheckpoint(nowNs);
+        context.log.startSync();
         if (pollApplier(nowNs)) {
             deadlineNs = nowNs;
         }
@@ -129,13 +124,6 @@ public final class RaftLog implements ReplicatedLog {
             deadlineNs = nowNs;
         }
         return Math.min(deadlineNs, peerMonitor.getNextRoundNs());
-    }
-
-    @Override
-    public void deliverUncommittedEntry() {
-        if (leader != null) {
-            applier.deliverUncommittedEntry();
-        }
     }
 
     @Override
@@ -164,18 +152,8 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public boolean commitsEarly() {
-        return follower != null && follower.commitsEarly();
-    }
-
-    @Override
     public long getNetworkCommitTimeNs() {
         return leader == null ? 0 : leader.getNetworkCommitTimeNs();
-    }
-
-    @Override
-    public boolean isAheadOfLeader() {
-        return follower != null && follower.isAheadOfLeader();
     }
 
     @Override
@@ -239,7 +217,6 @@ public final class RaftLog implements ReplicatedLog {
                 onAppend(peer, wrapDecoder(appendDecoder, buffer, offset), bodyLength, nowNs);
             case AppendAcceptedDecoder.TEMPLATE_ID ->
                 onAccepted(peer, wrapDecoder(acceptedDecoder, buffer, offset), nowNs);
-            case LeaderSyncedDecoder.TEMPLATE_ID -> onLeaderSynced(wrapDecoder(syncedDecoder, buffer, offset));
             case ProbeDecoder.TEMPLATE_ID ->
                 peerMonitor.onProbe(peer, wrapDecoder(probeDecoder, buffer, offset), nowNs);
             case ExclusionUpdateDecoder.TEMPLATE_ID ->
@@ -273,6 +250,15 @@ public final class RaftLog implements ReplicatedLog {
             if (leader != null) {
                 leader.reviewPlacement(nowNs);
             }
+        }
+    }
+
+    /** An empty entry ends each period of activity. The interval is random, so that replicas do not write together. */
+    private void scheduleCheckpoint(long nowNs) {
+        if (nowNs >= nextCheckpointNs || context.log.endsWithEmptyEntry()) {
+            nextCheckpointNs =
+                    nowNs + context.random.nextLong(MAX_CHECKPOINT_INTERVAL_NS / 2, MAX_CHECKPOINT_INTERVAL_NS);
+            context.log.requestCheckpoint();
         }
     }
 
@@ -401,12 +387,6 @@ public final class RaftLog implements ReplicatedLog {
             follower = new Follower(context, recovery, applier, snapshotTransfer, peer, append.lastIndex(), nowNs);
         }
         follower.onAppend(append, recordsLength, nowNs);
-    }
-
-    private void onLeaderSynced(LeaderSyncedDecoder report) {
-        if (follower != null && report.term() == context.getTerm()) {
-            follower.onLeaderSynced(report);
-        }
     }
 
     private void onExclusionUpdate(ExclusionUpdateDecoder update) {

@@ -4,7 +4,6 @@ import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.log.raft.wire.AppendAcceptedDecoder;
 import io.tidemark.replication.log.raft.wire.AppendEncoder;
 import io.tidemark.replication.log.raft.wire.AppendRejectedDecoder;
-import io.tidemark.replication.log.raft.wire.LeaderSyncedEncoder;
 import io.tidemark.replication.log.store.ReadAhead;
 import io.tidemark.replication.log.store.RecordBatch;
 import io.tidemark.replication.log.store.SegmentStore;
@@ -30,14 +29,11 @@ final class ReplicationStream {
     private final ReadAhead readAhead;
     private final RecordBatch records = new RecordBatch();
     private final AppendEncoder appendEncoder = new AppendEncoder();
-    private final LeaderSyncedEncoder syncedEncoder = new LeaderSyncedEncoder();
     private int streamId = NO_STREAM_ID;
     private boolean isProbing;
     private boolean isHeartbeatDue;
     private long nextIndex;
     private long releasedIndex;
-    private long reportedIndex;
-    private boolean reportsSyncs;
     private long nextSendNs = Long.MIN_VALUE;
     private long lastResponseNs;
     private long syncedIndex;
@@ -85,10 +81,8 @@ final class ReplicationStream {
      * Sends at most one message, and returns the time at which there is another.
      *
      * @param isSnapshotDue whether this follower is to save the group's next snapshot
-     * @param reportsSyncs whether the caller uses {@link #reportLeaderSync}
      */
-    long poll(boolean isSnapshotDue, boolean reportsSyncs, long nowNs) {
-        this.reportsSyncs = reportsSyncs;
+    long poll(boolean isSnapshotDue, long nowNs) {
         if (nextIndex < log.getFirstIndex()) {
             probeAt(log.getFirstIndex());
         }
@@ -108,20 +102,6 @@ final class ReplicationStream {
         }
         isHeartbeatDue = false;
         return canSendEntries() ? Math.max(nowNs, nextSendNs) : Long.MAX_VALUE;
-    }
-
-    /** Reports the leader's synced index if it covers more of the sent entries. The term starts at {@code firstIndex}. */
-    void reportLeaderSync(long firstIndex) {
-        long index = Math.min(log.getSyncedIndex(), nextIndex - 1);
-        if (index > reportedIndex && !isProbing) {
-            reportedIndex = index;
-            context.sender
-                    .beginMessage(syncedEncoder)
-                    .term(context.getTerm())
-                    .firstIndex(firstIndex)
-                    .syncedIndex(index);
-            context.sender.queueMessage(follower);
-        }
     }
 
     void onAccepted(AppendAcceptedDecoder response, long nowNs) {
@@ -220,7 +200,6 @@ final class ReplicationStream {
                 .flags()
                 .clear()
                 .logStart(nextIndex == log.getFirstIndex())
-                .snapshotDue(isSnapshotDue && !isExcluded)
-                .reportsSyncs(reportsSyncs);
+                .snapshotDue(isSnapshotDue && !isExcluded);
     }
 }

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
     static final NumberedFiles FILE_NAMES = new NumberedFiles("segment-");
 
-    /** The syncs of every log on the device wait behind a step (journal/shared-disk.md). */
-    private static final long FILL_STEP_BYTES = 256 << 10;
-
     private final long sequence;
     private final long preparedSize;
     private final IntArrayList recordEnds = new IntArrayList();
@@ -25,8 +22,6 @@ final class Segment {
     private long previousTerm;
     private long startPosition;
     private @Nullable DiskFile file;
-    private long filledSize;
-    private boolean isFilling;
 
     Segment(long sequence, long preparedSize) {
         this.sequence = sequence;
@@ -54,55 +49,22 @@ final class Segment {
     }
 
     /** Creates the file, or renames the closed file {@code reusedName}, and writes its header. Blocks. */
-    DiskFile prepareFile(Disk disk, @Nullable String reusedName, boolean isSparse) throws IOException {
+    DiskFile prepareFile(Disk disk, @Nullable String reusedName) throws IOException {
         if (reusedName != null) {
             disk.renameFile(reusedName, getName());
         }
         DiskFile preparedFile = disk.openFile(getName());
         if (reusedName != null) {
             // The old header does not match the new name, so the file is ignored until its first record is erased.
-            ZeroFiles.writeZeros(preparedFile, FileHeader.LENGTH, FileHeader.LENGTH + RecordBatch.HEADER_LENGTH);
+            preparedFile.writeZeros(FileHeader.LENGTH, FileHeader.LENGTH + RecordBatch.HEADER_LENGTH);
             preparedFile.sync();
         }
-        if (isSparse) {
-            // A file that has its final size takes a quarter fewer write requests than a growing one.
-            ZeroFiles.writeZeros(preparedFile, Math.max(preparedFile.getSize(), preparedSize - 1), preparedSize);
-        } else {
-            ZeroFiles.writeZeros(preparedFile, preparedFile.getSize(), Math.min(preparedSize, FILL_STEP_BYTES));
-        }
+        // A file that has its final size takes a quarter fewer write requests than a growing one.
+        preparedFile.writeZeros(Math.max(preparedFile.getSize(), preparedSize - 1), preparedSize);
         FileHeader.writeFields(preparedFile, sequence);
         preparedFile.sync();
         disk.syncDirectory();
         return preparedFile;
-    }
-
-    /** Adopts the result of {@link #prepareFile}. */
-    void setPreparedFile(DiskFile preparedFile, long fileSize) {
-        file = preparedFile;
-        filledSize = fileSize;
-    }
-
-    /**
-     * Extends a prepared file without records by one step of zeros, unless {@code fraction} of it is filled already. A sync
-     * of overwritten blocks has no file system metadata to flush.
-     */
-    void fillStep(Disk disk, double fraction) {
-        if (!isWritable() || filledSize >= Math.min(1, fraction) * preparedSize) {
-            return;
-        }
-        DiskFile filledFile = getFile();
-        long size = Math.min(preparedSize, filledSize + FILL_STEP_BYTES);
-        filledSize = size;
-        isFilling = true;
-        Disk.Task fill = () -> {
-            ZeroFiles.writeZeros(filledFile, filledFile.getSize(), size);
-            filledFile.sync();
-        };
-        disk.submitTask(Disk.Queue.MAINTENANCE, Disk.Task.of(fill, () -> isFilling = false));
-    }
-
-    double getUsedFraction() {
-        return (double) toFileOffset(getEndPosition()) / preparedSize;
     }
 
     /** Reads everything behind the file header into {@code records}. */
@@ -178,9 +140,9 @@ final class Segment {
         return previousTerm;
     }
 
-    /** Returns false while the file is being prepared or filled, since those zeros could overwrite records. */
+    /** Returns false while the file is being prepared. */
     boolean isWritable() {
-        return file != null && !isFilling;
+        return file != null;
     }
 
     DiskFile getFile() {

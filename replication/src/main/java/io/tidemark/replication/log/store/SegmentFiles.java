@@ -4,52 +4,32 @@ import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.log.LogConfig;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The list of segments within the retention budget. One spare segment is always prepared in the background, from the
- * oldest segment once the budget is used up, and before that from the {@link ZeroFiles}. Without those, segments start small
- * and double, so that start-up and idle replicas write little.
+ * oldest segment once the budget is used up, and before that as a sparse file.
  */
 final class SegmentFiles {
-    private static final long INITIAL_SEGMENT_SIZE = 256 << 10;
-
-    private static final double FILL_SPEED_RATIO = 1.1;
 
     private final Disk disk;
     private final SnapshotStore snapshots;
     private final long retentionBytes;
-    private final long fullSegmentSize;
-    private final boolean isSparse;
-    private final Deque<Long> zeroFileNumbers;
+    private final long segmentSize;
     private final List<Segment> segments;
     private long nextSequence;
-    private long nextSegmentSize;
     private Segment spareSegment;
 
     /** Adopts {@code existingSegments} and deletes the other segment files, which hold no records. */
-    SegmentFiles(
-            Disk disk,
-            SnapshotStore snapshots,
-            LogConfig config,
-            List<Segment> existingSegments,
-            boolean startsAtFullSize)
+    SegmentFiles(Disk disk, SnapshotStore snapshots, LogConfig config, List<Segment> existingSegments)
             throws IOException {
         this.disk = disk;
         this.snapshots = snapshots;
         retentionBytes = config.retentionBytes();
-        fullSegmentSize = config.getSegmentSize();
-        isSparse = !config.fillsSegments();
-        ZeroFiles.createFiles(disk, config);
-        zeroFileNumbers = new ArrayDeque<>(ZeroFiles.FILE_NAMES.listNumbers(disk));
-        nextSegmentSize = zeroFileNumbers.isEmpty() && !startsAtFullSize
-                ? Math.min(INITIAL_SEGMENT_SIZE, fullSegmentSize)
-                : fullSegmentSize;
+        segmentSize = config.getSegmentSize();
         segments = new ArrayList<>(existingSegments);
         List<String> usedNames = segments.stream().map(Segment::getName).toList();
         for (long sequence : Segment.FILE_NAMES.listNumbers(disk)) {
@@ -76,13 +56,6 @@ final class SegmentFiles {
         return spareSegment.isWritable();
     }
 
-    /** Fills the spare slightly faster than {@code activeSegment} is used up, so that the zeros cause no burst of writes. */
-    void fillSpare(Segment activeSegment) {
-        if (!isSparse) {
-            spareSegment.fillStep(disk, FILL_SPEED_RATIO * activeSegment.getUsedFraction());
-        }
-    }
-
     /**
      * Appends the spare segment to the list, even if its file is not yet prepared, trims the list and prepares the next
      * spare.
@@ -90,7 +63,6 @@ final class SegmentFiles {
      * @param unsyncedSegmentCount how many segments at the end of the list are still being written
      */
     Segment startSegment(RecordBatch firstRecord, int unsyncedSegmentCount) {
-        deleteExcessZeroFiles();
         Segment recycledSegment = trimSegments(segments.size() - unsyncedSegmentCount);
         Segment segment = spareSegment;
         segment.setFirstRecord(firstRecord);
@@ -104,16 +76,8 @@ final class SegmentFiles {
         return SegmentScanner.findEndIndex(segments, -1);
     }
 
-    /** Snapshots displace zeros before they displace entries. */
-    private void deleteExcessZeroFiles() {
-        while (!zeroFileNumbers.isEmpty() && isBudgetExceeded()) {
-            String name = ZeroFiles.FILE_NAMES.formatName(zeroFileNumbers.removeLast());
-            disk.submitTask(Disk.Queue.MAINTENANCE, () -> disk.deleteFile(name));
-        }
-    }
-
     private boolean isBudgetExceeded() {
-        return computeUsedBytes() + nextSegmentSize > retentionBytes;
+        return computeUsedBytes() + segmentSize > retentionBytes;
     }
 
     /** Removes the oldest segments while the budget is exceeded, deletes all but one of them, and returns that one. */
@@ -144,39 +108,31 @@ final class SegmentFiles {
     }
 
     private long computeUsedBytes() {
-        long usedBytes =
-                snapshots.computeUsedBytes() + spareSegment.getFileSize() + zeroFileNumbers.size() * fullSegmentSize;
+        long usedBytes = snapshots.computeUsedBytes() + spareSegment.getFileSize();
         for (Segment segment : segments) {
             usedBytes += segment.getFileSize();
         }
         return usedBytes;
     }
 
-    private @Nullable String takeZeroFile() {
-        return zeroFileNumbers.isEmpty() ? null : ZeroFiles.FILE_NAMES.formatName(zeroFileNumbers.remove());
-    }
-
     private Segment prepareSegment(@Nullable Segment recycledSegment) {
         Segment segment = new Segment(
-                nextSequence++, Math.max(nextSegmentSize, recycledSegment == null ? 0 : recycledSegment.getFileSize()));
-        nextSegmentSize = Math.min(2 * nextSegmentSize, fullSegmentSize);
-        String reusedName = recycledSegment == null ? takeZeroFile() : recycledSegment.getName();
+                nextSequence++, Math.max(segmentSize, recycledSegment == null ? 0 : recycledSegment.getFileSize()));
+        String reusedName = recycledSegment == null ? null : recycledSegment.getName();
         disk.submitTask(Disk.Queue.MAINTENANCE, new Disk.Task() {
             private @Nullable DiskFile file;
-            private long fileSize;
 
             @Override
             public void run() throws IOException {
                 if (recycledSegment != null) {
                     recycledSegment.closeFile();
                 }
-                file = segment.prepareFile(disk, reusedName, isSparse);
-                fileSize = file.getSize();
+                file = segment.prepareFile(disk, reusedName);
             }
 
             @Override
             public void onComplete() {
-                segment.setPreparedFile(Objects.requireNonNull(file), fileSize);
+                segment.setFile(Objects.requireNonNull(file));
             }
         });
         return segment;

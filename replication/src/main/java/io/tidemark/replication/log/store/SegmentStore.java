@@ -38,7 +38,7 @@ public final class SegmentStore {
         try {
             SegmentScanner scanner = new SegmentScanner(disk);
             recoveredLog = RecoveredLog.recover(disk, scanner, snapshots.getLatest());
-            files = new SegmentFiles(disk, snapshots, config, scanner.getSegments(), walWriter != null);
+            files = new SegmentFiles(disk, snapshots, config, scanner.getSegments());
         } catch (IOException e) {
             throw new StorageException(disk, e);
         }
@@ -129,7 +129,6 @@ public final class SegmentStore {
             syncedIndex = Math.max(syncedIndex, firstIndex - 1);
         }
         writer.appendRecord(segment, record);
-        files.fillSpare(segment);
         lastIndex++;
         endsWithEmptyEntry = record.getPayloadLength() == 0;
         lastTerm = record.getTerm();
@@ -160,15 +159,6 @@ public final class SegmentStore {
         writer.startSync();
     }
 
-    /** Like {@link #startSync}, but blocks until the sync has completed. Returns whether there was one. */
-    public boolean runSync() {
-        try {
-            return writer.runSync();
-        } catch (IOException e) {
-            throw new StorageException(disk, e);
-        }
-    }
-
     /** Notes what the shared log, if there is one, has synced. */
     public void pollSharedSyncs() {
         writer.pollSharedSyncs();
@@ -182,10 +172,6 @@ public final class SegmentStore {
     /** Returns whether the entry that this process appended last has no payload. */
     public boolean endsWithEmptyEntry() {
         return endsWithEmptyEntry;
-    }
-
-    public long countUnsyncedBytes() {
-        return writer.getEndPosition() - writer.getSyncedPosition();
     }
 
     public boolean isSyncing() {

@@ -96,15 +96,6 @@ final class SegmentWriter implements Disk.Task {
         requestedPosition = endPosition;
     }
 
-    boolean runSync() throws IOException {
-        if (!prepareTask()) {
-            return false;
-        }
-        run();
-        onComplete();
-        return true;
-    }
-
     @Override
     public void run() throws IOException {
         Segment segment = Objects.requireNonNull(taskSegment);

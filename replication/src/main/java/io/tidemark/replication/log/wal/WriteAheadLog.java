@@ -5,7 +5,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.log.store.FileHeader;
-import io.tidemark.replication.log.store.ZeroFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -78,7 +77,7 @@ public final class WriteAheadLog {
         writtenBatch = new Batch(batchCapacity);
         file = disk.openFile(FILE_NAME);
         // A sync of overwritten blocks has no file system metadata to write.
-        ZeroFiles.writeZeros(file, file.getSize(), PAGE_LENGTH + capacity);
+        file.writeZeros(file.getSize(), PAGE_LENGTH + capacity);
         FileHeader.writeFields(file, generation);
         file.sync();
         disk.syncDirectory();

@@ -133,7 +133,7 @@ class RaftRecoveryTest {
 
     @Test
     void fullDiskStopsReplicaAndGroupContinues() {
-        second.getDisk().setCapacity(second.getDisk().getUsedBytes());
+        second.getDisk().setWritesFailing(true);
         group.runLoad(200, 10_000);
 
         assertThat(second.getStorageFailure()).hasMessageContaining("No space left on device");

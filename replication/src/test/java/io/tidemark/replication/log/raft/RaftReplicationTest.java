@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.store.CommittedLogReader;
-import io.tidemark.replication.simulated.SimulatedNetwork;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,7 +37,7 @@ class RaftReplicationTest {
 
     @Test
     void severalEntriesShareOneRoundTrip() {
-        RaftGroup distantGroup = RaftGroup.startGroup(LogConfig.builder().setAllowsEarlyCommit(false));
+        RaftGroup distantGroup = RaftGroup.startGroup(LogConfig.builder());
         distantGroup.cluster.getNetwork().setLatency(10_000_000, 0);
         distantGroup.runLoad(500, 100);
 
@@ -46,50 +45,10 @@ class RaftReplicationTest {
     }
 
     @Test
-    void followerCommitsOneHopBeforeTheLeaderAndTheEntrySurvivesItsDisk() {
-        RaftGroup distantGroup = startDistantGroup();
-        distantGroup.getLeader().getDisk().setLatency(2_000_000, 2_000_000);
-        assertThat(distantGroup.commitCommand())
-                .as("the leader's sync and one hop")
-                .isBetween(12, 13);
-
-        var leader = distantGroup.getLeader();
-        assertThat(leader.getReplica().getStateMachine().entryCount).isLessThan(distantGroup.getCommittedEntryCount());
-        leader.crashProcess();
-        leader.getDisk().wipe();
-        leader.startProcess();
-        distantGroup.waitForConvergence();
-    }
-
-    @Test
     void followerDoesNotCommitOnItsOwnSync() {
         RaftGroup distantGroup = startDistantGroup();
         distantGroup.getLeader().getDisk().setLatency(200_000_000, 200_000_000);
         assertThat(distantGroup.commitCommand()).isGreaterThanOrEqualTo(20);
-    }
-
-    @Test
-    void followerIgnoresDelayedSyncReportOfDeposedLeader() {
-        RaftGroup distantGroup = startDistantGroup();
-        SimulatedNetwork network = distantGroup.cluster.getNetwork();
-        network.isolateNode(0);
-        distantGroup.runLoad(100, 100);
-        distantGroup.waitUntil(
-                () -> distantGroup.hasLeader() && distantGroup.getLeader().getId() != 0);
-        var successor = distantGroup.getLeader();
-        successor.getDisk().setLatency(200_000_000, 200_000_000);
-
-        // The reports of the deposed leader cover the indexes of the successor's next entries.
-        distantGroup.getNode(0).pauseProcess();
-        network.healPartitions();
-
-        assertThat(distantGroup.commitCommand()).isGreaterThanOrEqualTo(200);
-    }
-
-    @Test
-    void fastNetworkCarriesNoSyncReports() {
-        group.runLoad(200, 100);
-        assertThat(group.cluster.getNodes()).noneMatch(node -> node.getReplica().commitsEarly());
     }
 
     @ParameterizedTest
@@ -103,11 +62,9 @@ class RaftReplicationTest {
                 .hasSizeLessThan(5);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, RETENTION_BYTES})
-    void snapshotsKeepEveryDiskWithinBudgetAndReadable(int preallocatedBytes) throws IOException {
-        RaftGroup group = RaftGroup.startGroup(
-                LogConfig.builder().setRetentionBytes(RETENTION_BYTES).setPreallocatedBytes(preallocatedBytes));
+    @Test
+    void snapshotsKeepEveryDiskWithinBudgetAndReadable() throws IOException {
+        RaftGroup group = RaftGroup.startGroup(LogConfig.builder().setRetentionBytes(RETENTION_BYTES));
         for (int round = 0; round < 20; round++) {
             int entryCount = group.getCommittedEntryCount();
             group.runLoad(250, 2000);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaIds;
-import io.tidemark.replication.log.InlineSyncs;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.Fault;
 import io.tidemark.replication.simulated.FaultInjector;
@@ -27,35 +26,23 @@ class RaftSimulationTest {
 
     @Test
     void committedEntriesSurviveAllFaultsAndGroupRecovers() {
-        runSeeds(50, InlineSyncs.NONE);
+        runSeeds(50, /* isMembershipVolatile= */ false);
     }
 
     /** Most faults now outlast the exclusion delay, and slow hosts make leaders hand over. */
     @Test
     void committedEntriesSurviveAllFaultsWithExclusionsAndSlowHosts() {
-        runSeeds(50, InlineSyncs.NONE, /* isMembershipVolatile= */ true);
-    }
-
-    @Test
-    void committedEntriesSurviveAllFaultsWithInlineSyncs() {
-        runSeeds(6, InlineSyncs.FOLLOWERS);
-        runSeeds(6, InlineSyncs.ALL);
+        runSeeds(50, /* isMembershipVolatile= */ true);
     }
 
     /** Three groups share three processes, whose write-ahead logs wrap around and fill up. */
     @Test
     void committedEntriesSurviveAllFaultsOfSharedProcesses() {
-        runSeeds(30, seed -> new Run(seed, InlineSyncs.NONE, seed % 3 == 0, /* sharesProcesses= */ true));
+        runSeeds(30, seed -> new Run(seed, seed % 3 == 0, /* sharesProcesses= */ true));
     }
 
-    private static void runSeeds(int defaultSeedCount, InlineSyncs inlineSyncs) {
-        runSeeds(defaultSeedCount, inlineSyncs, /* isMembershipVolatile= */ false);
-    }
-
-    private static void runSeeds(int defaultSeedCount, InlineSyncs inlineSyncs, boolean isMembershipVolatile) {
-        runSeeds(
-                defaultSeedCount,
-                seed -> new Run(seed, inlineSyncs, isMembershipVolatile, /* sharesProcesses= */ false));
+    private static void runSeeds(int defaultSeedCount, boolean isMembershipVolatile) {
+        runSeeds(defaultSeedCount, seed -> new Run(seed, isMembershipVolatile, /* sharesProcesses= */ false));
     }
 
     private static void runSeeds(int defaultSeedCount, LongFunction<Run> runFactory) {
@@ -77,18 +64,15 @@ class RaftSimulationTest {
         private final int largeCommandPeriod;
         private final boolean isMembershipVolatile;
 
-        Run(long seed, InlineSyncs inlineSyncs, boolean isMembershipVolatile, boolean sharesProcesses) {
+        Run(long seed, boolean isMembershipVolatile, boolean sharesProcesses) {
             this.isMembershipVolatile = isMembershipVolatile;
             random = new SplittableRandom(seed);
             LogConfig.Builder config = LogConfig.builder()
                     .setRetentionBytes((long) LogConfig.MIN_RETENTION_BYTES << random.nextInt(10))
                     .setElectionTimeoutNs(MILLISECONDS.toNanos(random.nextBoolean() ? 350 : 70))
                     .setPipelineDepth(1 << random.nextInt(5))
-                    .setInlineSyncs(inlineSyncs)
-                    .setBatchesFollowerApplies(sharesProcesses || inlineSyncs == InlineSyncs.ALL)
-                    .setFillsSegments(!sharesProcesses && inlineSyncs != InlineSyncs.ALL)
+                    .setBatchesFollowerApplies(sharesProcesses)
                     .setStandbyLazy(random.nextInt(4) > 0)
-                    .setPreallocatedBytes(sharesProcesses ? 0 : seed % 2 * (64 << 10))
                     .setPreferredLeader(random.nextInt(ReplicaIds.REPLICA_COUNT));
             if (isMembershipVolatile) {
                 config.setElectionTimeoutNs(MILLISECONDS.toNanos(70))
@@ -145,7 +129,12 @@ class RaftSimulationTest {
             group.runForMs(1000);
             group.cluster.startStoppedNodes();
             group.waitForConvergence();
+            // The leadership may return to the preferred replica, whose first entry also needs time to be readable.
+            int entryCount = group.getCommittedEntryCount();
             group.runForMs(1000);
+            if (group.getCommittedEntryCount() != entryCount) {
+                group.runForMs(1000);
+            }
             for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
                 assertThat(group.getNode(replica).getStorageFailure()).isNull();
                 assertThat(group.replayDisk(replica)).isEqualTo(group.getCommittedEntryCount());

@@ -28,7 +28,6 @@ class WriteAheadLogTest {
     private static final LogConfig CONFIG = LogConfig.builder()
             .setRetentionBytes(4 << 20)
             .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
-            .setFillsSegments(false)
             .build();
 
     private final Scheduler scheduler = new Scheduler();

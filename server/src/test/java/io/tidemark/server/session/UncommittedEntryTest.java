@@ -22,9 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SpeculationTest {
+class UncommittedEntryTest {
     private static final int UNKNOWN_ACCOUNT = 99;
-    private static final long SPECULATIVE_ORDER_ID = 1_000_000;
+    private static final long UNCOMMITTED_ORDER_ID = 1_000_000;
 
     @TempDir
     private Path directory;
@@ -38,31 +38,35 @@ class SpeculationTest {
     void answersWaitForTheCommit() throws IOException {
         startServers(Map.of());
         sendUncommittedRequests();
-        assertThat(replica.isSpeculative()).isTrue();
+
         assertNothingAnswered(0);
 
         servers.resumeNodes();
 
         assertThat(client.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.NONE);
         assertThat(client.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.UNKNOWN_ACCOUNT);
-        assertThat(client.awaitEvents(1)).extracting(TestClient.Event::orderId).containsExactly(SPECULATIVE_ORDER_ID);
+        assertThat(client.awaitEvents(1)).extracting(TestClient.Event::orderId).containsExactly(UNCOMMITTED_ORDER_ID);
     }
 
     @Test
-    void sessionOpensOnlyOnACommittedState() throws IOException {
+    void uncommittedRequestsThatANewSessionRepeatsApplyOnce() throws IOException {
         startServers(Map.of());
         sendUncommittedRequests();
         TestClient successor = servers.logOn(leader, "ALPHA");
         successor.send(encodeOpenSession(client.clientId, session -> {}));
-        servers.runFor(Duration.ofMillis(20));
-        assertThat(successor.receivedFrames)
-                .extracting(frame -> Messages.getTemplateId(frame, 0))
-                .doesNotContain(SessionOpenedDecoder.TEMPLATE_ID);
+        long firstRequestId = successor.awaitFrame(new SessionOpenedDecoder()).nextRequestId();
+        assertThat(firstRequestId).isEqualTo(client.clientId);
+        successor.send(TestFrames.encodeBatch(
+                client.clientId,
+                firstRequestId,
+                encodeMassCancel(0, -1),
+                encodeOrder(UNKNOWN_ACCOUNT, 1),
+                encodeOrder(ALPHA_ACCOUNT, UNCOMMITTED_ORDER_ID)));
 
         servers.resumeNodes();
+        servers.runFor(Duration.ofSeconds(1));
 
-        assertThat(successor.awaitFrame(new SessionOpenedDecoder()).nextRequestId())
-                .isEqualTo(client.clientId + 3);
+        assertThat(successor.events).extracting(TestClient.Event::reason).containsExactly(Reason.NONE);
     }
 
     @Test
@@ -73,7 +77,7 @@ class SpeculationTest {
         servers.runFor(Duration.ofMillis(20));
         servers.pauseFollowers(GATEWAY);
         trader.sendOrders(ALPHA_ACCOUNT, 1);
-        servers.runUntil(replica::isSpeculative);
+        servers.runFor(Duration.ofMillis(1));
         trader.send(encodeOpenSession(trader.clientId, session -> session.cancelOnDisconnect(Flag.TRUE)));
         servers.runFor(Duration.ofMillis(20));
 
@@ -93,14 +97,13 @@ class SpeculationTest {
         startServers(Map.of("log_retention_kib", "32"));
         client.sendOrders(ALPHA_ACCOUNT, earlierOrderCount);
         servers.runFor(Duration.ofSeconds(1));
-        deposeSpeculatingLeader();
+        deposeLeaderWithUncommittedEntry();
 
         servers.getCluster().getNetwork().healPartitions();
         RoleService service = servers.getServer(leader).service();
-        servers.runUntil(() -> !replica.isSpeculative() && service.isReady());
+        servers.runUntil(() -> replica.getLeaderReplica() != leader && service.isReady());
 
         assertNothingAnswered(earlierOrderCount);
-        assertThat(replica.getCounters().loadedSnapshotCount()).isEqualTo(earlierOrderCount == 1 ? 0 : 1);
         assertThat(service.getRecentResults().findResult(0, client.clientId, client.clientId + earlierOrderCount))
                 .isNull();
 
@@ -114,34 +117,6 @@ class SpeculationTest {
                 .isNull();
     }
 
-    @Test
-    void deposedLeaderIsReadyOnlyAfterItsReplayAndThenStreamsNewEvents() throws IOException {
-        startServers(Map.of());
-        for (int batchCount = 1; batchCount <= 4; batchCount++) {
-            client.sendOrders(ALPHA_ACCOUNT, 500);
-            client.awaitEvents(batchCount * 500);
-        }
-        servers.runFor(Duration.ofMillis(200));
-        deposeSpeculatingLeader();
-        var service = (GatewayService) servers.getServer(leader).service();
-
-        servers.getCluster().getNetwork().healPartitions();
-        servers.getCluster()
-                .getScheduler()
-                .runUntil(() -> !replica.isSpeculative(), Duration.ofSeconds(5).toNanos());
-        assertThat(service.getEventPosition()).isLessThan(client.nextPosition);
-        assertThat(service.isReady()).isFalse();
-
-        servers.openSession(GATEWAY, "ALPHA").sendRequests(encodeOrder(ALPHA_ACCOUNT, 2_001));
-        servers.runFor(Duration.ofSeconds(1));
-        TestClient subscriber = servers.connect(leader);
-        service.getEventStream()
-                .subscribe(client.nextPosition, member -> true, subscriber, (buffer, offset, nowNs) -> {})
-                .poll(servers.getTimeNs());
-        assertThat(service.isReady()).isTrue();
-        assertThat(subscriber.events).extracting(TestClient.Event::orderId).containsExactly(2_001L);
-    }
-
     private void startServers(Map<String, String> settings) throws IOException {
         servers = new SimulatedServers(directory, settings);
         leader = servers.awaitLeader(GATEWAY);
@@ -150,10 +125,10 @@ class SpeculationTest {
         servers.runFor(Duration.ofMillis(20));
     }
 
-    private void deposeSpeculatingLeader() {
+    private void deposeLeaderWithUncommittedEntry() {
         servers.getCluster().getNetwork().isolateNode(leader);
         sendUncommittedRequests();
-        assertThat(replica.isSpeculative()).isTrue();
+
         for (int node = 0; node < servers.getCluster().getNodes().size(); node++) {
             if (node != leader) {
                 servers.getCluster().getNetwork().breakConnection(leader, node);
@@ -180,7 +155,7 @@ class SpeculationTest {
         client.sendRequests(
                 encodeMassCancel(0, -1),
                 encodeOrder(UNKNOWN_ACCOUNT, 1),
-                encodeOrder(ALPHA_ACCOUNT, SPECULATIVE_ORDER_ID));
+                encodeOrder(ALPHA_ACCOUNT, UNCOMMITTED_ORDER_ID));
         servers.runFor(Duration.ofMillis(20));
     }
 
