@@ -66,3 +66,22 @@ of a member in a margin call in `price-move`.
 
 The slowest response to a market maker beyond its credit (`AllocationPolicyTest`'s drain) varies widely with any change. At utilizations of 140, 145,
 150, 155 and 160% it was 148, 239, 153, 193 and 186 ms before, and 247, 160, 202, 255 and 196 ms after, as about a third of its closes now claim funds too.
+
+## Large portfolios
+
+A search for every close, cancel and fill gave a p99 of 4 to 7 s at 300,000 orders/s, once market makers held every contract. With a bound
+between searches, `benchmarks/run policies --preset tidemark --duration 2 --commit-us 2000` gives 0.33 false rejects in 100,000, none of
+them a market maker's, and 3.4 credit requests in 1,000 orders.
+
+| Option | Outcome |
+|---|---|
+| Search in intervals, and release nothing in between | Rejected on paper: quotes live for 40 ms, so the interval would have to be about 10 ms |
+| Freeze all inter-product credits | Rejected on paper: it is rigorous, but a single close would cost the account all its credits |
+| Add a bound for each lot ordered or filled, capped at the bounds of all closes | Chosen. The cap releases a cancelled close in constant time, with no state in the order |
+
+`CloseBounds` held in 25,000 random fills with spread ratios of 1 and one contract in each product. It is not rigorous for other ratios, or
+for months of unequal margin. The next search, within 500 ms, corrects that.
+
+## One step for a member
+
+One step for each gateway would still allow 48. So the shard lends a permit to one gateway at a time, and a first step waits a round trip for it.

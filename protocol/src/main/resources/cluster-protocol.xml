@@ -184,6 +184,21 @@
     <field name="inMarginCall" id="2" type="Flag"/>
   </sbe:message>
 
+  <!-- Gateway to shard: asks for the member's permit for an unfunded step out of a spread. -->
+  <sbe:message name="StepPermitRequest" id="240">
+    <field name="member" id="1" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="StepPermitResponse" id="241">
+    <field name="member" id="1" type="int32"/>
+    <field name="granted" id="2" type="Flag"/>
+  </sbe:message>
+
+  <!-- From the permit's holder to the shard, and from there to the gateways that were refused. -->
+  <sbe:message name="StepPermitReturn" id="242">
+    <field name="member" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- Shard to gateway, on a shortfall: cancel the member's opening orders, newest first, until those not being
        cancelled freeze at most maxFrozen. -->
   <sbe:message name="ReduceFrozen" id="141">

@@ -50,7 +50,9 @@ final class Admission {
 
     /** Passes or rejects the request. Returns false if it has to wait for credit or a lease instead. */
     boolean tryDecide(Request request, AccountState account) {
-        Reason outcome = evaluateRequest(request, account, /* denial= */ Reason.NONE);
+        Reason denial = request.stepDenial;
+        request.stepDenial = Reason.NONE;
+        Reason outcome = evaluateRequest(request, account, denial);
         if (outcome == Request.PARKED) {
             return false;
         }
@@ -63,15 +65,19 @@ final class Admission {
         return true;
     }
 
-    /** Decides a request whose claim has failed with {@code denial}. Only a close can still pass. */
-    void decideWithoutCredit(Request request, AccountState account, Reason denial) {
+    /** Decides a request whose claim has failed with {@code denial}. Only a close can still pass. Returns false if it waits for a step's permit. */
+    boolean tryDecideWithoutCredit(Request request, AccountState account, Reason denial) {
         credit.abandonClaim(request, account);
         Reason outcome = denial == Reason.INSUFFICIENT_FUNDS || isClose(request, account)
                 ? evaluateRequest(request, account, denial)
                 : denial;
+        if (request.stepDenial != Reason.NONE) {
+            return false;
+        }
         if (outcome != Reason.NONE) {
             rejectRequest(request, account, outcome == Request.PARKED ? denial : outcome);
         }
+        return true;
     }
 
     /** Prepares the credit for a request that is queued behind another one. It decides nothing. */
@@ -243,12 +249,11 @@ final class Admission {
             if (isEstimated) {
                 reserves.addBound(account, increase);
             }
-        } else if (outcome != Request.PARKED
-                && !isEstimated
-                && lossCents == 0
-                && reserves.tryAddStep(account, contract, isLong, extraLots, increase)) {
+        } else if (outcome != Request.PARKED && !isEstimated && lossCents == 0) {
             credit.abandonClaim(request, account);
-            return Reason.NONE;
+            Reason stepOutcome = reserves.judgeStep(request, account, contract, isLong, extraLots, increase, outcome);
+            request.stepDenial = stepOutcome == Request.PARKED && !request.isOvertaking ? outcome : Reason.NONE;
+            return stepOutcome;
         }
         return outcome;
     }

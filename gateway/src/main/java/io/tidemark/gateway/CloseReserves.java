@@ -34,12 +34,13 @@ final class CloseReserves {
     private final SpreadExits exits;
     private final CloseSearches searches;
 
-    CloseReserves(AccountStates accounts, Contracts contracts, Positions positions, Holder holder) {
+    CloseReserves(
+            AccountStates accounts, Contracts contracts, Positions positions, Holder holder, StepPermits permits) {
         this.accounts = accounts;
         this.contracts = contracts;
         this.positions = positions;
         this.holder = holder;
-        exits = new SpreadExits(contracts, positions);
+        exits = new SpreadExits(contracts, positions, permits);
         searches = new CloseSearches(positions, accounts.getAccounts().size());
     }
 
@@ -152,9 +153,28 @@ final class CloseReserves {
                 > 0;
     }
 
-    /** Records a further close that adds {@code increase} as an unfunded step out of a spread, if it is one. */
-    boolean tryAddStep(AccountState account, int contract, boolean isLong, int lots, long increase) {
-        return exits.tryAddStep(account, contract, isLong, lots, Math.max(0, computeDeficit(account)), increase);
+    /**
+     * Judges a close that adds {@code increase}, and whose funds were refused with {@code denial}, as a step out of a spread.
+     *
+     * @return {@code NONE} if it is recorded as one, {@link Request#PARKED} while it waits for the permit, or {@code denial}
+     */
+    Reason judgeStep(
+            Request request,
+            AccountState account,
+            int contract,
+            boolean isLong,
+            int lots,
+            long increase,
+            Reason denial) {
+        if (!exits.canTakeStep(account)) {
+            return denial;
+        }
+        return switch (exits.addStep(account, contract, isLong, lots, Math.max(0, computeDeficit(account)), increase)) {
+            case ADDED -> Reason.NONE;
+            case AWAITS_PERMIT ->
+                searches.getNowNs() < request.arrivalNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS ? Request.PARKED : denial;
+            case REFUSED -> denial;
+        };
     }
 
     /** Adds {@code cents} that the caller has taken from the slice. */
@@ -204,6 +224,10 @@ final class CloseReserves {
         }
         if (canEstimate(account)) {
             return tryEstimateFill(account, order, lots) ? Reason.NONE : adjustReserve(account);
+        }
+        if (account.isExitingSpread || (account.closingLots > 0 && account.holdsBothSides())) {
+            // The trade may move the marks, which arrive later.
+            searches.scheduleSearch(account);
         }
         account.filledCloseBound = account.closeReserve;
         return adjustReserve(account);

@@ -37,6 +37,10 @@ final class CloseSearches {
         this.nowNs = nowNs;
     }
 
+    long getNowNs() {
+        return nowNs;
+    }
+
     /** Returns whether only an urgent search is allowed now. */
     boolean isDeferred(AccountState account) {
         return (account.isSearchScheduled || nowNs < account.nextSearchNs)

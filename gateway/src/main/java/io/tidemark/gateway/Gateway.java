@@ -50,6 +50,8 @@ import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.StepAckDecoder;
+import io.tidemark.protocol.wire.StepPermitResponseDecoder;
+import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.replication.CommandForwarder;
@@ -86,6 +88,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final OrderTable orders;
     private final CreditCheck credit;
     private final CloseReserves reserves;
+    private final StepPermits stepPermits;
     private final OrderLifecycle lifecycle;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
@@ -135,7 +138,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         contracts = new Contracts(settings, layout);
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
-        reserves = new CloseReserves(accounts, contracts, positions, holder);
+        stepPermits = new StepPermits(layout, writer);
+        reserves = new CloseReserves(accounts, contracts, positions, holder, stepPermits);
         credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, reserves, counters);
         var engines = new EngineChannels(layout, contracts, outbox, this::cancelsOnDisconnect);
         fixAcceptor = new FixAcceptor(index, new FixLookup(), listener::getFixConnection);
@@ -307,6 +311,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancelScan.endEntry();
         lifecycle.adjustDueReserves();
         parkedRequests.endEntry();
+        reserves.getExits().returnUnusedPermits();
         holder.endEntry();
     }
 
@@ -414,6 +419,13 @@ public final class Gateway implements StateMachine, CommandForwarder {
             }
             case CancelNoticeDecoder.TEMPLATE_ID ->
                 onCancelNotice(sourceGroup, wrapDecoder(new CancelNoticeDecoder(), buffer, offset));
+            case StepPermitResponseDecoder.TEMPLATE_ID -> {
+                stepPermits.onResponse(wrapDecoder(new StepPermitResponseDecoder(), buffer, offset));
+                parkedRequests.retryLeaseWaits();
+            }
+            case StepPermitReturnDecoder.TEMPLATE_ID ->
+                stepPermits.onReturned(wrapDecoder(new StepPermitReturnDecoder(), buffer, offset)
+                        .member());
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, writer);
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);

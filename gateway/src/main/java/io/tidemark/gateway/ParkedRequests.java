@@ -89,8 +89,11 @@ final class ParkedRequests {
         Reason outcome = credit.completeClaim(queue.getFirst(), result);
         if (outcome != Reason.NONE) {
             Request request = queue.getFirst();
+            if (!admission.tryDecideWithoutCredit(request, account, outcome)) {
+                scheduleLeaseTimeout(account);
+                return;
+            }
             dequeueRequest(request, account);
-            admission.decideWithoutCredit(request, account, outcome);
         }
         resumeQueue(account);
     }

@@ -57,6 +57,9 @@ final class Request {
     /** The amount of the pending claim, or 0. */
     long claimedCents;
 
+    /** While a close waits for the permit of an unfunded step, the reason for which its funds were refused. Otherwise {@code NONE}. */
+    Reason stepDenial = Reason.NONE;
+
     /** What a granted claim has taken. It is 0 between entries. */
     long reservedCents;
 
@@ -94,6 +97,7 @@ final class Request {
         output.writeLong(freezePrice);
         output.writeLong(announcedCents);
         output.writeBoolean(hasWaitedForLedger);
+        output.writeShort(stepDenial.value());
         output.writeLong(claimedCents);
         if (!isReplace) {
             output.writeInt(contract);
@@ -115,6 +119,7 @@ final class Request {
         freezePrice = input.readLong();
         announcedCents = input.readLong();
         hasWaitedForLedger = input.readBoolean();
+        stepDenial = Snapshots.getVersion(input) >= 3 ? Reason.get(input.readShort()) : Reason.NONE;
         claimedCents = Snapshots.getVersion(input) >= 2 ? input.readLong() : credit.convertClaim(input, account);
         if (!isReplace) {
             contract = input.readInt();
@@ -131,5 +136,6 @@ final class Request {
         this.price = price;
         freezePrice = Messages.NO_PRICE;
         hasWaitedForLedger = false;
+        stepDenial = Reason.NONE;
     }
 }

@@ -11,10 +11,12 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Decides which closes may raise the requirement without funds: a small step out of a spread, and any close of a member that
- * the risk desk has exempted. Only a close that found no funds starts an exit, so this class may allocate.
+ * the risk desk has exempted. A member has one exit at a time, in one account of one gateway. Only a close that found no funds
+ * starts an exit, so this class may allocate.
  */
 final class SpreadExits {
     /** A step is a tenth of a leg, and at least one lot. */
@@ -29,6 +31,15 @@ final class SpreadExits {
     private final Positions positions;
     private final Map<Integer, Exit> exitsByAccount = new TreeMap<>();
     private final BitSet exemptMembers = new BitSet();
+    private final StepPermits permits;
+    private final Int2IntCounterMap exitCountsByMember = new Int2IntCounterMap(0);
+    private final IntPredicate hasExit = exitCountsByMember::containsKey;
+
+    enum StepResult {
+        ADDED,
+        AWAITS_PERMIT,
+        REFUSED
+    }
 
     /** An account whose closes need more than they have frozen. */
     private static final class Exit {
@@ -44,7 +55,8 @@ final class SpreadExits {
         boolean isLastStepLong;
     }
 
-    SpreadExits(Contracts contracts, Positions positions) {
+    SpreadExits(Contracts contracts, Positions positions, StepPermits permits) {
+        this.permits = permits;
         this.contracts = contracts;
         this.positions = positions;
     }
@@ -57,33 +69,46 @@ final class SpreadExits {
         exemptMembers.set(member, isExempt);
     }
 
+    boolean canTakeStep(AccountState account) {
+        return account.isExitingSpread || !hasExit.test(account.member.index);
+    }
+
+    void returnUnusedPermits() {
+        permits.returnUnusedPermits(hasExit);
+    }
+
     /**
      * Records a further close as a step if it is one.
      *
      * @param deficit what the live closes of the account need beyond its reserve
      * @param increase what the further close adds to that
      */
-    boolean tryAddStep(AccountState account, int contract, boolean isLong, long lots, long deficit, long increase) {
+    StepResult addStep(AccountState account, int contract, boolean isLong, long lots, long deficit, long increase) {
         Exit exit = getOrCreateExit(account);
         boolean awaitsOtherLeg = account.isExitingSpread && computeUnfundedIncrease(account, exit, deficit) > 0;
         if (awaitsOtherLeg && exit.isLastStepLong == isLong) {
-            return false;
+            return StepResult.REFUSED;
         }
         if (!account.isExitingSpread && lots == 1 && deficit == 0) {
             exit.singleLotCents = increase;
         }
         long stepCents = Math.max(computeStepCents(account, contract, isLong), computeLiveStepCents(account));
-        if (!tryContinueExit(account, exit, deficit + increase, stepCents)) {
-            return false;
+        if (!isWithinStep(account, exit, deficit + increase, stepCents)) {
+            return StepResult.REFUSED;
         }
+        if (!permits.isHeld(account.member.index)) {
+            return permits.requestPermit(account.member.index) ? StepResult.AWAITS_PERMIT : StepResult.REFUSED;
+        }
+        addExit(account, exit);
         exit.isLastStepLong = isLong;
-        return true;
+        return StepResult.ADDED;
     }
 
     /** Returns whether the live closes may stay although they need {@code deficit} beyond the account's reserve. */
     boolean tryKeepCloses(AccountState account, long deficit) {
         return isExempt(account.member)
-                || tryContinueExit(account, getOrCreateExit(account), deficit, computeLiveStepCents(account));
+                || (account.isExitingSpread
+                        && isWithinStep(account, getOrCreateExit(account), deficit, computeLiveStepCents(account)));
     }
 
     /** Must be called for each fill of an account that is exiting a spread. */
@@ -105,7 +130,7 @@ final class SpreadExits {
         Exit exit = getOrCreateExit(account);
         if (computeUnfundedIncrease(account, exit, deficit) + exit.lossCents <= 0) {
             exitsByAccount.remove(account.index);
-            account.isExitingSpread = false;
+            setExiting(account, false);
         }
     }
 
@@ -114,13 +139,14 @@ final class SpreadExits {
         exemptMembers.clear();
         exitsByAccount.keySet().removeIf(index -> {
             AccountState account = accounts.getAccount(index);
-            account.isExitingSpread = isInMarginCall.test(account.member.index);
+            setExiting(account, isInMarginCall.test(account.member.index));
             return !account.isExitingSpread;
         });
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         Snapshots.writeBits(output, exemptMembers);
+        permits.writeSnapshot(output);
         Snapshots.writeEach(output, exitsByAccount.entrySet(), entry -> {
             output.writeInt(entry.getKey());
             entry.getValue().baseline.writeTo(output);
@@ -132,6 +158,9 @@ final class SpreadExits {
 
     void readSnapshot(DataInput input, AccountStates accounts) throws IOException {
         Snapshots.readBits(input, exemptMembers);
+        if (Snapshots.getVersion(input) >= 3) {
+            permits.readSnapshot(input);
+        }
         Snapshots.readEach(input, () -> {
             Exit exit = new Exit();
             addExit(accounts.getAccount(input.readInt()), exit);
@@ -142,18 +171,21 @@ final class SpreadExits {
         });
     }
 
-    private boolean tryContinueExit(AccountState account, Exit exit, long deficit, long stepCents) {
+    private boolean isWithinStep(AccountState account, Exit exit, long deficit, long stepCents) {
         long unfundedCents = computeUnfundedIncrease(account, exit, deficit) + exit.lossCents;
-        if (unfundedCents > Math.max(stepCents, exit.singleLotCents)) {
-            return false;
-        }
-        addExit(account, exit);
-        return true;
+        return unfundedCents <= Math.max(stepCents, exit.singleLotCents);
     }
 
     private void addExit(AccountState account, Exit exit) {
         exitsByAccount.put(account.index, exit);
-        account.isExitingSpread = true;
+        setExiting(account, true);
+    }
+
+    private void setExiting(AccountState account, boolean isExiting) {
+        if (account.isExitingSpread != isExiting) {
+            account.isExitingSpread = isExiting;
+            exitCountsByMember.addAndGet(account.member.index, isExiting ? 1 : -1);
+        }
     }
 
     /** A new exit counts only from {@link #addExit} on. */

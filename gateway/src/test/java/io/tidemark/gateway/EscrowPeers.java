@@ -14,6 +14,9 @@ import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
+import io.tidemark.protocol.wire.StepPermitRequestDecoder;
+import io.tidemark.protocol.wire.StepPermitResponseEncoder;
+import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -141,7 +144,14 @@ final class EscrowPeers {
                     new LeaseGrantEncoder(),
                     message -> message.requestTimeNs(request.requestTimeNs()).epoch(request.epoch()));
             inFlight.add(new Envelope(envelope.destination(), 0, new UnsafeBuffer(grant)));
-        } else if (templateId != ChangeAckDecoder.TEMPLATE_ID) {
+        } else if (templateId == StepPermitRequestDecoder.TEMPLATE_ID) {
+            int member = Messages.wrapDecoder(new StepPermitRequestDecoder(), envelope.message(), 0)
+                    .member();
+            byte[] grant = Messages.encode(
+                    new StepPermitResponseEncoder(),
+                    message -> message.member(member).granted(Messages.toFlag(true)));
+            inFlight.add(new Envelope(envelope.destination(), 0, new UnsafeBuffer(grant)));
+        } else if (templateId != ChangeAckDecoder.TEMPLATE_ID && templateId != StepPermitReturnDecoder.TEMPLATE_ID) {
             Lender lender = lenders.get(envelope.destination());
             lender.beginEntry(nowNs);
             lender.onMessage(envelope.source(), envelope.message(), 0);

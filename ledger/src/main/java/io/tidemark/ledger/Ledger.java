@@ -49,6 +49,8 @@ import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.protocol.wire.ProfitFractionDecoder;
 import io.tidemark.protocol.wire.SettlementProposalDecoder;
 import io.tidemark.protocol.wire.SettlementVerdictDecoder;
+import io.tidemark.protocol.wire.StepPermitRequestDecoder;
+import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.replication.Outbox;
@@ -79,6 +81,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final Members members;
     private final Corrector corrector;
     private final GrantedLeases leases;
+    private final GrantedStepPermits stepPermits;
     private final FeedMonitor feedMonitor;
     private final FundsMonitor monitor;
     private final PositionLimits limits;
@@ -107,6 +110,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         members = new Members(shard, marks, exchange);
         corrector = new Corrector(shard, marks, members);
         leases = new GrantedLeases(shard);
+        stepPermits = new GrantedStepPermits(shard);
         feedMonitor = new FeedMonitor(shard);
         monitor = new FundsMonitor(shard, marks, members, corrector, leases, feedMonitor);
         limits = new PositionLimits(shard);
@@ -210,6 +214,16 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                         members,
                         Messages.wrapDecoder(new ProfitFractionDecoder(), buffer, offset)
                                 .amount());
+            case StepPermitRequestDecoder.TEMPLATE_ID ->
+                stepPermits.onRequest(
+                        sourceGroup,
+                        Messages.wrapDecoder(new StepPermitRequestDecoder(), buffer, offset)
+                                .member());
+            case StepPermitReturnDecoder.TEMPLATE_ID ->
+                stepPermits.onReturn(
+                        sourceGroup,
+                        Messages.wrapDecoder(new StepPermitReturnDecoder(), buffer, offset)
+                                .member());
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, shard.writer);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case PeerReportDecoder.TEMPLATE_ID ->
@@ -270,6 +284,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         members.writeSnapshot(output, writtenVersions);
         corrector.writeSnapshot(output, writtenVersions);
         leases.writeSnapshot(output);
+        stepPermits.writeSnapshot(output);
         monitor.writeSnapshot(output);
         feeds.writeSnapshot(output);
         changeLog.writeSnapshot(output);
@@ -292,6 +307,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         members.readSnapshot(input, readVersions);
         corrector.readSnapshot(input, readVersions);
         leases.readSnapshot(input);
+        stepPermits.readSnapshot(input);
         monitor.readSnapshot(input);
         feeds.readSnapshot(input);
         changeLog.readSnapshot(input);

@@ -17,11 +17,11 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.simulation.SimulatedRequest;
+import io.tidemark.workload.history.HistoryType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -58,13 +58,11 @@ final class SingleBalanceModel {
     private final long[] cash;
     private final CloseCalculator closeCalculator;
 
-    /** By member. A fill resizes a reserve at marks that race with it, so these are taken from the gateways. */
-    private final long[] closeReserves;
+    private final CloseReserveModel reserves;
 
-    /** Of the latest prediction: what a funded close freezes, and whether it is small enough for an unfunded step. */
+    // Of the latest prediction: what a close freezes, and its effect on the reserves if it passes.
     private long closeCents;
-
-    private boolean mayPassUnfunded;
+    private Runnable closeEffect = () -> {};
 
     private final Map<Long, Order> orderById = new HashMap<>();
     private final PlainValuation valuation;
@@ -75,30 +73,12 @@ final class SingleBalanceModel {
         calculator = new PortfolioCalculator(data);
         valuation = new PlainValuation(exchange, calculator);
         closeCalculator = new CloseCalculator(data, calculator);
-        closeReserves = new long[data.getMemberCount()];
+        reserves = new CloseReserveModel(data, positions, calculator, this::listClosingLots);
         cash = data.getMembers().stream().mapToLong(Member::equityCents).toArray();
     }
 
-    /** Returns whether the latest prediction was the rejection of a close that may pass as a step out of a spread. */
-    boolean mayPassUnfunded() {
-        return mayPassUnfunded;
-    }
-
-    void adoptCloseReserves(IntToLongFunction reservesOfMember) {
-        for (int member = 0; member < closeReserves.length; member++) {
-            closeReserves[member] = reservesOfMember.applyAsLong(member);
-            int owner = member;
-            if (sumOrders(order -> !order.isOpening() && data.getAccountMember(order.account()) == owner, order -> 1)
-                    == 0) {
-                assertThat(closeReserves[member])
-                        .as("reserves of member %d without closes", member)
-                        .isZero();
-            }
-        }
-    }
-
     Reason predictResponse(SimulatedRequest request) {
-        mayPassUnfunded = false;
+        closeEffect = () -> {};
         if (request instanceof SimulatedRequest.NewOrder order) {
             return predictNewOrder(order);
         } else if (request instanceof SimulatedRequest.OrderRequest change
@@ -113,6 +93,7 @@ final class SingleBalanceModel {
     }
 
     void applySuccess(SimulatedRequest request) {
+        closeEffect.run();
         if (request instanceof SimulatedRequest.SetMark mark) {
             valuation.setOperatorMark(mark.contract(), mark.price());
         } else if (request instanceof SimulatedRequest.Transfer transfer) {
@@ -124,6 +105,24 @@ final class SingleBalanceModel {
     void applyEvents(List<AuditedEvent> events) {
         events.forEach(this::applyEvent);
         valuation.applyTrades();
+        events.stream().filter(event -> event.type() == HistoryType.FILLED).forEach(this::fundReserve);
+    }
+
+    private void fundReserve(AuditedEvent fill) {
+        reserves.resizeReserve(fill.account(), computeAvailable(data.getAccountMember(fill.account())));
+    }
+
+    private void applyFillToReserve(Order order, AuditedEvent fill) {
+        if (order.isOpening()) {
+            reserves.addOpeningFill(order.account(), order.contract(), order.isLong(), fill.quantity());
+        } else {
+            long gain = data.computeLotValue(order.contract(), fill.price()) - calculator.getLotValue(order.contract());
+            long lotLoss = -MarginMath.roundDownToCents(order.isLong() ? gain : -gain);
+            reserves.addClosingLoss(
+                    order.account(),
+                    fill.quantity() * Math.max(0, lotLoss - calculator.getLotMargin(order.contract()) / 10));
+        }
+        fundReserve(fill);
     }
 
     private long computeUnconfirmedFunds(int member) {
@@ -142,7 +141,7 @@ final class SingleBalanceModel {
                         getFreezePrice(event.contract(), event.price()),
                         computeLotFreeze(event, event.quantity(), 0));
                 if (event.effect() == Effect.CLOSE) {
-                    assertThat(event.amount()).as("freeze of %s", event).isEqualTo(mayPassUnfunded ? 0 : closeCents);
+                    assertThat(event.amount()).as("freeze of %s", event).isEqualTo(closeCents);
                 }
             }
             // A reducing replace may keep the earlier freeze price.
@@ -165,11 +164,19 @@ final class SingleBalanceModel {
             default -> {}
         }
         orderById.values().removeIf(live -> live.getOpenLots() == 0);
+        if (event.type() == HistoryType.FILLED) {
+            applyFillToReserve(order, event);
+        } else if (order != null
+                && !order.isOpening()
+                && (event.type() == HistoryType.CANCELLED
+                        || (event.type() == HistoryType.REPLACED && event.quantity() < order.quantity()))) {
+            reserves.resizeReserve(event.account(), /* availableCents= */ 0);
+        }
     }
 
     long computeFrozen(int member) {
         return sumOrders(order -> data.getAccountMember(order.account()) == member, Order::lotMargin)
-                + closeReserves[member];
+                + reserves.sumReserves(member);
     }
 
     long computeAvailable(int member) {
@@ -249,16 +256,13 @@ final class SingleBalanceModel {
         long increase = Math.max(0, closeCalculator.computeIncrease(positions, closing, account) - before);
         closeCents = lossCents + increase;
         Reason reason = closeCents == 0 ? Reason.NONE : checkFunds(data.getAccountMember(account), closeCents);
-        long maxStepCents = IntStream.range(0, data.getContractCount())
-                .mapToLong(leg -> calculator.getLotMargin(leg)
-                        * Math.min(
-                                10,
-                                (Math.max(positions.getLots(account, leg, true), positions.getLots(account, leg, false))
-                                                + 9)
-                                        / 10))
-                .max()
-                .orElseThrow();
-        mayPassUnfunded = reason != Reason.NONE && lossCents == 0 && (lots == 1 || increase <= maxStepCents);
+        closeEffect = () -> reserves.addReserve(account, increase);
+        var step = reserves.findStep(account, contract, isLong, lots, increase);
+        if (reason != Reason.NONE && lossCents == 0 && step.isPresent()) {
+            closeCents = 0;
+            closeEffect = () -> reserves.addStep(account, step.get());
+            return Reason.NONE;
+        }
         return reason;
     }
 

@@ -11,7 +11,6 @@ import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.simulation.SimulationConfig;
 import java.time.Duration;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -40,18 +39,13 @@ class SingleBalancePropertyTest {
             int eventCount = exchange.getEvents().size();
             exchange.waitUntil(context, call::isAnswered);
             Reason response = call.getReason();
-            Reason expected = model.predictResponse(request);
-            assertThat(response).as(context).isIn(expected, model.mayPassUnfunded() ? Reason.NONE : expected);
+            assertThat(response).as(context).isEqualTo(model.predictResponse(request));
 
             exchange.runFor(CORRECTION_CYCLE);
             if (response == Reason.NONE) {
                 model.applySuccess(request);
             }
             model.applyEvents(exchange.getEvents().stream().skip(eventCount).toList());
-            model.adoptCloseReserves(
-                    member -> IntStream.range(0, exchange.getLayout().gatewayCount())
-                            .mapToLong(gateway -> exchange.getGateway(gateway).getCloseReserves(member))
-                            .sum());
             for (int member = 0; member < openingBooks.referenceData().getMemberCount(); member++) {
                 assertFundsEqual(exchange, model, member, context + ", member " + member);
             }

@@ -1,0 +1,120 @@
+package io.tidemark.simulation.fault;
+
+import io.tidemark.margin.CloseCalculator;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The close reserves and the unfunded steps of the {@link SingleBalanceModel}, as docs/gateway.md defines them. */
+final class CloseReserveModel {
+    /** {@code baseline} has the positions before the first step, and those opened since. */
+    record Exit(PositionStore baseline, long lossCents, long singleLotCents, boolean isLastStepLong) {}
+
+    private final ReferenceData data;
+    private final PositionStore positions;
+    private final PortfolioCalculator portfolio;
+    private final CloseCalculator calculator;
+    private final IntFunction<PositionStore> closingLotsOfAccount;
+    private final long[] reserves;
+    private final Map<Integer, Exit> exitsByAccount = new HashMap<>();
+
+    CloseReserveModel(
+            ReferenceData data,
+            PositionStore positions,
+            PortfolioCalculator portfolio,
+            IntFunction<PositionStore> closingLotsOfAccount) {
+        this.data = data;
+        this.positions = positions;
+        this.portfolio = portfolio;
+        this.closingLotsOfAccount = closingLotsOfAccount;
+        calculator = new CloseCalculator(data, portfolio);
+        reserves = new long[data.getAccountCount()];
+    }
+
+    long sumReserves(int member) {
+        return IntStream.range(0, reserves.length)
+                .filter(account -> data.getAccountMember(account) == member)
+                .mapToLong(account -> reserves[account])
+                .sum();
+    }
+
+    void addReserve(int account, long cents) {
+        reserves[account] += cents;
+    }
+
+    void addStep(int account, Exit exit) {
+        exitsByAccount.put(account, exit);
+    }
+
+    /** Returns the exit that results if a close which adds {@code increase} may pass without funds. */
+    Optional<Exit> findStep(int account, int contract, boolean isLong, long lots, long increase) {
+        long deficit = Math.max(0, computeDeficit(account));
+        Exit exit = exitsByAccount.get(account);
+        if (exit == null) {
+            if (exitsByAccount.keySet().stream()
+                    .anyMatch(other -> data.getAccountMember(other) == data.getAccountMember(account))) {
+                return Optional.empty();
+            }
+            exit = new Exit(copyPositions(account), 0, lots == 1 && deficit == 0 ? increase : 0, isLong);
+        } else if (exit.isLastStepLong() == isLong && computeRise(account, exit) + deficit > 0) {
+            return Optional.empty();
+        }
+        long maxCents = exit.singleLotCents();
+        PositionStore closing = closingLotsOfAccount.apply(account);
+        closing.addLots(account, contract, isLong, lots);
+        for (int leg = 0; leg < 2 * data.getContractCount(); leg++) {
+            if (closing.getLots(account, leg / 2, leg % 2 == 0) > 0) {
+                long stepLots = Math.min(10, (positions.getLots(account, leg / 2, leg % 2 == 0) + 9) / 10);
+                maxCents = Math.max(maxCents, stepLots * portfolio.getLotMargin(leg / 2));
+            }
+        }
+        return computeRise(account, exit) + deficit + increase + exit.lossCents() <= maxCents
+                ? Optional.of(new Exit(exit.baseline(), exit.lossCents(), exit.singleLotCents(), isLong))
+                : Optional.empty();
+    }
+
+    void addOpeningFill(int account, int contract, boolean isLong, long lots) {
+        if (exitsByAccount.containsKey(account)) {
+            exitsByAccount.get(account).baseline().addLots(account, contract, isLong, lots);
+        }
+    }
+
+    void addClosingLoss(int account, long cents) {
+        exitsByAccount.computeIfPresent(
+                account,
+                (key, exit) -> new Exit(
+                        exit.baseline(), exit.lossCents() + cents, exit.singleLotCents(), exit.isLastStepLong()));
+    }
+
+    /** Sets the reserve to its need, unless that takes more than {@code availableCents}. */
+    void resizeReserve(int account, long availableCents) {
+        long deficit = computeDeficit(account);
+        Exit exit = exitsByAccount.get(account);
+        if (exit != null && computeRise(account, exit) + Math.max(0, deficit) + exit.lossCents() <= 0) {
+            exitsByAccount.remove(account);
+        }
+        reserves[account] += deficit <= availableCents ? deficit : 0;
+    }
+
+    private long computeDeficit(int account) {
+        return calculator.computeIncrease(positions, closingLotsOfAccount.apply(account), account) - reserves[account];
+    }
+
+    private long computeRise(int account, Exit exit) {
+        return portfolio.computeRequirement(positions, account)
+                - portfolio.computeRequirement(exit.baseline(), account);
+    }
+
+    private PositionStore copyPositions(int account) {
+        PositionStore copy = new PositionStore();
+        for (int leg = 0; leg < 2 * data.getContractCount(); leg++) {
+            copy.addLots(account, leg / 2, leg % 2 == 0, positions.getLots(account, leg / 2, leg % 2 == 0));
+        }
+        return copy;
+    }
+}
