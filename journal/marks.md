@@ -55,12 +55,15 @@ A probe's response does both, for twice the messages: 128 a second at 16 engines
 The adverse loss is a hold on the pool, not a lower equity. The member's figures, margin calls and the audit's recomputation
 therefore stay as they are, and the rejection is `credit_unavailable`, which is the truth.
 
-## What remains possible
+That hold missed fills that the shard had not seen. Withholding a fixed fraction of all funds would cover them, but makes part of
+every deposit unusable. An exact report from each gateway needs counters on the order path. So the hold takes the least loan of each
+second, which a sweep reduces to the frozen amount. Its cost: orders on healthy engines count as if they were on the stale one.
+
+## Collusion in release 0.2.0
 
 Two members of different groups who trade 20 lots move a mark anywhere within the daily limits, until the market trades again.
 Meanwhile orders at that price count as near the mark. If the daily limits are wider than the margin, one of them can take a
-loss beyond its funds, which the other collects at the settlement. `CollusionPropertyTest` lets members withdraw at such a mark,
-but restores it before their next order. Closing the gap needs a price from outside the exchange, or limits within the margin.
+loss beyond its funds, which the other collects at the settlement. [Held gains](held-gains.md) closed that gap, and [lead contracts](lead-contracts.md) replaced the average.
 
 In the simulator, with a margin rate of 0.1, limits of 50 and 150, and a member with 1,000 whose partner sells at 130:
 

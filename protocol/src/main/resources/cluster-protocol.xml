@@ -285,6 +285,7 @@
     <field name="wallTimeUs" id="3" type="int64" description="Of the log entry at the engine, for metrics"/>
     <field name="closedDay" id="4" type="int32"/>
     <field name="contract" id="5" type="int32"/>
+    <field name="openInterest" id="6" type="int64" sinceVersion="3"/>
   </sbe:message>
 
   <!-- On the same routes: a trade that counts toward the marks of its product. It may be repeated. -->
@@ -294,6 +295,14 @@
     <field name="closedDay" id="3" type="int32"/>
     <field name="contract" id="4" type="int32"/>
     <field name="quantity" id="5" type="int32"/>
+    <field name="openInterest" id="6" type="int64" sinceVersion="3"/>
+    <field name="impliedPrice" id="7" type="int64" sinceVersion="3" description="By the lead contract, at the time of the trade"/>
+  </sbe:message>
+
+  <!-- Shard to engine, once after an upgrade from a release whose engines did not count the open interest. -->
+  <sbe:message name="CarriedLots" id="164" sinceVersion="3">
+    <field name="longLots" id="1" type="int64" description="Of all members of the shard"/>
+    <field name="contract" id="2" type="int32"/>
   </sbe:message>
 
   <!-- Engine to shard: the preceding messages include all of the engine's first markCount trades and anchors that

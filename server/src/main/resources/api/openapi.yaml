@@ -961,6 +961,7 @@ components:
       properties:
         price: { $ref: '#/components/schemas/Decimal' }
         allow_outside_limits: { type: boolean, default: false, description: Accept a price outside the daily limits }
+        whole_product: { type: boolean, default: false, description: Move the other contracts of the product in proportion }
     MarginRate:
       type: object
       additionalProperties: false

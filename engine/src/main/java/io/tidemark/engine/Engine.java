@@ -29,6 +29,7 @@ import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.CancelAllDecoder;
 import io.tidemark.protocol.wire.CancelNoticeAckDecoder;
+import io.tidemark.protocol.wire.CarriedLotsDecoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
@@ -122,7 +123,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         var books = new Books(pool, exchange.referenceData().getContractCount());
         prefetcher = new BookOrderPrefetcher(pool, orders, books, settings);
         reporter = new Reporter(layout, outbox);
-        marks = new MarkPublisher(index, layout, settings::getReferenceData, outbox, writer);
+        marks = new MarkPublisher(index, layout, exchange, settings::getReferenceData, outbox, writer);
         this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
         var deferredOrders = new DeferredOrders(settings, pool);
         lots = new EngineLots(
@@ -268,6 +269,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                         sourceGroup, Messages.wrapDecoder(new CancelNoticeAckDecoder(), buffer, offset));
             case MarkTradeDecoder.TEMPLATE_ID -> marks.onRemoteTrade(buffer, offset);
             case MarkAnchorDecoder.TEMPLATE_ID -> marks.onRemoteAnchor(buffer, offset);
+            case CarriedLotsDecoder.TEMPLATE_ID -> marks.onCarriedLots(buffer, offset);
             case FeedProbeDecoder.TEMPLATE_ID -> marks.onProbe(sourceGroup);
             case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
             case PeerProbeDecoder.TEMPLATE_ID -> uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);

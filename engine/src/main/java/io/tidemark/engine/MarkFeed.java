@@ -156,7 +156,11 @@ final class MarkFeed {
         for (int product = products.nextSetBit(0); product >= 0; product = products.nextSetBit(product + 1)) {
             if (productsByGroup[group].get(product)) {
                 long firstStamp = includesSent ? 0 : firstUnsentStamps[product];
-                sendTrades(group, calculator.getWindow(product), firstStamp);
+                for (int contract : calculator.getContracts(product)) {
+                    if (isOwnContract(contract)) {
+                        sendTrades(group, contract, firstStamp);
+                    }
+                }
                 sendAnchors(group, calculator.getContracts(product), firstStamp);
             }
         }
@@ -166,14 +170,17 @@ final class MarkFeed {
         }
     }
 
-    private void sendTrades(int group, TradeWindow window, long firstStamp) {
+    private void sendTrades(int group, int contract, long firstStamp) {
+        TradeWindow window = calculator.getWindow(contract);
         for (int index = 0; index < window.getTradeCount(); index++) {
-            if (window.getStamp(index) >= firstStamp && isOwnContract(window.getContract(index))) {
+            if (window.getStamp(index) >= firstStamp) {
                 writer.begin(tradeEncoder)
                         .price(window.getPrice(index))
                         .stamp(window.getStamp(index))
                         .closedDay(window.getClosedDay(index))
-                        .contract(window.getContract(index))
+                        .contract(contract)
+                        .openInterest(window.getOpenInterest(index))
+                        .impliedPrice(window.getImpliedPrice(index))
                         .quantity(window.getQuantity(index));
                 writer.send(group, tradeEncoder);
             }
@@ -182,11 +189,13 @@ final class MarkFeed {
 
     private void sendAnchors(int group, int[] contracts, long firstStamp) {
         for (int contract : contracts) {
-            if (calculator.getAnchorStamp(contract) >= firstStamp && isOwnContract(contract)) {
+            // A product's mark also anchors the contracts of other engines.
+            if (calculator.getAnchorStamp(contract) >= Math.max(firstStamp, isOwnContract(contract) ? 0 : 1)) {
                 writer.begin(anchorEncoder)
                         .price(calculator.getAnchorPrice(contract))
                         .stamp(calculator.getAnchorStamp(contract))
                         .wallTimeUs(wallTimeUs)
+                        .openInterest(calculator.getAnchorOpenInterest(contract))
                         .closedDay(calculator.getAnchorDay(contract))
                         .contract(contract);
                 writer.send(group, anchorEncoder);

@@ -1,5 +1,6 @@
 package io.tidemark.engine;
 
+import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
@@ -8,6 +9,7 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.CarriedLotsDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkEncoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
@@ -46,6 +48,9 @@ final class MarkPublisher {
     private final MarkTradeDecoder tradeDecoder = new MarkTradeDecoder();
     private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
 
+    /** Of this engine's contracts, including the trades that affect no mark. */
+    private final long[] openInterests;
+
     /** As last published. */
     private final long[] marks;
 
@@ -64,6 +69,7 @@ final class MarkPublisher {
     MarkPublisher(
             int engine,
             GroupLayout layout,
+            Exchange exchange,
             Supplier<ReferenceData> referenceData,
             Outbox outbox,
             MessageWriter writer) {
@@ -71,7 +77,8 @@ final class MarkPublisher {
         this.referenceData = referenceData;
         this.outbox = outbox;
         this.writer = writer;
-        calculator = new MarkCalculator(referenceData.get());
+        calculator = new MarkCalculator(exchange);
+        openInterests = exchange.computeOpenInterests();
         feed = new MarkFeed(engine, layout, referenceData.get(), calculator, outbox, writer);
         marks = new long[referenceData.get().getContractCount()];
         Arrays.setAll(marks, calculator::getAnchorPrice);
@@ -87,21 +94,34 @@ final class MarkPublisher {
         closedDay = tradingDay;
     }
 
-    /** {@code lotMargin} is the margin of one lot at {@code price}. */
-    void recordTrade(int contract, long price, int quantity, long lotMargin, int makerAccount, int takerAccount) {
+    /** {@code lotMargin} is the margin of one lot at the price of {@code maker}. */
+    void recordTrade(BookOrder maker, BookOrder taker, int quantity, long lotMargin) {
+        int contract = maker.getContract();
+        long price = maker.getPrice();
+        openInterests[contract] =
+                MarkCalculator.addOpenInterest(openInterests[contract], quantity, maker.isOpening(), taker.isOpening());
         ReferenceData data = referenceData.get();
-        if (!MarkCalculator.areIndependent(data, makerAccount, takerAccount)) {
+        if (!MarkCalculator.areIndependent(data, maker.getAccount(), taker.getAccount())) {
             return;
         }
-        calculator.addTrade(contract, closedDay, feed.registerEvent(contract), price, quantity);
+        calculator.addTrade(
+                contract,
+                closedDay,
+                feed.registerEvent(contract),
+                price,
+                quantity,
+                openInterests[contract],
+                calculator.computeImpliedPriceOfTrade(data, contract));
         changedProducts.set(calculator.getProduct(contract));
         long move = data.computeLotValue(contract, price) - data.computeLotValue(contract, marks[contract]);
         hasLargeMove |= MarginMath.roundDownToCents(Math.abs(move)) > lotMargin / LARGE_MOVE_DIVISOR
-                || (move != 0 && quantity >= MarkCalculator.MIN_VOLUME_LOTS);
+                || (move != 0 && quantity >= calculator.getMinVolume(contract));
     }
 
     void recordOperatorMark(int contract, long price) {
-        calculator.setAnchor(contract, closedDay, feed.registerEvent(contract), price);
+        long openInterest =
+                feed.isOwnContract(contract) ? openInterests[contract] : calculator.getOpenInterest(contract);
+        calculator.setAnchor(contract, closedDay, feed.registerEvent(contract), price, openInterest);
         changedProducts.set(calculator.getProduct(contract));
         hasOperatorMark = true;
     }
@@ -109,14 +129,36 @@ final class MarkPublisher {
     /** Applies a {@code MarkTrade} of another engine. */
     void onRemoteTrade(DirectBuffer buffer, int offset) {
         MarkTradeDecoder trade = Messages.wrapDecoder(tradeDecoder, buffer, offset);
-        calculator.addTrade(trade.contract(), trade.closedDay(), trade.stamp(), trade.price(), trade.quantity());
+        calculator.addTrade(
+                trade.contract(),
+                trade.closedDay(),
+                trade.stamp(),
+                trade.price(),
+                trade.quantity(),
+                Math.max(0, trade.openInterest()),
+                trade.impliedPrice() == MarkTradeDecoder.impliedPriceNullValue()
+                        ? trade.price()
+                        : trade.impliedPrice());
         changedProducts.set(calculator.getProduct(trade.contract()));
     }
 
     /** Applies a {@code MarkAnchor} of another engine, so that this engine's later trades are ordered behind it. */
     void onRemoteAnchor(DirectBuffer buffer, int offset) {
         MarkAnchorDecoder anchor = Messages.wrapDecoder(anchorDecoder, buffer, offset);
-        calculator.setAnchor(anchor.contract(), anchor.closedDay(), anchor.stamp(), anchor.price());
+        if (calculator.setAnchor(
+                anchor.contract(),
+                anchor.closedDay(),
+                anchor.stamp(),
+                anchor.price(),
+                Math.max(0, anchor.openInterest()))) {
+            changedProducts.set(calculator.getProduct(anchor.contract()));
+            hasOperatorMark |= feed.isOwnContract(anchor.contract());
+        }
+    }
+
+    void onCarriedLots(DirectBuffer buffer, int offset) {
+        CarriedLotsDecoder carried = Messages.wrapDecoder(new CarriedLotsDecoder(), buffer, offset);
+        openInterests[carried.contract()] += carried.longLots();
     }
 
     void onProbe(int shardGroup) {
@@ -159,6 +201,7 @@ final class MarkPublisher {
         Snapshots.writeBits(output, skippedGateways);
         calculator.writeSnapshot(output);
         feed.writeSnapshot(output);
+        Snapshots.writeLongs(output, openInterests);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -170,8 +213,12 @@ final class MarkPublisher {
         Snapshots.readLongs(input, marks);
         Snapshots.readBits(input, changedProducts);
         Snapshots.readBits(input, skippedGateways);
-        calculator.readSnapshot(input);
+        calculator.readSnapshot(input, referenceData.get());
         feed.readSnapshot(input);
+        Arrays.fill(openInterests, 0);
+        if (Snapshots.getVersion(input) >= 3) {
+            Snapshots.readLongs(input, openInterests);
+        }
     }
 
     /** The last prices of version 1 become anchors, which every gateway and shard receives again. */
@@ -182,7 +229,7 @@ final class MarkPublisher {
             input.readBoolean();
             if (isMarked) {
                 marks[contract] = price;
-                calculator.setAnchor(contract, /* closedDay= */ 0, /* stamp= */ 0, price);
+                calculator.setAnchor(contract, /* closedDay= */ 0, /* stamp= */ 0, price, 0);
                 changedProducts.set(calculator.getProduct(contract));
             }
         }

@@ -379,8 +379,7 @@ final class Matcher {
         lots.spendLots(taker, quantity);
         reporter.reportFill(referenceData, maker, tradeId, maker.getPrice(), quantity, lotMargin);
         reporter.reportFill(referenceData, taker, tradeId, maker.getPrice(), quantity, lotMargin);
-        marks.recordTrade(
-                maker.getContract(), maker.getPrice(), quantity, lotMargin, maker.getAccount(), taker.getAccount());
+        marks.recordTrade(maker, taker, quantity, lotMargin);
         if (maker.getOpenQuantity() == 0) {
             books.removeOrder(maker);
             retireOrder(maker);

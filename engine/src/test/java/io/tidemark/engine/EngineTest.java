@@ -126,8 +126,8 @@ class EngineTest {
     void unresponsiveGatewayReceivesOnlyTheLatestMarkWhenItReturns() {
         fixture.isGatewayResponsive = false;
         for (int price = 101; price <= 103; price++) {
-            fixture.placeOrder(2L * price, FUNDED_ACCOUNT, BUY, 20, price, DAY);
-            fixture.placeOrder(2L * price + 1, UNFUNDED_ACCOUNT, SELL, 20, price, DAY);
+            fixture.placeOrder(2L * price, FUNDED_ACCOUNT, BUY, 20 * (price - 100), price, DAY);
+            fixture.placeOrder(2L * price + 1, UNFUNDED_ACCOUNT, SELL, 20 * (price - 100), price, DAY);
         }
         fixture.advanceToNextDeadline();
         assertThat(fixture.gatewayMarks).isEmpty();

@@ -29,6 +29,8 @@ final class CommandDescriptions {
     static String describeCommand(Command command, int currentDay) {
         if (command instanceof Command.SetMark mark) {
             return describeMark(mark);
+        } else if (command instanceof Command.SetProductMark mark) {
+            return describeMark(new Command.SetMark(mark.contract(), mark.price())) + ", and move its whole product";
         } else if (command instanceof Command.SetMarginRate rate) {
             return "Set the margin rate of " + formatName(rate.product()) + " to "
                     + Decimals.format(rate.marginRate(), Bounds.RATE_SCALE);

@@ -45,6 +45,8 @@ final class CommandPlanner {
     ChangePlan createPlan(Command command) {
         if (command instanceof Command.SetMark mark) {
             return planMark(mark);
+        } else if (command instanceof Command.SetProductMark mark) {
+            return planProductMark(mark);
         } else if (command instanceof Command.SetMarginRate rate) {
             return planUpdates(List.of(new ReferenceUpdate.SetMarginRate(rate.product(), rate.marginRate())));
         } else if (command instanceof Command.SetPositionLimit limit) {
@@ -100,6 +102,24 @@ final class CommandPlanner {
         BitSet engine = new BitSet();
         engine.set(shard.layout.getEngineGroup(contract.engine()));
         return new ChangePlan(ChangePlan.Kind.MARK, List.of(message), List.of(engine));
+    }
+
+    /** One engine anchors all contracts, so that each shard receives them in one publication. */
+    private ChangePlan planProductMark(Command.SetProductMark command) {
+        ChangePlan singlePlan = planMark(new Command.SetMark(command.contract(), command.price()));
+        ReferenceData referenceData = shard.getReferenceData();
+        int marked = referenceData.requireContract(command.contract());
+        List<byte[]> messages = new ArrayList<>();
+        for (int index : marks.getContracts(marks.getProduct(marked))) {
+            Contract contract = referenceData.getContract(index);
+            long moved = contract.followMove(
+                    marks.getPrice(index), referenceData.getContract(marked), marks.getPrice(marked), command.price());
+            long price = contract.roundToward(moved, marks.getPrice(index));
+            messages.add(Messages.encode(
+                    new SetMarkEncoder(),
+                    mark -> mark.price(price).contract(index).allowOutsideLimits(Messages.toFlag(false))));
+        }
+        return new ChangePlan(ChangePlan.Kind.MARK, messages, singlePlan.stages());
     }
 
     private ChangePlan planAccounts(List<Command.NewAccount> accounts) {

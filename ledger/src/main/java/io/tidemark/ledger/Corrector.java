@@ -99,11 +99,10 @@ final class Corrector {
     }
 
     /** Applies an operator's mark or a settlement price, unless it is a repetition. */
-    void onAnchor(int contract, int closedDay, long stamp, long price, long wallTimeUs) {
-        if (!marks.isNewAnchor(contract, stamp, price)) {
+    void onAnchor(int contract, int closedDay, long stamp, long price, long openInterest, long wallTimeUs) {
+        if (!marks.setAnchor(contract, closedDay, stamp, price, openInterest)) {
             return;
         }
-        marks.setAnchor(contract, closedDay, stamp, price);
         hasOperatorChange = true;
         if (noticeVersion == NO_NOTICE) {
             noticeWallTimeUs = wallTimeUs;

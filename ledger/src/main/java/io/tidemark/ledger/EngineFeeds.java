@@ -80,11 +80,17 @@ final class EngineFeeds {
 
     /** Applies a {@code Mark}, which only an engine of release 0.1.0 sent to shards. */
     void onMark(MarkDecoder mark) {
-        corrector.onAnchor(mark.contract(), /* closedDay= */ 0, /* stamp= */ 0, mark.price(), mark.wallTimeUs());
+        corrector.onAnchor(mark.contract(), /* closedDay= */ 0, /* stamp= */ 0, mark.price(), 0, mark.wallTimeUs());
     }
 
     void onAnchor(MarkAnchorDecoder anchor) {
-        corrector.onAnchor(anchor.contract(), anchor.closedDay(), anchor.stamp(), anchor.price(), anchor.wallTimeUs());
+        corrector.onAnchor(
+                anchor.contract(),
+                anchor.closedDay(),
+                anchor.stamp(),
+                anchor.price(),
+                Math.max(0, anchor.openInterest()),
+                anchor.wallTimeUs());
     }
 
     void onTrade(MarkTradeDecoder trade) {

@@ -106,7 +106,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             Outbox outbox,
             LedgerListener listener) {
         shard = new Shard(index, layout, exchange.referenceData(), opening, policy, outbox);
-        marks = new Marks(shard);
+        marks = new Marks(shard, exchange);
         members = new Members(shard, marks, exchange);
         corrector = new Corrector(shard, marks, members);
         leases = new GrantedLeases(shard);
@@ -133,6 +133,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         shard.beginEntry(logTimeNs, wallTimeUs);
         leases.beginEntry();
         recorder.beginEntry();
+        members.sendCarriedLotsIfDue();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tidemark.ledger;
 
 import io.tidemark.margin.Contract;
+import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
@@ -25,10 +26,10 @@ final class Marks {
     /** A cache, so it is not in snapshots. */
     private @Nullable Valuation valuation;
 
-    Marks(Shard shard) {
+    Marks(Shard shard, Exchange exchange) {
         this.shard = shard;
         prices = listSettlementPrices(shard.getReferenceData());
-        calculator = new MarkCalculator(shard.getReferenceData());
+        calculator = new MarkCalculator(exchange);
         anchorVersions = new long[prices.length];
         latestAnchorVersions = new long[shard.getReferenceData().getProductCount()];
     }
@@ -53,20 +54,36 @@ final class Marks {
 
     /** Changes no mark before {@link #updatePrice}. */
     void addTrade(MarkTradeDecoder trade) {
-        calculator.addTrade(trade.contract(), trade.closedDay(), trade.stamp(), trade.price(), trade.quantity());
+        calculator.addTrade(
+                trade.contract(),
+                trade.closedDay(),
+                trade.stamp(),
+                trade.price(),
+                trade.quantity(),
+                Math.max(0, trade.openInterest()),
+                trade.impliedPrice() == MarkTradeDecoder.impliedPriceNullValue()
+                        ? trade.price()
+                        : trade.impliedPrice());
     }
 
-    /** Returns whether the contract's anchor is another one than this, which an engine may have sent before. */
-    boolean isNewAnchor(int contract, long stamp, long price) {
-        return stamp != calculator.getAnchorStamp(contract) || price != calculator.getAnchorPrice(contract);
-    }
-
-    /** Starts a version also if the mark stays, because the anchor confirms members' gains. */
-    void setAnchor(int contract, int closedDay, long stamp, long price) {
-        calculator.setAnchor(contract, closedDay, stamp, price);
+    /** Returns whether the anchor is new. It then starts a version also if the mark stays, because it confirms members' gains. */
+    boolean setAnchor(int contract, int closedDay, long stamp, long price, long openInterest) {
+        int product = getProduct(contract);
+        int lead = calculator.getLead(product);
+        long leadVolume = calculator.getMinVolume(lead);
+        if (!calculator.setAnchor(contract, closedDay, stamp, price, openInterest)) {
+            return false;
+        }
         updatePrice(contract);
+        // The anchor's open interest can change the prices that the lead implies.
+        if (calculator.getLead(product) != lead || calculator.getMinVolume(lead) != leadVolume) {
+            for (int related : getContracts(product)) {
+                updatePrice(related);
+            }
+        }
         anchorVersions[contract] = ++version;
         latestAnchorVersions[getProduct(contract)] = version;
+        return true;
     }
 
     long getAnchorVersion(int contract) {
@@ -120,12 +137,12 @@ final class Marks {
         version = input.readLong();
         Snapshots.readLongs(input, prices);
         if (Snapshots.getVersion(input) >= 2) {
-            calculator.readSnapshot(input);
+            calculator.readSnapshot(input, shard.getReferenceData());
             Snapshots.readLongs(input, anchorVersions);
             Snapshots.readLongs(input, latestAnchorVersions);
         } else {
             for (int contract = 0; contract < prices.length; contract++) {
-                calculator.setAnchor(contract, /* closedDay= */ 0, /* stamp= */ 0, prices[contract]);
+                calculator.setAnchor(contract, /* closedDay= */ 0, /* stamp= */ 0, prices[contract], 0);
             }
         }
     }

@@ -3,6 +3,8 @@ package io.tidemark.ledger;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.CarriedLotsEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Side;
@@ -48,6 +50,9 @@ final class Members {
     private int knownMemberCount;
     private int knownAccountCount;
 
+    /** Set only between the restore of an upgrade and the entry that follows it at once, so it is not in snapshots. */
+    private boolean areCarriedLotsDue;
+
     Members(Shard shard, Marks marks, Exchange exchange) {
         this.shard = shard;
         this.marks = marks;
@@ -78,6 +83,26 @@ final class Members {
                 member.accounts.addInt(knownAccountCount);
             }
         }
+    }
+
+    /** Gives the engines the open interest, which those of release 0.2.0 did not count. */
+    void sendCarriedLotsIfDue() {
+        for (int contract = 0;
+                areCarriedLotsDue && contract < shard.getReferenceData().getContractCount();
+                contract++) {
+            long longLots = 0;
+            for (LedgerMember member : members) {
+                longLots += memberPositions.getLots(member.index, contract, /* longSide= */ true);
+            }
+            shard.writer.send(
+                    shard.layout.getEngineGroup(
+                            shard.getReferenceData().getContract(contract).engine()),
+                    shard.writer
+                            .begin(new CarriedLotsEncoder())
+                            .longLots(longLots)
+                            .contract(contract));
+        }
+        areCarriedLotsDue = false;
     }
 
     /** Returns null for an unknown member and for one of another shard. */
@@ -198,6 +223,7 @@ final class Members {
         adoptReferenceData();
         accountPositions = PositionStore.readFrom(input);
         memberPositions = PositionStore.readFrom(input);
+        areCarriedLotsDue = Snapshots.getVersion(input) < 3;
         for (LedgerMember member : members) {
             member.readSnapshot(input, shard.getReferenceData(), readVersions);
         }

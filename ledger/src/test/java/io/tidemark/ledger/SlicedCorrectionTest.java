@@ -59,11 +59,11 @@ class SlicedCorrectionTest {
 
     @Test
     void fillAboveAStaleMarkCausesNoMarginCallAndTheNextPassFollowsWithinTheCycle() {
-        exchange.sendTransfer(0, 1, TransferType.DEPOSIT, 1_000_00);
+        exchange.sendTransfer(0, 1, TransferType.DEPOSIT, 49_000_00);
         exchange.sendMark("X1", "99");
         cluster.runFor(Duration.ofMillis(10));
-        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 20, "100");
-        long orderId = exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 20, "100");
+        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 500, "100");
+        long orderId = exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 500, "100");
         cluster.runFor(Duration.ofMillis(30));
 
         assertThat(exchange.getStatus(orderId)).isEqualTo("filled");

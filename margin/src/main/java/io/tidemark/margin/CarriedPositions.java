@@ -5,6 +5,7 @@ import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.agrona.collections.LongHashSet;
 
@@ -56,6 +57,18 @@ public final class CarriedPositions {
 
     public long getShortLots(int row) {
         return shortLots[row];
+    }
+
+    /** Returns the open interest by contract: the larger of its long and its short lots, which need not balance. */
+    public long[] computeOpenInterests(int contractCount) {
+        long[] longSums = new long[contractCount];
+        long[] shortSums = new long[contractCount];
+        for (int row = 0; row < contracts.length; row++) {
+            longSums[contracts[row]] += longLots[row];
+            shortSums[contracts[row]] += shortLots[row];
+        }
+        Arrays.setAll(longSums, contract -> Math.max(longSums[contract], shortSums[contract]));
+        return longSums;
     }
 
     /** Returns a new store with the positions of the selected accounts, at a cost of the settlement prices. */

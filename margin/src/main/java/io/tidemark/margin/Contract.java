@@ -115,4 +115,28 @@ public record Contract(
     private static BigDecimal multiply(long price, long multiplier) {
         return BigDecimal.valueOf(price, Prices.SCALE).multiply(BigDecimal.valueOf(multiplier, Prices.SCALE));
     }
+
+    /**
+     * Returns {@code price} moved as {@code other} has moved, within the daily limits: by the same ratio, rounded down, or by
+     * the same difference if either contract can have a negative price.
+     */
+    public long followMove(long price, Contract other, long otherFromPrice, long otherToPrice) {
+        long moved = price + otherToPrice - otherFromPrice;
+        if (lowerLimit >= 0 && other.lowerLimit >= 0 && price > 0 && otherFromPrice > 0 && otherToPrice >= 0) {
+            // Prices in ticks usually keep the product within 64 bits, which is faster.
+            long unit = otherFromPrice % other.tickSize == 0 && otherToPrice % other.tickSize == 0 ? other.tickSize : 1;
+            boolean mayOverflow = (double) price * otherToPrice / otherFromPrice > Long.MAX_VALUE / 2.0;
+            moved = mayOverflow
+                    ? upperLimit
+                    : MarginMath.multiplyDivide(price, otherToPrice / unit, otherFromPrice / unit);
+        }
+        return Math.max(lowerLimit, Math.min(upperLimit, moved));
+    }
+
+    /** Rounds {@code price} to the tick toward {@code target}, and not beyond it. */
+    public long roundToward(long price, long target) {
+        return price >= target
+                ? Math.max(target, Math.floorDiv(price, tickSize) * tickSize)
+                : Math.min(target, -Math.floorDiv(-price, tickSize) * tickSize);
+    }
 }

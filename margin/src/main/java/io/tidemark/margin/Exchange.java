@@ -44,6 +44,11 @@ public record Exchange(ReferenceData referenceData, CarriedPositions positions, 
         return positions.createStore(referenceData, accountFilter);
     }
 
+    /** Returns a new array with the carried open interest of each contract. */
+    public long[] computeOpenInterests() {
+        return positions.computeOpenInterests(referenceData.getContractCount());
+    }
+
     /** Writes and syncs the pre-parsed file that nodes load: magic number, reference data, positions, opening rule, CRC-32C. */
     public void writeBinaryFile(Path file) throws IOException {
         try (var stream = new FileOutputStream(file.toFile())) {

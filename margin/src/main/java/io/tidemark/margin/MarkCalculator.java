@@ -11,58 +11,74 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Derives the marks from each product's latest trades and each contract's <em>anchor</em>: its latest operator's mark or
+ * Derives the marks from each contract's latest trades and its <em>anchor</em>: its latest operator's mark or
  * settlement price. The rule is in docs/formats.md.
  *
  * <p>The engine of a trade or an anchor orders it by the last day that the engine has closed, and then by a hybrid logical
- * clock, the stamp. All calculators that have received the same events give the same marks, in any order of arrival.
+ * clock, the stamp. All calculators that have received the same events give the same marks, provided that each
+ * contract's trades first arrive in order.
  */
 public final class MarkCalculator {
-    /** A product's minimum volume, in lots of its largest contract. */
-    public static final int MIN_VOLUME_LOTS = 20;
+    /** The least minimum volume, in lots of the product's largest contract. */
+    private static final int BASE_LOTS = 20;
 
-    /** A lot counts at least this fraction of the largest contract, which bounds a window at 2,000 trades. */
-    private static final int MIN_LOT_VOLUME_DIVISOR = 100;
+    /** Bounds the window of a mini contract. */
+    private static final int MAX_BASE_LOTS = 2_000;
+
+    private static final int OPEN_INTEREST_DIVISOR = 2;
+    private static final int MAX_OPEN_INTEREST_LOTS = 500;
+
+    private final WeightedMedian median = new WeightedMedian(2 * MAX_BASE_LOTS);
 
     // By product.
     private final int[][] productContracts;
-    private final TradeWindow[] windows;
+    private final int[] leads;
     private final long[] latestStamps;
 
     // By contract.
     private final int[] products;
-    private final long[] lotVolumes;
+    private final long[] weights;
+    private final long[] baseLots;
+    private final TradeWindow[] windows;
     private final long[] anchorPrices;
     private final long[] anchorDays;
     private final long[] anchorStamps;
+    private final long[] anchorOpenInterests;
 
     /** Anchors every contract at its settlement price. */
-    public MarkCalculator(ReferenceData referenceData) {
-        List<Contract> contracts = referenceData.getContracts();
+    public MarkCalculator(Exchange exchange) {
+        List<Contract> contracts = exchange.referenceData().getContracts();
         products = contracts.stream().mapToInt(Contract::product).toArray();
+        weights = contracts.stream().mapToLong(Contract::weight).toArray();
+        windows = contracts.stream().map(contract -> new TradeWindow()).toArray(TradeWindow[]::new);
         anchorPrices = contracts.stream().mapToLong(Contract::settlementPrice).toArray();
         anchorDays = new long[products.length];
         anchorStamps = new long[products.length];
-        lotVolumes = new long[products.length];
-        productContracts = new int[referenceData.getProductCount()][];
-        windows = new TradeWindow[productContracts.length];
-        latestStamps = new long[productContracts.length];
+        anchorOpenInterests = exchange.computeOpenInterests();
+        baseLots = new long[products.length];
+        leads = new int[exchange.referenceData().getProductCount()];
+        productContracts = new int[leads.length][];
+        latestStamps = new long[leads.length];
         Map<Integer, List<Integer>> contractsByProduct =
                 IntStream.range(0, products.length).boxed().collect(Collectors.groupingBy(index -> products[index]));
-        for (int product = 0; product < windows.length; product++) {
+        for (int product = 0; product < leads.length; product++) {
             productContracts[product] = contractsByProduct.getOrDefault(product, List.of()).stream()
                     .mapToInt(Integer::intValue)
                     .toArray();
             long maxWeight = Arrays.stream(productContracts[product])
-                    .mapToLong(contract -> contracts.get(contract).weight())
+                    .mapToLong(contract -> weights[contract])
                     .max()
                     .orElse(1);
-            windows[product] = new TradeWindow(MIN_VOLUME_LOTS * MIN_LOT_VOLUME_DIVISOR * maxWeight);
             for (int contract : productContracts[product]) {
-                lotVolumes[contract] =
-                        Math.max(maxWeight, (long) contracts.get(contract).weight() * MIN_LOT_VOLUME_DIVISOR);
+                baseLots[contract] = Math.min(MAX_BASE_LOTS, -Math.floorDiv(-BASE_LOTS * maxWeight, weights[contract]));
             }
+            selectLead(product);
         }
+    }
+
+    /** Returns the open interest after a trade. */
+    public static long addOpenInterest(long openInterest, long lots, boolean isFirstOpening, boolean isSecondOpening) {
+        return isFirstOpening != isSecondOpening ? openInterest : openInterest + (isFirstOpening ? lots : -lots);
     }
 
     /** Returns whether a trade between the two accounts counts: they belong neither to one member nor to one group. */
@@ -81,8 +97,12 @@ public final class MarkCalculator {
         return productContracts[product];
     }
 
-    public TradeWindow getWindow(int product) {
-        return windows[product];
+    public int getLead(int product) {
+        return leads[product];
+    }
+
+    public TradeWindow getWindow(int contract) {
+        return windows[contract];
     }
 
     /** Returns a stamp that is later than all known events of the contract's product. */
@@ -90,19 +110,58 @@ public final class MarkCalculator {
         return Math.max(wallTimeUs, latestStamps[products[contract]] + 1);
     }
 
-    public void addTrade(int contract, int closedDay, long stamp, long price, int quantity) {
-        TradeWindow window = windows[products[contract]];
-        long volume = Math.min(window.minVolume, quantity * lotVolumes[contract]);
-        window.addTrade(closedDay, stamp, contract, price, quantity, volume);
-        observeStamp(contract, stamp);
+    /** Returns the lots that set the contract's own mark. */
+    public long getMinVolume(int contract) {
+        return Math.max(
+                baseLots[contract],
+                Math.min(MAX_OPEN_INTEREST_LOTS, getOpenInterest(contract) / OPEN_INTEREST_DIVISOR));
     }
 
-    /** A contract's anchors come from one engine, so they arrive in order. */
-    public void setAnchor(int contract, int closedDay, long stamp, long price) {
+    /** Returns the {@code impliedPrice} of a trade that happens now. No other contract implies a price for the lead. */
+    public long computeImpliedPriceOfTrade(ReferenceData referenceData, int contract) {
+        return leads[products[contract]] == contract
+                ? anchorPrices[contract]
+                : computeImpliedPrice(referenceData, contract);
+    }
+
+    /** Ignores a repetition. {@code openInterest} includes the trade. */
+    public void addTrade(
+            int contract, int closedDay, long stamp, long price, int quantity, long openInterest, long impliedPrice) {
+        TradeWindow window = windows[contract];
+        if (!window.isAtOrAfter(window.getTradeCount() - 1, closedDay, stamp)) {
+            window.addTrade(closedDay, stamp, price, quantity, openInterest, impliedPrice);
+            window.retainLots(2 * getMinVolume(contract) - 1);
+            observeEvent(contract, stamp);
+        }
+    }
+
+    /** Returns false for a repeated or outdated anchor. Any engine of the product may have set it, so the price breaks a tie. */
+    public boolean setAnchor(int contract, int closedDay, long stamp, long price, long openInterest) {
+        int order = closedDay != anchorDays[contract]
+                ? Long.compare(closedDay, anchorDays[contract])
+                : Long.compare(stamp, anchorStamps[contract]);
+        if (order < 0
+                || (order == 0 && (stamp == 0 ? price == anchorPrices[contract] : price <= anchorPrices[contract]))) {
+            return false;
+        }
         anchorDays[contract] = closedDay;
         anchorStamps[contract] = stamp;
         anchorPrices[contract] = price;
-        observeStamp(contract, stamp);
+        anchorOpenInterests[contract] = openInterest;
+        observeEvent(contract, stamp);
+        return true;
+    }
+
+    /** Returns the open interest as of the contract's latest trade or anchor. */
+    public long getOpenInterest(int contract) {
+        int latest = windows[contract].getTradeCount() - 1;
+        return isAfterAnchor(windows[contract], latest, contract)
+                ? windows[contract].getOpenInterest(latest)
+                : anchorOpenInterests[contract];
+    }
+
+    public long getAnchorOpenInterest(int contract) {
+        return anchorOpenInterests[contract];
     }
 
     public long getAnchorPrice(int contract) {
@@ -118,34 +177,32 @@ public final class MarkCalculator {
         return anchorStamps[contract];
     }
 
-    /** Averages the prices that the latest trades imply for {@code contract}. The anchor makes up the missing volume. */
+    /** A median over twice the minimum volume, less one lot, ignores any prices of less than the minimum volume. */
     public long computeMark(ReferenceData referenceData, int contract) {
-        Contract definition = referenceData.getContract(contract);
-        TradeWindow window = windows[products[contract]];
-        long anchor = anchorPrices[contract];
-        long missingVolume = window.minVolume;
-        // Each price is divided before it is weighted, so neither sum overflows.
-        long quotient = 0;
-        long remainder = 0;
-        for (int index = window.getTradeCount() - 1; missingVolume > 0; index--) {
-            boolean isTrade = index >= 0
-                    && window.compareTrade(index, getAnchorDay(contract), anchorStamps[contract], contract) > 0;
-            long volume = isTrade ? Math.min(missingVolume, window.getVolume(index)) : missingVolume;
-            long price = isTrade ? computeImpliedPrice(referenceData, definition, window, index) : anchor;
-            quotient += price / window.minVolume * volume;
-            remainder += price % window.minVolume * volume;
-            missingVolume -= volume;
+        long impliedPrice = computeImpliedPrice(referenceData, contract);
+        if (leads[products[contract]] == contract) {
+            return impliedPrice;
         }
-        long floor = quotient + Math.floorDiv(remainder, window.minVolume);
-        long ceiling = floor + (remainder % window.minVolume == 0 ? 0 : 1);
-        long tickSize = definition.tickSize();
-        return floor >= anchor
-                ? Math.max(anchor, Math.floorDiv(floor, tickSize) * tickSize)
-                : Math.min(anchor, -Math.floorDiv(-ceiling, tickSize) * tickSize);
+        TradeWindow window = windows[contract];
+        long missingLots = 2 * getMinVolume(contract) - 1;
+        for (int index = window.getTradeCount() - 1;
+                missingLots > 0 && isAfterAnchor(window, index, contract);
+                index--) {
+            long lots = Math.min(missingLots, window.getQuantity(index));
+            long price = window.getPrice(index);
+            long carriedPrice = price + impliedPrice - window.getImpliedPrice(index);
+            // The trade may have anticipated the lead's move, which must not count twice.
+            median.addValue(
+                    Math.max(Math.min(price, impliedPrice), Math.min(Math.max(price, impliedPrice), carriedPrice)),
+                    lots);
+            missingLots -= lots;
+        }
+        median.addValue(impliedPrice, missingLots);
+        return median.takeMedian();
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
-        for (long[] values : List.of(anchorPrices, anchorDays, anchorStamps, latestStamps)) {
+        for (long[] values : List.of(anchorPrices, anchorDays, anchorStamps, latestStamps, anchorOpenInterests)) {
             Snapshots.writeLongs(output, values);
         }
         for (TradeWindow window : windows) {
@@ -153,24 +210,103 @@ public final class MarkCalculator {
         }
     }
 
-    public void readSnapshot(DataInput input) throws IOException {
+    public void readSnapshot(DataInput input, ReferenceData referenceData) throws IOException {
         for (long[] values : List.of(anchorPrices, anchorDays, anchorStamps, latestStamps)) {
             Snapshots.readLongs(input, values);
         }
-        for (TradeWindow window : windows) {
-            window.readSnapshot(input);
+        Arrays.setAll(windows, contract -> new TradeWindow());
+        if (Snapshots.getVersion(input) >= 3) {
+            Snapshots.readLongs(input, anchorOpenInterests);
+            for (int index = 0; index < windows.length; index++) {
+                int contract = index;
+                Snapshots.readEach(
+                        input,
+                        () -> windows[contract].addTrade(
+                                (int) input.readLong(),
+                                input.readLong(),
+                                input.readLong(),
+                                (int) input.readLong(),
+                                input.readLong(),
+                                input.readLong()));
+            }
+        } else {
+            Arrays.fill(anchorOpenInterests, 0);
+            for (int product = 0; product < leads.length; product++) {
+                Snapshots.readEach(input, () -> readVersion2Trade(input, referenceData));
+            }
+        }
+        IntStream.range(0, leads.length).forEach(this::selectLead);
+    }
+
+    /** In release 0.2.0 a trade counted for every contract of its product. */
+    private void readVersion2Trade(DataInput input, ReferenceData referenceData) throws IOException {
+        int closedDay = (int) input.readLong();
+        long stamp = input.readLong();
+        int tradedIndex = (int) input.readLong();
+        long tradePrice = input.readLong();
+        long lots = Math.min(baseLots[tradedIndex], input.readLong());
+        input.readLong(); // The volume, which follows from the lots.
+        Contract traded = referenceData.getContract(tradedIndex);
+        for (int index : productContracts[traded.product()]) {
+            Contract contract = referenceData.getContract(index);
+            long price = contract.followMove(contract.settlementPrice(), traded, traded.settlementPrice(), tradePrice);
+            int quantity = (int) Math.max(1, lots * baseLots[index] / baseLots[tradedIndex]);
+            addTrade(index, closedDay, stamp, price, quantity, /* openInterest= */ 0, price);
         }
     }
 
-    private void observeStamp(int contract, long stamp) {
-        latestStamps[products[contract]] = Math.max(latestStamps[products[contract]], stamp);
+    /** Averages the prices that the lead's latest trades imply for a contract. Its anchor makes up the missing volume. */
+    private long computeImpliedPrice(ReferenceData referenceData, int contract) {
+        int leadIndex = leads[products[contract]];
+        Contract definition = referenceData.getContract(contract);
+        Contract lead = referenceData.getContract(leadIndex);
+        TradeWindow window = windows[leadIndex];
+        long anchor = anchorPrices[contract];
+        long minVolume = getMinVolume(leadIndex);
+        long missingLots = minVolume;
+        // Each price is divided before it is weighted, so neither sum overflows.
+        long quotient = 0;
+        long remainder = 0;
+        for (int index = window.getTradeCount() - 1; missingLots > 0; index--) {
+            boolean isTrade = isAfterAnchor(window, index, contract);
+            long lots = isTrade ? Math.min(missingLots, window.getQuantity(index)) : missingLots;
+            long price = isTrade
+                    ? definition.followMove(
+                            definition.settlementPrice(), lead, lead.settlementPrice(), window.getPrice(index))
+                    : anchor;
+            quotient += price / minVolume * lots;
+            remainder += price % minVolume * lots;
+            missingLots -= lots;
+        }
+        long floor = quotient + Math.floorDiv(remainder, minVolume);
+        return definition.roundToward(floor >= anchor || remainder % minVolume == 0 ? floor : floor + 1, anchor);
     }
 
-    /** Returns the price of {@code contract} that is as far from its settlement price as the trade is from its own. */
-    private static long computeImpliedPrice(
-            ReferenceData referenceData, Contract contract, TradeWindow window, int index) {
-        long move = window.getPrice(index)
-                - referenceData.getContract(window.getContract(index)).settlementPrice();
-        return Math.max(contract.lowerLimit(), Math.min(contract.upperLimit(), contract.settlementPrice() + move));
+    private boolean isAfterAnchor(TradeWindow window, int index, int contract) {
+        return window.isAtOrAfter(index, getAnchorDay(contract), anchorStamps[contract] + 1);
+    }
+
+    private void observeEvent(int contract, long stamp) {
+        latestStamps[products[contract]] = Math.max(latestStamps[products[contract]], stamp);
+        if (contract == leads[products[contract]]) {
+            selectLead(products[contract]);
+        } else {
+            offerLead(contract);
+        }
+    }
+
+    private void selectLead(int product) {
+        for (int contract : productContracts[product]) {
+            offerLead(contract);
+        }
+    }
+
+    private void offerLead(int contract) {
+        int lead = leads[products[contract]];
+        double excess =
+                (double) getOpenInterest(contract) * weights[contract] - (double) getOpenInterest(lead) * weights[lead];
+        if (products[lead] != products[contract] || excess > 0 || (excess == 0 && contract < lead)) {
+            leads[products[contract]] = contract;
+        }
     }
 }

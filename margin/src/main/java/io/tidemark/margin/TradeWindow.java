@@ -1,31 +1,24 @@
 package io.tidemark.margin;
 
-import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
 
-/**
- * The fewest latest trades of one product that reach a minimum volume, oldest first. Its content depends only on the set
- * of added trades: neither their order of arrival nor a repetition changes it. It allocates only to grow.
- */
+/** The latest trades of one contract, oldest first. It allocates only to grow. */
 public final class TradeWindow {
     private static final int CLOSED_DAY = 0;
     private static final int STAMP = 1;
-    private static final int CONTRACT = 2;
-    private static final int PRICE = 3;
-    private static final int QUANTITY = 4;
-    private static final int VOLUME = 5;
+    private static final int PRICE = 2;
+    private static final int QUANTITY = 3;
+    private static final int OPEN_INTEREST = 4;
+    private static final int IMPLIED_PRICE = 5;
     private static final int FIELD_COUNT = 6;
 
-    final long minVolume;
-    private long[] fields = new long[4 * FIELD_COUNT];
+    private long[] fields = new long[0];
+    private int startOffset;
     private int tradeCount;
-    private long totalVolume;
+    private long totalLots;
 
-    TradeWindow(long minVolume) {
-        this.minVolume = minVolume;
-    }
+    TradeWindow() {}
 
     public int getTradeCount() {
         return tradeCount;
@@ -39,10 +32,6 @@ public final class TradeWindow {
         return getField(index, STAMP);
     }
 
-    public int getContract(int index) {
-        return (int) getField(index, CONTRACT);
-    }
-
     public long getPrice(int index) {
         return getField(index, PRICE);
     }
@@ -51,76 +40,56 @@ public final class TradeWindow {
         return (int) getField(index, QUANTITY);
     }
 
-    long getVolume(int index) {
-        return getField(index, VOLUME);
+    public long getOpenInterest(int index) {
+        return getField(index, OPEN_INTEREST);
     }
 
-    /** Compares the trade at {@code index} with another event of the product. The later one is greater. */
-    int compareTrade(int index, int closedDay, long stamp, int contract) {
-        if (getClosedDay(index) != closedDay) {
-            return Integer.compare(getClosedDay(index), closedDay);
-        }
-        return getStamp(index) != stamp
-                ? Long.compare(getStamp(index), stamp)
-                : Integer.compare(getContract(index), contract);
+    public long getImpliedPrice(int index) {
+        return getField(index, IMPLIED_PRICE);
     }
 
-    void addTrade(int closedDay, long stamp, int contract, long price, int quantity, long volume) {
-        int index = tradeCount;
-        while (index > 0 && compareTrade(index - 1, closedDay, stamp, contract) > 0) {
-            index--;
+    /** Returns whether there is a trade at {@code index}, and it is not earlier than the given event. */
+    boolean isAtOrAfter(int index, int closedDay, long stamp) {
+        return index >= 0
+                && (getClosedDay(index) == closedDay ? getStamp(index) >= stamp : getClosedDay(index) > closedDay);
+    }
+
+    void addTrade(int closedDay, long stamp, long price, int quantity, long openInterest, long impliedPrice) {
+        int length = tradeCount++ * FIELD_COUNT;
+        if (startOffset + length == fields.length) {
+            long[] target = startOffset > length ? fields : new long[2 * (fields.length + FIELD_COUNT)];
+            System.arraycopy(fields, startOffset, target, 0, length);
+            fields = target;
+            startOffset = 0;
         }
-        if (index > 0 && compareTrade(index - 1, closedDay, stamp, contract) == 0) {
-            return;
-        }
-        if ((tradeCount + 1) * FIELD_COUNT > fields.length) {
-            fields = Arrays.copyOf(fields, 2 * fields.length);
-        }
-        int offset = index * FIELD_COUNT;
-        System.arraycopy(fields, offset, fields, offset + FIELD_COUNT, (tradeCount++ - index) * FIELD_COUNT);
+        int offset = startOffset + length;
         fields[offset + CLOSED_DAY] = closedDay;
         fields[offset + STAMP] = stamp;
-        fields[offset + CONTRACT] = contract;
         fields[offset + PRICE] = price;
         fields[offset + QUANTITY] = quantity;
-        fields[offset + VOLUME] = volume;
-        totalVolume += volume;
-        evictOldTrades();
+        fields[offset + OPEN_INTEREST] = openInterest;
+        fields[offset + IMPLIED_PRICE] = impliedPrice;
+        totalLots += quantity;
     }
 
+    /** Keeps the fewest latest trades that reach {@code lots}, which is positive. */
+    void retainLots(long lots) {
+        while (totalLots - getQuantity(0) >= lots) {
+            totalLots -= getQuantity(0);
+            startOffset += FIELD_COUNT;
+            tradeCount--;
+        }
+    }
+
+    /** Writes the count, and then the arguments of each {@link #addTrade} as longs. */
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(tradeCount);
         for (int offset = 0; offset < tradeCount * FIELD_COUNT; offset++) {
-            output.writeLong(fields[offset]);
-        }
-    }
-
-    void readSnapshot(DataInput input) throws IOException {
-        tradeCount = 0;
-        totalVolume = 0;
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            addTrade(
-                    (int) input.readLong(),
-                    input.readLong(),
-                    (int) input.readLong(),
-                    input.readLong(),
-                    (int) input.readLong(),
-                    input.readLong());
-        }
-    }
-
-    private void evictOldTrades() {
-        int evictedCount = 0;
-        while (totalVolume - getVolume(evictedCount) >= minVolume) {
-            totalVolume -= getVolume(evictedCount++);
-        }
-        if (evictedCount > 0) {
-            tradeCount -= evictedCount;
-            System.arraycopy(fields, evictedCount * FIELD_COUNT, fields, 0, tradeCount * FIELD_COUNT);
+            output.writeLong(fields[startOffset + offset]);
         }
     }
 
     private long getField(int index, int field) {
-        return fields[index * FIELD_COUNT + field];
+        return fields[startOffset + index * FIELD_COUNT + field];
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Prices;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -24,52 +23,60 @@ class MarkCalculatorTest {
             .addAccount("A", "M", 0, "")
             .build();
 
-    private final MarkCalculator calculator = new MarkCalculator(DATA);
+    private final MarkCalculator calculator = new MarkCalculator(new Exchange(DATA));
 
     @Test
     void miniCountsByItsWeightAndEachMarkIsRoundedTowardItsAnchor() {
-        calculator.addTrade(MINI, 0, 1, Prices.parse("-2"), 20);
+        calculator.addTrade(MINI, 0, 1, Prices.parse("-2"), 20, 20, 0);
 
         assertThat(listMarks(calculator)).containsExactly("1.6", "1.6", "3.75");
     }
 
     @Test
     void impliedPriceStopsAtTheContractsOwnDailyLimit() {
-        calculator.addTrade(FRONT, 0, 1, Prices.parse("-8"), (int) Bounds.MAX_ORDER_QUANTITY);
+        calculator.addTrade(
+                FRONT, 0, 1, Prices.parse("-8"), (int) Bounds.MAX_ORDER_QUANTITY, Bounds.MAX_ORDER_QUANTITY, 0);
 
         assertThat(listMarks(calculator)).containsExactly("-8", "-8", "-1");
     }
 
     @Test
     void tradeOfAClosedDayPrecedesTheSettlementWhateverItsStamp() {
-        calculator.setAnchor(BACK, 1, 5, Prices.parse("4"));
-        calculator.addTrade(MINI, 0, 1_000, Prices.parse("3"), 200);
+        calculator.setAnchor(BACK, 1, 5, Prices.parse("4"), 0);
+        calculator.addTrade(MINI, 0, 1_000, Prices.parse("3"), 200, 200, 0);
 
         assertThat(listMarks(calculator)).containsExactly("3", "3", "4");
         assertThat(calculator.getNextStamp(FRONT, 7)).isEqualTo(1_001);
     }
 
     @Test
-    void marksDependNeitherOnTheOrderOfArrivalNorOnRepetitions() {
+    void marksDependNeitherOnTheInterleavingOfFeedsNorOnRepetitions() {
         var random = new Random(1);
         for (int round = 0; round < 200; round++) {
-            List<Consumer<MarkCalculator>> events = new ArrayList<>();
-            events.add(target -> target.setAnchor(BACK, 0, 25, Prices.parse("7")));
+            var inOrder = new MarkCalculator(new Exchange(DATA));
+            List<List<Consumer<MarkCalculator>>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
             for (int index = 0; index < 60; index++) {
-                int contract = index % 2 == 0 ? FRONT : MINI;
-                long stamp = index / 2;
-                long price = random.nextInt(-8, 13) * Prices.ONE;
-                int quantity = random.nextInt(1, 5);
-                events.add(target -> target.addTrade(contract, 0, stamp, price, quantity));
+                int contract = index % 2;
+                int anchored = random.nextInt(30);
+                long stamp = 1L + index / 2;
+                long price = random.nextInt(-1, 10) * Prices.ONE;
+                long impliedPrice = random.nextInt(-1, 10) * Prices.ONE;
+                int quantity = random.nextInt(1, 50);
+                long openInterest = random.nextInt(contract == MINI ? 1_000 : 100);
+                Consumer<MarkCalculator> event = anchored <= BACK
+                        ? target -> target.setAnchor(anchored, 0, stamp, price, stamp)
+                        : target -> target.addTrade(contract, 0, stamp, price, quantity, openInterest, impliedPrice);
+                event.accept(inOrder);
+                feeds.get(contract).add(event);
             }
-            var inOrder = new MarkCalculator(DATA);
-            events.forEach(event -> event.accept(inOrder));
-            events.addAll(List.copyOf(events));
-            Collections.shuffle(events, random);
-            var shuffled = new MarkCalculator(DATA);
-            events.forEach(event -> event.accept(shuffled));
+            var interleaved = new MarkCalculator(new Exchange(DATA));
+            for (int delivery = 0; delivery < 6; delivery++) {
+                feeds.get(delivery % 2).stream()
+                        .limit(delivery < 4 ? random.nextInt(30) : 30)
+                        .forEach(event -> event.accept(interleaved));
+            }
 
-            assertThat(listMarks(shuffled)).isEqualTo(listMarks(inOrder));
+            assertThat(listMarks(interleaved)).isEqualTo(listMarks(inOrder));
         }
     }
 

@@ -42,7 +42,7 @@ class MarkTest extends ScriptedTest {
     @Test
     void minimumVolumeInSingleLotsMovesTheMarksAllTheWay() {
         for (int lot = 0; lot < 20; lot++) {
-            executeMarketTrade(lot % 2, Side.BUY, 1, "93");
+            executeMarketTrade(1, Side.BUY, 1, "93");
         }
 
         assertMarks("93", "93");
@@ -121,7 +121,10 @@ class MarkTest extends ScriptedTest {
     void lossThatTradesReversedIsWithdrawableOnlyAfterAnOperatorsMark() {
         buyLots(4);
         executeMarketTrade(0, Side.BUY, 20, "90");
-        executeMarketTrade(0, Side.SELL, 20, "100");
+        assertSucceeds(
+                createClosingSell(COUNTERPARTY, 20, "100"),
+                createOrder(THIRD_MEMBER_ACCOUNT, 0, Side.BUY, Effect.CLOSE, 20, "100"));
+        runForMs(250);
         assertThat(exchange.getAvailableFunds(MEMBER)).isEqualTo(Money.parse("600"));
 
         assertWithdrawable("200");
@@ -149,7 +152,7 @@ class MarkTest extends ScriptedTest {
         executeMarketTrade(0, Side.BUY, 20, "93");
         assertSucceeds(createCommand(new Command.Settle(List.of(createPrices("C0"), createPrices("C1")))));
 
-        executeMarketTrade(1, Side.SELL, 2, "110");
+        executeMarketTrade(0, Side.SELL, 2, "110");
 
         assertMarks("101", "101");
     }

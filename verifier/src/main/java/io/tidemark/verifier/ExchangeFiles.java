@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -49,7 +50,7 @@ final class ExchangeFiles {
 
     private record LimitKey(String scope, String owner, String product) {}
 
-    final Map<String, Contract> contracts = new HashMap<>();
+    final Map<String, Contract> contracts = new LinkedHashMap<>();
     final Map<String, Long> equities = new HashMap<>();
     final Map<String, Account> accounts = new HashMap<>();
     final Map<Position, Long> carriedLots = new HashMap<>();

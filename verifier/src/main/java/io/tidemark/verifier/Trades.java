@@ -6,6 +6,7 @@ import io.tidemark.verifier.ExchangeFiles.Product;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,8 +21,13 @@ final class Trades {
     private final Map<Contract, CsvRow> lastOperatorMarks = new HashMap<>();
     private final Map<Contract, BigDecimal> lowestPrices = new HashMap<>();
     private final Map<Contract, BigDecimal> highestPrices = new HashMap<>();
+    private final Map<Contract, Long> carriedLongLots = new HashMap<>();
+    private final Map<Contract, Long> carriedShortLots = new HashMap<>();
+    private final Map<Contract, Optional<BigDecimal>> finalMarks = new HashMap<>();
 
     Trades(ExchangeFiles exchange) {
+        exchange.carriedLots.forEach((position, lots) ->
+                (position.isLong() ? carriedLongLots : carriedShortLots).merge(position.contract(), lots, Long::sum));
         contractsByProduct = exchange.contracts.values().stream().collect(Collectors.groupingBy(Contract::product));
     }
 
@@ -33,17 +39,16 @@ final class Trades {
         for (Contract contract : listContracts(traded.product())) {
             addPrice(contract, ProductTrades.computeImpliedPrice(contract, traded, fill.price()));
         }
-        if (sides.size() == 2
-                && areIndependent(
-                        sides.get(0).position().account(), fill.position().account())) {
+        if (sides.size() == 2) {
+            Fill first = sides.get(0);
+            long openInterestChange = (sides.stream().filter(Fill::isOpening).count() - 1) * fill.lots();
+            var trade = new ProductTrades.Trade(
+                    fill.price(),
+                    fill.lots(),
+                    openInterestChange,
+                    areIndependent(first.position().account(), fill.position().account()));
             getTrades(traded.product())
-                    .addTrade(new ProductTrades.Trade(
-                            fill.tradeId(),
-                            traded,
-                            fill.price(),
-                            fill.lots(),
-                            getEarliestTradeUs(fill),
-                            Math.min(sides.get(0).receivedUs(), fill.receivedUs())));
+                    .addTrade(traded, fill.tradeId(), trade, Math.min(first.receivedUs(), fill.receivedUs()));
         }
     }
 
@@ -76,10 +81,17 @@ final class Trades {
      * trade and the last operator's mark, which has no response.
      */
     Optional<BigDecimal> findFinalMark(Contract contract) {
+        return finalMarks.computeIfAbsent(contract, this::computeFinalMark);
+    }
+
+    private Optional<BigDecimal> computeFinalMark(Contract contract) {
         ProductTrades trades = getTrades(contract.product());
         CsvRow mark = lastOperatorMarks.get(contract);
         return mark == null
                 ? trades.findMark(contract)
+                        .filter(price -> listContracts(contract.product()).stream()
+                                .filter(lastOperatorMarks::containsKey)
+                                .noneMatch(trades::hasUnpublishedOpenInterest))
                 : mark.findDecimal("price").filter(price -> trades.areAllBefore(mark.getLong("time_us")));
     }
 
@@ -120,11 +132,15 @@ final class Trades {
     }
 
     private ProductTrades getTrades(Product product) {
-        return tradesByProduct.computeIfAbsent(
-                product,
-                key -> new ProductTrades(listContracts(product).stream()
-                        .mapToLong(Contract::weight)
-                        .max()
-                        .orElseThrow()));
+        return tradesByProduct.computeIfAbsent(product, key -> {
+            Map<Contract, Long> openInterests = new LinkedHashMap<>();
+            listContracts(product)
+                    .forEach(contract -> openInterests.put(
+                            contract,
+                            Math.max(
+                                    carriedLongLots.getOrDefault(contract, 0L),
+                                    carriedShortLots.getOrDefault(contract, 0L))));
+            return new ProductTrades(openInterests);
+        });
     }
 }

@@ -7,13 +7,14 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ProductTradesTest {
-    private final ProductTrades trades = new ProductTrades(1);
+    private ProductTrades trades;
     private Contract front;
     private Contract back;
 
@@ -32,30 +33,33 @@ class ProductTradesTest {
         var exchange = new ExchangeFiles(directory);
         front = exchange.contracts.get("FRONT");
         back = exchange.contracts.get("BACK");
+        trades = new ProductTrades(Map.of(front, 100L, back, 0L));
     }
 
     @Test
-    void marksAverageTheLatestMinimumVolumeOfAllEngines() {
-        addTrade(1, front, 90, 1, 10);
-        assertThat(findMark(back)).contains(101.5);
-
-        addTrade(2, back, 95, 20, 20);
-        assertThat(findMark(front)).contains(93.0);
-    }
-
-    @Test
-    void markIsUnknownOnlyIfTheOrderOfSimultaneousTradesMatters() {
-        addTrade(1, front, 90, 10, 10);
-        addTrade(2, back, 102, 10, 11);
+    void leadCarriesTheOtherContractByRatio() {
+        addTrade(1, front, 90, 25);
         assertThat(findMark(front)).contains(95.0);
 
-        addTrade(3, front, 100, 5, 20);
-        assertThat(findMark(front)).isEmpty();
+        addTrade(2, front, 92, 50);
+        assertThat(findMark(back)).contains(94.0);
     }
 
-    private void addTrade(long tradeId, Contract contract, long price, long lots, long timeUs) {
-        trades.addTrade(
-                new ProductTrades.Trade(tradeId, contract, BigDecimal.valueOf(price), lots, timeUs, timeUs + 5));
+    @Test
+    void ownMinimumVolumeSetsAMarkThatIsUnknownOnceTheLeadMayHaveCarriedIt() {
+        addTrade(1, back, 95, 19);
+        assertThat(findMark(back)).contains(102.0);
+
+        addTrade(2, back, 95, 1);
+        assertThat(findMark(back)).contains(95.0);
+        assertThat(findMark(front)).contains(100.0);
+
+        addTrade(3, front, 105, 50);
+        assertThat(findMark(back)).isEmpty();
+    }
+
+    private void addTrade(long tradeId, Contract contract, long price, long lots) {
+        trades.addTrade(contract, tradeId, new ProductTrades.Trade(BigDecimal.valueOf(price), lots, 0, true), 0);
     }
 
     private Optional<Double> findMark(Contract contract) {

@@ -63,7 +63,7 @@ final class IdealExchange {
     IdealExchange(Exchange exchange) {
         referenceData = exchange.referenceData();
         calculator = new PortfolioCalculator(referenceData);
-        marks = new IdealMarks(referenceData, this::setMark);
+        marks = new IdealMarks(exchange, this::setMark);
         positions = exchange.createPositionStore(account -> true);
         closes = new IdealCloses(referenceData, calculator, positions);
         funds = referenceData.getMembers().stream()
@@ -170,7 +170,7 @@ final class IdealExchange {
                 lots,
                 referenceData.computeLotValue(order.contract, price));
         closes.addLots(order.account, order.contract, longSide, 0);
-        marks.addFill(tradeId, order.account, order.contract, price, lots);
+        marks.addFill(tradeId, order.account, order.contract, order.opening, price, lots);
         getFunds(order.account).invalidateAccount(order.account);
         refreshIfWatched(getFunds(order.account));
     }

@@ -1,19 +1,21 @@
 package io.tidemark.audit.history;
 
+import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** The marks that follow from fills and operators' marks in the order of a history, without delay. */
 public final class IdealMarks {
-    private static final int NO_ACCOUNT = -1;
+    private record Fill(int account, boolean isOpening) {}
 
     private final ReferenceData referenceData;
     private final MarkCalculator calculator;
     private final Listener listener;
+    private final long[] openInterests;
 
-    /** By trade id, the account of a fill whose other side is not known yet. */
-    private final Long2LongHashMap firstAccounts = new Long2LongHashMap(NO_ACCOUNT);
+    /** By trade id, a fill whose other side is not known yet. */
+    private final Long2ObjectHashMap<Fill> firstFills = new Long2ObjectHashMap<>();
 
     private long eventCount;
 
@@ -23,27 +25,44 @@ public final class IdealMarks {
         void setMark(int contract, long price);
     }
 
-    public IdealMarks(ReferenceData referenceData, Listener listener) {
-        this.referenceData = referenceData;
+    public IdealMarks(Exchange exchange, Listener listener) {
+        referenceData = exchange.referenceData();
         this.listener = listener;
-        calculator = new MarkCalculator(referenceData);
+        calculator = new MarkCalculator(exchange);
+        openInterests = exchange.computeOpenInterests();
     }
 
     public void addOperatorMark(int contract, long price) {
-        calculator.setAnchor(contract, /* closedDay= */ 0, ++eventCount, price);
-        listener.setMark(contract, price);
+        calculator.setAnchor(contract, /* closedDay= */ 0, ++eventCount, price, openInterests[contract]);
+        publishMarks(contract);
     }
 
     /** A trade counts with its second fill, which tells whether the two sides are independent. */
-    public void addFill(long tradeId, int account, int contract, long price, long lots) {
-        int firstAccount = (int) firstAccounts.remove(tradeId);
-        if (firstAccount == NO_ACCOUNT) {
-            firstAccounts.put(tradeId, account);
-        } else if (MarkCalculator.areIndependent(referenceData, firstAccount, account)) {
-            calculator.addTrade(contract, /* closedDay= */ 0, ++eventCount, price, Math.toIntExact(lots));
-            for (int related : calculator.getContracts(calculator.getProduct(contract))) {
-                listener.setMark(related, calculator.computeMark(referenceData, related));
-            }
+    public void addFill(long tradeId, int account, int contract, boolean isOpening, long price, long lots) {
+        Fill first = firstFills.remove(tradeId);
+        if (first == null) {
+            firstFills.put(tradeId, new Fill(account, isOpening));
+            return;
+        }
+        openInterests[contract] =
+                MarkCalculator.addOpenInterest(openInterests[contract], lots, first.isOpening(), isOpening);
+        if (MarkCalculator.areIndependent(referenceData, first.account(), account)) {
+            long impliedPrice = calculator.computeImpliedPriceOfTrade(referenceData, contract);
+            calculator.addTrade(
+                    contract,
+                    /* closedDay= */ 0,
+                    ++eventCount,
+                    price,
+                    Math.toIntExact(lots),
+                    openInterests[contract],
+                    impliedPrice);
+            publishMarks(contract);
+        }
+    }
+
+    private void publishMarks(int contract) {
+        for (int related : calculator.getContracts(calculator.getProduct(contract))) {
+            listener.setMark(related, calculator.computeMark(referenceData, related));
         }
     }
 }

@@ -32,10 +32,15 @@ final class ControlCommands {
         @Option(names = "--allow-outside-limits", description = "Accept a price outside the daily limits.")
         boolean allowsOutsideLimits;
 
+        @Option(
+                names = "--whole-product",
+                description = "Move the product's other contracts in proportion, in the same step.")
+        boolean movesWholeProduct;
+
         @Override
         void runCommand(ApiClient client) throws IOException {
             var body = new ChangeRoutes.MarkBody(
-                    Arguments.parseDecimal("PRICE", price, Prices.SCALE), allowsOutsideLimits);
+                    Arguments.parseDecimal("PRICE", price, Prices.SCALE), allowsOutsideLimits, movesWholeProduct);
             sendChange(client, "PUT", formatPath("contracts", contract, "mark"), body);
         }
     }

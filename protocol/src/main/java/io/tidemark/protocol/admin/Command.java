@@ -33,6 +33,9 @@ public sealed interface Command {
         }
     }
 
+    /** Like {@link SetMark}, and moves the marks of the product's other contracts in proportion, in one step. */
+    record SetProductMark(String contract, @Price long price) implements Command {}
+
     record SetMarginRate(String product, @Rate long marginRate) implements Command {}
 
     /**

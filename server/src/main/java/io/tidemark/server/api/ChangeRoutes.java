@@ -35,7 +35,10 @@ public final class ChangeRoutes {
     /** {@code transferId} is the idempotency key, in the same space as the ids of the binary protocol. */
     public record TransferBody(long transferId, @Cents long amount) {}
 
-    public record MarkBody(@Price long price, @Nullable Boolean allowOutsideLimits) {}
+    public record MarkBody(
+            @Price long price,
+            @Nullable Boolean allowOutsideLimits,
+            @Nullable Boolean wholeProduct) {}
 
     public record MarginRateBody(@Rate long marginRate) {}
 
@@ -94,6 +97,13 @@ public final class ChangeRoutes {
 
     private static Response setMark(ApiCall call) throws IOException {
         MarkBody body = call.readBody(MarkBody.class);
+        if (Boolean.TRUE.equals(body.wholeProduct())) {
+            if (Boolean.TRUE.equals(body.allowOutsideLimits())) {
+                throw new InvalidInputException(
+                        "whole_product keeps all marks within the daily limits, so it excludes allow_outside_limits");
+            }
+            return executeCommand(call, new Command.SetProductMark(call.getPathParameter("contract"), body.price()));
+        }
         return executeCommand(
                 call, new Command.SetMark(call.getPathParameter("contract"), body.price(), body.allowOutsideLimits()));
     }

@@ -72,7 +72,7 @@ final class PlainValuation {
     PlainValuation(Exchange exchange, PortfolioCalculator calculator) {
         data = exchange.referenceData();
         this.calculator = calculator;
-        marks = new PlainMarks(data);
+        marks = new PlainMarks(exchange);
         anchorNumbers = new long[data.getContractCount()];
         books = new Book[data.getMemberCount()][data.getProductCount()];
         Arrays.stream(books).forEach(memberBooks -> Arrays.setAll(memberBooks, product -> new Book()));
@@ -109,8 +109,7 @@ final class PlainValuation {
                 getBook(fill.account(), fill.contract()).addLots(fill.contract(), lots, fill.price());
             }
             recordLowestProfits();
-            AuditedEvent first = sides.get(0);
-            marks.addTrade(first.account(), sides.get(1).account(), first.contract(), first.price(), first.quantity());
+            marks.addTrade(sides.get(0), sides.get(1));
         }
         unappliedFillsByTrade.clear();
         for (int contract = 0; contract < data.getContractCount(); contract++) {
