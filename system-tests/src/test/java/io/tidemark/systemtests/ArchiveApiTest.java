@@ -50,8 +50,7 @@ class ArchiveApiTest {
                 EXCHANGE,
                 "--shards",
                 "1",
-                "--set=log_retention_kib=128",
-                TestCluster.MAX_PARK_TIMEOUT_OPTION)) {
+                "--set=log_retention_kib=128")) {
             long startUs = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
             tradeLots(cluster);
             runDesk(cluster, "deposit", "FUND", "12.34", "--id", 7);

@@ -28,7 +28,7 @@ class ConsoleTest {
     void riskOfficerFindsAMarginCallAndBlocksAMember(@TempDir Path directory) throws Exception {
         try (var openBrowser = new Browser(directory.resolve("profile"));
                 var openCluster = TestCluster.start(
-                        directory, createExchange(), "--shards", "1", TestCluster.MAX_PARK_TIMEOUT_OPTION);
+                        directory, createExchange(), "--shards", "1");
                 var openTrader = MemberClient.connect(openCluster.createMemberConfig("M100"), event -> {})) {
             browser = openBrowser;
             cluster = openCluster;

@@ -39,8 +39,7 @@ class FixTest {
                 new Exchange(builder.build()),
                 "--shards",
                 "1",
-                "--tls",
-                TestCluster.MAX_PARK_TIMEOUT_OPTION);
+                "--tls");
     }
 
     @AfterAll

@@ -69,7 +69,7 @@ class GatewayOutageTest {
     @Test
     void usersOfTheOtherGatewayCarryOn(@TempDir Path directory) throws Exception {
         try (var openCluster =
-                        TestCluster.start(directory, EXCHANGE, "--shards", "1", TestCluster.MAX_PARK_TIMEOUT_OPTION);
+                        TestCluster.start(directory, EXCHANGE, "--shards", "1");
                 var observer = MemberClient.connect(openCluster.createMemberConfig("SINGLE"), listener)) {
             cluster = openCluster;
             checkEventsOfAnAccountOnANewGatewayArrive();

@@ -42,8 +42,7 @@ class SharedNodeTest {
                 "--nodes=3",
                 "--cores=1",
                 "--set=log_retention_kib=64",
-                "--set=warm_up_cpu_seconds=0",
-                TestCluster.MAX_PARK_TIMEOUT_OPTION)) {
+                "--set=warm_up_cpu_seconds=0")) {
             dataDirectory = cluster.getDirectory().path();
             NodeReport leader = cluster.awaitLeader("gateway-0");
             failReplica(cluster, leader);

@@ -52,7 +52,7 @@ class TradingDayTest {
 
     @Test
     void wholeDayEndsWithExactBalancesAndACleanAudit() throws Exception {
-        cluster = TestCluster.start(directory, EXCHANGE, "--shards", "2", "--tls", TestCluster.MAX_PARK_TIMEOUT_OPTION);
+        cluster = TestCluster.start(directory, EXCHANGE, "--shards", "2", "--tls");
         fund = FixClient.logOn(cluster, 0, "FUND", "DAY");
         maker = MemberClient.connect(cluster.createMemberConfig("MAKER"), makerEvents::add);
 
