@@ -77,7 +77,8 @@ enum Fault {
         run.cluster.awaitAllReady();
     }
 
-    private Partition createPartition(List<ReplicaDefinition> nodes) {
+    /** A fault that is no partition gives {@link #ISOLATION}. */
+    Partition createPartition(List<ReplicaDefinition> nodes) {
         Set<Integer> inside = nodes.stream().map(ReplicaDefinition::id).collect(Collectors.toSet());
         return (source, target) -> inside.contains(source) != inside.contains(target)
                 && switch (this) {

@@ -258,11 +258,12 @@ class FaultTest {
     }
 
     @Test
-    @EnabledIf("hasProcessForEachReplica")
     void leaderRebuildsBothFollowers() throws Exception {
-        List<ReplicaDefinition> followers = run.cluster
-                .awaitLeaderAndFollowers(run.cluster.layout.getEngineGroup(0))
-                .subList(1, 3);
+        int engine = run.cluster.layout.getEngineGroup(0);
+        if (run.cluster.hasSharedProcesses()) {
+            moveAllLeadersToLeaderOf(engine);
+        }
+        List<ReplicaDefinition> followers = run.cluster.awaitLeaderAndFollowers(engine).subList(1, 3);
         Fault.DELETED_DISK.injectFault(run, followers);
         Fault.DELETED_DISK.repairFault(run, followers);
     }
@@ -275,12 +276,19 @@ class FaultTest {
 
     @ParameterizedTest
     @EnumSource(names = {"PAUSE", "OUTBOUND_PARTITION"})
-    @EnabledIf("hasProcessForEachReplica")
     void lostGatewayIsReclaimedAndSpendsNothingTwiceWhenItReturns(Fault fault) throws Exception {
         long reclaimCount = run.countReclaims();
-        fault.injectFault(run, run.cluster.listReplicas(GATEWAY));
-        run.awaitReclaim(reclaimCount);
-        fault.repairFault(run, run.cluster.listReplicas(GATEWAY));
+        List<ReplicaDefinition> replicas = run.cluster.listReplicas(GATEWAY);
+        if (run.cluster.hasSharedProcesses()) {
+            // A signal would stop every group, so only the connections of the gateway's own loops are cut.
+            run.cluster.setPartition(fault.createPartition(replicas));
+            run.awaitReclaim(reclaimCount);
+            Fault.ISOLATION.repairFault(run, replicas);
+        } else {
+            fault.injectFault(run, replicas);
+            run.awaitReclaim(reclaimCount);
+            fault.repairFault(run, replicas);
+        }
     }
 
     /** Restarts the replicas {@code a}, {@code b} and {@code c} of all groups in turn, as if they were three hosts. */
@@ -365,6 +373,20 @@ class FaultTest {
     /** Some tests need a fault that hits one group and spares the others. */
     static boolean hasProcessForEachReplica() {
         return FaultyCluster.findNodeCount() == null;
+    }
+
+    /** The loss of two shared disks hits every group, and only a leader can rebuild two replicas. */
+    private static void moveAllLeadersToLeaderOf(int group) throws Exception {
+        TestCluster.waitUntil("one process leads every group", () -> {
+            for (ReplicaDefinition follower : run.cluster.awaitLeaderAndFollowers(group).subList(1, 3)) {
+                run.tradeThroughFault(Fault.PAUSE, List.of(follower));
+                List<Long> pids = run.cluster.queryLeaders().values().stream().map(leader -> leader.pid()).toList();
+                if (pids.size() == run.cluster.layout.getGroupCount() && pids.stream().distinct().count() == 1) {
+                    return true;
+                }
+            }
+            return false;
+        });
     }
 
     private static void sendFlood(MemberClient flooder, long firstOrderId) {
