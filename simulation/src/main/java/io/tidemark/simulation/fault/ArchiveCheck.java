@@ -32,6 +32,8 @@ import java.util.stream.IntStream;
 
 /** Checks, once all faults have ended, that every replica of a shard has archived exactly what the client has seen. */
 final class ArchiveCheck {
+    private static final int MAX_PASS_COUNT = 3;
+
     private final SimulatedExchange exchange;
     private final List<Call> calls;
     private final List<String> archivedRows = new ArrayList<>();
@@ -46,8 +48,10 @@ final class ArchiveCheck {
         exchange.waitUntilQuiescent();
         long storedSegmentCount;
         int eventCount;
+        int passCount = 0;
         // Time passes between the shards, and an order that waits at its engine for a step or a top-up can still trade.
         do {
+            Invariant.check(++passCount <= MAX_PASS_COUNT, "events stop once every request is answered", passCount);
             eventCount = exchange.getEvents().size();
             archivedRows.clear();
             storedSegmentCount = IntStream.range(0, exchange.getLayout().shardCount())

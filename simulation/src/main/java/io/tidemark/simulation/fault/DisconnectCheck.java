@@ -27,8 +27,10 @@ final class DisconnectCheck {
     /** By engine: when the latest fault within it ended. */
     private final long[] disruptionEndNs;
 
+    /** By gateway: when it was lost, or {@link Long#MAX_VALUE} while it is up. */
+    private final long[] lossTimesNs;
+
     private SimulatedTopology topology;
-    private int changeCount;
 
     DisconnectCheck(RandomCluster cluster) {
         this.cluster = cluster;
@@ -38,6 +40,8 @@ final class DisconnectCheck {
         lossCounts = new long[layout.engineCount()][layout.gatewayCount()];
         separationEndNs = new long[layout.engineCount()][layout.gatewayCount()];
         disruptionEndNs = new long[layout.engineCount()];
+        lossTimesNs = new long[layout.gatewayCount()];
+        Arrays.fill(lossTimesNs, Long.MAX_VALUE);
         Arrays.stream(separationEndNs).forEach(times -> Arrays.fill(times, -RECOVERY_TIME_NS));
         exchange.addCommitListener((group, buffer, offset, length) -> {
             if (layout.getRole(group) == Role.ENGINE) {
@@ -57,13 +61,8 @@ final class DisconnectCheck {
             }
         }
         topology = new SimulatedTopology(layout, List.copyOf(faults));
-        // A fault that ends and starts again gives an equal topology, but has a timeout of its own.
-        int changeNumber = ++changeCount;
-        cluster.getScheduler().schedule(CANCEL_TIMEOUT_NS, () -> {
-            if (changeCount == changeNumber) {
-                verifyBooks(nowNs);
-            }
-        });
+        Arrays.setAll(lossTimesNs, gateway -> topology.isUp(gateway) ? Long.MAX_VALUE : Math.min(lossTimesNs[gateway], nowNs));
+        cluster.getScheduler().schedule(CANCEL_TIMEOUT_NS, () -> verifyBooks(nowNs));
     }
 
     private void verifyLosses(int engine) {
@@ -86,7 +85,7 @@ final class DisconnectCheck {
                 continue;
             }
             for (int gateway = 0; gateway < layout.gatewayCount(); gateway++) {
-                if (exchange.cancelsOnDisconnect(gateway) && !topology.isUp(gateway)) {
+                if (exchange.cancelsOnDisconnect(gateway) && lossTimesNs[gateway] <= faultStartNs) {
                     Invariant.check(
                             exchange.getEngine(engine).getLiveOrderCount(gateway) == 0,
                             "engine " + engine + " cancels the orders of the lost gateway " + gateway + " within 1 s");
