@@ -77,8 +77,6 @@ final class WaitingOrders {
 
     void readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
         Snapshots.readEach(input, () -> appendOrder(BookOrder.readSnapshot(input, orders)));
-        if (Snapshots.getVersion(input) >= 2) {
-            Snapshots.readEach(input, () -> setMakerMember(input.readInt(), input.readInt()));
-        }
+        Snapshots.readEach(input, () -> setMakerMember(input.readInt(), input.readInt()));
     }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.escrow;
 
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -152,8 +151,7 @@ final class Loan {
         Loan loan = new Loan(input.readUnsignedShort(), input.readInt());
         loan.outstanding = input.readLong();
         loan.allowance = input.readLong();
-        boolean hasNewFields = Snapshots.getVersion(input) >= 2;
-        loan.share = hasNewFields ? input.readLong() : Math.max(0, loan.outstanding);
+        loan.share = input.readLong();
         loan.idleLimit = loan.allowance;
         if (input.readBoolean()) {
             loan.idleLimit = input.readLong();
@@ -166,7 +164,7 @@ final class Loan {
             loan.returnDueSinceNs = input.readLong();
             loan.awaitedNumber = input.readInt();
             loan.isFenced = input.readBoolean();
-            loan.provisional = hasNewFields ? input.readLong() : 0;
+            loan.provisional = input.readLong();
         }
         return loan;
     }

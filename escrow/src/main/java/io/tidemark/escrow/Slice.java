@@ -1,6 +1,5 @@
 package io.tidemark.escrow;
 
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -203,7 +202,7 @@ public final class Slice {
         slice.peakClaim = input.readLong();
         slice.netDemand = input.readLong();
         slice.demandWindow = input.readLong();
-        slice.grossDemand = Snapshots.getVersion(input) >= 2 ? input.readLong() : 0;
+        slice.grossDemand = input.readLong();
         slice.grantedTotal = input.readLong();
         slice.returnedTotal = input.readLong();
         slice.denialThreshold = input.readLong();
@@ -214,17 +213,11 @@ public final class Slice {
         slice.shortage = input.readBoolean() ? Shortage.readSnapshot(input) : null;
         slice.allocationNumber = input.readInt();
         slice.requestCount = input.readLong();
-        if (Snapshots.getVersion(input) >= 2 && input.readBoolean()) {
+        if (input.readBoolean()) {
             slice.provisional = input.readLong();
             slice.isProvisionalReported = input.readBoolean();
             slice.returning = input.readLong();
             slice.isReturnDue = input.readBoolean();
-        }
-        if (Snapshots.getVersion(input) < 2 && !ResourceIds.isFunds(slice.resource)) {
-            // Release 0.1.0 remembered these for limits too.
-            slice.denialThreshold = NO_DENIAL;
-            slice.shortage = null;
-            slice.queuedAmount = 0;
         }
         return slice;
     }

@@ -60,11 +60,8 @@ public final class Uptime {
         Snapshots.writeLongs(output, startNs, wallTimeUs);
     }
 
-    /** Version 1 has no uptime, so the next leader change counts as the end of an outage. */
     public void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 2) {
-            startNs = input.readLong();
-            wallTimeUs = input.readLong();
-        }
+        startNs = input.readLong();
+        wallTimeUs = input.readLong();
     }
 }

@@ -114,12 +114,11 @@ final class CancelOnDisconnect {
         graceEndNs = input.readLong();
         nextScanTimeNs = input.readLong();
         Snapshots.readEach(input, () -> keyBoundsByClient.put(input.readLong(), input.readLong()));
-        boolean hasDetectionTimes = Snapshots.getVersion(input) >= 2;
         for (Map<Long, Long> clients : List.of(connectedClients, missingClients)) {
-            Snapshots.readEach(input, () -> clients.put(input.readLong(), hasDetectionTimes ? input.readLong() : 0));
+            Snapshots.readEach(input, () -> clients.put(input.readLong(), input.readLong()));
             clients.keySet().forEach(clientId -> mixedClientIds.add(KeyedHash.mixValue(clientId)));
         }
-        nextExpiryNs = hasDetectionTimes ? input.readLong() : graceEndNs;
+        nextExpiryNs = input.readLong();
     }
 
     private void expireMissingClients(long nowNs) {

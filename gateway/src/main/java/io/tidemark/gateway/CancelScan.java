@@ -92,11 +92,9 @@ final class CancelScan {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 2) {
-            pacer.readSnapshot(input);
-            scan.readSnapshot(input);
-            shortfalls.readSnapshot(input);
-        }
+        pacer.readSnapshot(input);
+        scan.readSnapshot(input);
+        shortfalls.readSnapshot(input);
     }
 
     private void advanceShortfalls() {

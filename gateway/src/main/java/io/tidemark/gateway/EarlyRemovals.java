@@ -60,9 +60,7 @@ final class EarlyRemovals {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 2) {
-            Snapshots.readEach(input, () -> deadlinesByOrderKey.put(input.readLong(), input.readLong()));
-        }
+        Snapshots.readEach(input, () -> deadlinesByOrderKey.put(input.readLong(), input.readLong()));
     }
 
     private boolean tryEndOrder(long orderKey, boolean isOverdue) {

@@ -115,10 +115,8 @@ final class UnconfirmedRequests {
                     appendRequest(order, kind, input.readLong(), input.readInt(), input.readLong());
             pending.freezePrice = input.readLong();
             pending.lotMargin = input.readLong();
-            if (Snapshots.getVersion(input) >= 2) {
-                pending.gatewayQuantity = input.readInt();
-                pending.provisionalCents = input.readLong();
-            }
+            pending.gatewayQuantity = input.readInt();
+            pending.provisionalCents = input.readLong();
         });
     }
 

@@ -84,12 +84,10 @@ final class CommandAssembler {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 2) {
-            Snapshots.readEach(input, () -> {
-                var prefix = new ByteArrayOutputStream();
-                prefixesByDigest.put(input.readLong(), prefix);
-                prefix.writeBytes(Snapshots.readBytes(input));
-            });
-        }
+        Snapshots.readEach(input, () -> {
+            var prefix = new ByteArrayOutputStream();
+            prefixesByDigest.put(input.readLong(), prefix);
+            prefix.writeBytes(Snapshots.readBytes(input));
+        });
     }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.ledger;
 
 import io.tidemark.protocol.Role;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.PeerProbeEncoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
 import java.io.DataInput;
@@ -64,7 +63,7 @@ final class Connectivity {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        nextProbeNs = Snapshots.getVersion(input) >= 2 ? input.readLong() : 0;
+        nextProbeNs = input.readLong();
     }
 
     private long countResponsiveEngines() {

@@ -106,9 +106,7 @@ final class LedgerMember {
         deposits = input.readLong();
         withdrawals = input.readLong();
         fillCount = input.readLong();
-        if (Snapshots.getVersion(input) >= 2) {
-            withdrawalHold = input.readLong();
-            unconfirmedGains.readSnapshot(input);
-        }
+        withdrawalHold = input.readLong();
+        unconfirmedGains.readSnapshot(input);
     }
 }

@@ -117,10 +117,8 @@ final class SettlementReview {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 2) {
-            Snapshots.readEach(input, () -> proposal.addLong(input.readLong()));
-            Snapshots.readEach(input, () -> objectionsByGroup.put(input.readInt(), input.readUTF()));
-        }
+        Snapshots.readEach(input, () -> proposal.addLong(input.readLong()));
+        Snapshots.readEach(input, () -> objectionsByGroup.put(input.readInt(), input.readUTF()));
     }
 
     private String findObjection(long[] prices) {

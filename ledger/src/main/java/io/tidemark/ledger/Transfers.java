@@ -115,7 +115,7 @@ final class Transfers {
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> getHistory(input.readInt()).readSnapshot(input));
         Snapshots.readEach(input, () -> {
-            Withdrawal withdrawal = Withdrawal.readSnapshot(input, members);
+            Withdrawal withdrawal = Withdrawal.readSnapshot(input);
             getQueue(withdrawal.request.member()).addLast(withdrawal);
         });
     }

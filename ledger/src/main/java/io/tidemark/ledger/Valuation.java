@@ -78,12 +78,10 @@ final class Valuation {
                     olderTerms.add(new ReferenceUpdate.SetMarginRate(product.name(), marginRate));
                 }
             }
-            if (Snapshots.getVersion(input) >= 2) {
-                for (Contract contract : current.getContracts()) {
-                    long minMargin = input.readLong();
-                    if (minMargin != contract.minMarginCents()) {
-                        olderTerms.add(new ReferenceUpdate.SetMinMargin(contract.name(), minMargin));
-                    }
+            for (Contract contract : current.getContracts()) {
+                long minMargin = input.readLong();
+                if (minMargin != contract.minMarginCents()) {
+                    olderTerms.add(new ReferenceUpdate.SetMinMargin(contract.name(), minMargin));
                 }
             }
             valuation = new Valuation(version, olderTerms.isEmpty() ? current : current.applyAll(olderTerms), marks);

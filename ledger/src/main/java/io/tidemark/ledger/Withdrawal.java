@@ -2,7 +2,6 @@ package io.tidemark.ledger;
 
 import io.tidemark.escrow.HoldStatus;
 import io.tidemark.escrow.Pool;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -89,17 +88,12 @@ final class Withdrawal {
         output.writeLong(holdLimit);
     }
 
-    static Withdrawal readSnapshot(DataInput input, Members members) throws IOException {
+    static Withdrawal readSnapshot(DataInput input) throws IOException {
         Withdrawal withdrawal = new Withdrawal(
                 TransferRequest.readSnapshot(input), input.readUTF(), input.readLong(), input.readLong());
         withdrawal.phase = Phase.valueOf(input.readUTF());
-        if (Snapshots.getVersion(input) >= 2) {
-            withdrawal.coveredTimeNs = input.readLong();
-            withdrawal.holdLimit = input.readLong();
-        } else if (withdrawal.phase != Phase.QUEUED) {
-            withdrawal.phase = Phase.RECALLING;
-            members.getMember(withdrawal.request.member()).withdrawalHold = withdrawal.request.amount();
-        }
+        withdrawal.coveredTimeNs = input.readLong();
+        withdrawal.holdLimit = input.readLong();
         return withdrawal;
     }
 

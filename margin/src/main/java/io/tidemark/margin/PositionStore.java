@@ -143,11 +143,7 @@ public final class PositionStore {
         var codec = new VarLongCodec();
         int maxLength = toOffset(Bounds.MAX_CONTRACT_COUNT);
         for (int account = input.readInt(); account != END_OF_ACCOUNTS; account = input.readInt()) {
-            store.setRow(
-                    account,
-                    Snapshots.getVersion(input) >= 2
-                            ? codec.readLongs(input, maxLength)
-                            : ArrayCodec.readLongs(input, maxLength));
+            store.setRow(account, codec.readLongs(input, maxLength));
         }
         return store;
     }

@@ -45,12 +45,8 @@ class ArchiveApiTest {
 
     @Test
     void memberListsItsDayAfterAReplicaIsRebuilt() throws Exception {
-        try (TestCluster cluster = TestCluster.start(
-                directory,
-                EXCHANGE,
-                "--shards",
-                "1",
-                "--set=log_retention_kib=128")) {
+        try (TestCluster cluster =
+                TestCluster.start(directory, EXCHANGE, "--shards", "1", "--set=log_retention_kib=128")) {
             long startUs = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
             tradeLots(cluster);
             runDesk(cluster, "deposit", "FUND", "12.34", "--id", 7);

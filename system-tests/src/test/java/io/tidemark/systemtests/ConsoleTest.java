@@ -27,8 +27,7 @@ class ConsoleTest {
     @Test
     void riskOfficerFindsAMarginCallAndBlocksAMember(@TempDir Path directory) throws Exception {
         try (var openBrowser = new Browser(directory.resolve("profile"));
-                var openCluster = TestCluster.start(
-                        directory, createExchange(), "--shards", "1");
+                var openCluster = TestCluster.start(directory, createExchange(), "--shards", "1");
                 var openTrader = MemberClient.connect(openCluster.createMemberConfig("M100"), event -> {})) {
             browser = openBrowser;
             cluster = openCluster;

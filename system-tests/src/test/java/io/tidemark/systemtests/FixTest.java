@@ -34,12 +34,7 @@ class FixTest {
                     .addMember(name, "1000000")
                     .addAccount(name + "1", name, 0, "");
         }
-        cluster = TestCluster.start(
-                directory,
-                new Exchange(builder.build()),
-                "--shards",
-                "1",
-                "--tls");
+        cluster = TestCluster.start(directory, new Exchange(builder.build()), "--shards", "1", "--tls");
     }
 
     @AfterAll

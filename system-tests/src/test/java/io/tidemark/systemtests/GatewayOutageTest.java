@@ -68,8 +68,7 @@ class GatewayOutageTest {
 
     @Test
     void usersOfTheOtherGatewayCarryOn(@TempDir Path directory) throws Exception {
-        try (var openCluster =
-                        TestCluster.start(directory, EXCHANGE, "--shards", "1");
+        try (var openCluster = TestCluster.start(directory, EXCHANGE, "--shards", "1");
                 var observer = MemberClient.connect(openCluster.createMemberConfig("SINGLE"), listener)) {
             cluster = openCluster;
             checkEventsOfAnAccountOnANewGatewayArrive();

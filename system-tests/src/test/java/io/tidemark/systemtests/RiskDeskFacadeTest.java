@@ -45,8 +45,7 @@ class RiskDeskFacadeTest {
 
     @Test
     void figuresLimitsAndStatementsAreConsistentAcrossAFailover(@TempDir Path directory) throws Exception {
-        try (TestCluster cluster =
-                        TestCluster.start(directory, EXCHANGE, "--shards", "2");
+        try (TestCluster cluster = TestCluster.start(directory, EXCHANGE, "--shards", "2");
                 OperatorClient operator = OperatorClient.connect(cluster.createOperatorConfig());
                 MemberClient buyer = MemberClient.connect(cluster.createMemberConfig("BUYER"), event -> {});
                 MemberClient seller = MemberClient.connect(cluster.createMemberConfig("SELLER"), event -> {})) {

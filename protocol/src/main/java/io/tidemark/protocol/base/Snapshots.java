@@ -34,8 +34,9 @@ public final class Snapshots {
     /** Reads the version byte of a state machine's snapshot, and returns an input that {@link #getVersion} knows. */
     public static DataInput openState(DataInput snapshot, String format) throws IOException {
         int version = snapshot.readUnsignedByte();
-        if (version < 1 || version > STATE_VERSION) {
-            throw new IOException(format + " has format version " + version + ", expected 1 to " + STATE_VERSION);
+        if (version < STATE_VERSION - 1 || version > STATE_VERSION) {
+            throw new IOException(format + " has format version " + version + ", expected " + (STATE_VERSION - 1)
+                    + " or " + STATE_VERSION);
         }
         return version == STATE_VERSION ? snapshot : new OlderSnapshotInput(snapshot, version);
     }

@@ -61,7 +61,9 @@ final class DisconnectCheck {
             }
         }
         topology = new SimulatedTopology(layout, List.copyOf(faults));
-        Arrays.setAll(lossTimesNs, gateway -> topology.isUp(gateway) ? Long.MAX_VALUE : Math.min(lossTimesNs[gateway], nowNs));
+        Arrays.setAll(
+                lossTimesNs,
+                gateway -> topology.isUp(gateway) ? Long.MAX_VALUE : Math.min(lossTimesNs[gateway], nowNs));
         cluster.getScheduler().schedule(CANCEL_TIMEOUT_NS, () -> verifyBooks(nowNs));
     }
 

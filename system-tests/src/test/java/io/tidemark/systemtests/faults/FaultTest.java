@@ -263,7 +263,8 @@ class FaultTest {
         if (run.cluster.hasSharedProcesses()) {
             moveAllLeadersToLeaderOf(engine);
         }
-        List<ReplicaDefinition> followers = run.cluster.awaitLeaderAndFollowers(engine).subList(1, 3);
+        List<ReplicaDefinition> followers =
+                run.cluster.awaitLeaderAndFollowers(engine).subList(1, 3);
         Fault.DELETED_DISK.injectFault(run, followers);
         Fault.DELETED_DISK.repairFault(run, followers);
     }
@@ -378,10 +379,14 @@ class FaultTest {
     /** The loss of two shared disks hits every group, and only a leader can rebuild two replicas. */
     private static void moveAllLeadersToLeaderOf(int group) throws Exception {
         TestCluster.waitUntil("one process leads every group", () -> {
-            for (ReplicaDefinition follower : run.cluster.awaitLeaderAndFollowers(group).subList(1, 3)) {
+            for (ReplicaDefinition follower :
+                    run.cluster.awaitLeaderAndFollowers(group).subList(1, 3)) {
                 run.tradeThroughFault(Fault.PAUSE, List.of(follower));
-                List<Long> pids = run.cluster.queryLeaders().values().stream().map(leader -> leader.pid()).toList();
-                if (pids.size() == run.cluster.layout.getGroupCount() && pids.stream().distinct().count() == 1) {
+                List<Long> pids = run.cluster.queryLeaders().values().stream()
+                        .map(leader -> leader.pid())
+                        .toList();
+                if (pids.size() == run.cluster.layout.getGroupCount()
+                        && pids.stream().distinct().count() == 1) {
                     return true;
                 }
             }
