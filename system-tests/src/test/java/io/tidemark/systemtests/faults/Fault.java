@@ -77,8 +77,7 @@ enum Fault {
         run.cluster.awaitAllReady();
     }
 
-    /** A fault that is no partition gives {@link #ISOLATION}. */
-    Partition createPartition(List<ReplicaDefinition> nodes) {
+    private Partition createPartition(List<ReplicaDefinition> nodes) {
         Set<Integer> inside = nodes.stream().map(ReplicaDefinition::id).collect(Collectors.toSet());
         return (source, target) -> inside.contains(source) != inside.contains(target)
                 && switch (this) {

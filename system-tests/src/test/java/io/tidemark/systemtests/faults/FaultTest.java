@@ -281,8 +281,11 @@ class FaultTest {
         long reclaimCount = run.countReclaims();
         List<ReplicaDefinition> replicas = run.cluster.listReplicas(GATEWAY);
         if (run.cluster.hasSharedProcesses()) {
-            // A signal would stop every group, so only the connections of the gateway's own loops are cut.
-            run.cluster.setPartition(fault.createPartition(replicas));
+            // A signal would stop every group, so the gateway's replicas lose their links, also to each other.
+            List<Integer> ids = replicas.stream().map(ReplicaDefinition::id).toList();
+            run.cluster.setPartition((source, target) -> fault == Fault.PAUSE
+                    ? ids.contains(source) || ids.contains(target)
+                    : ids.contains(source) && target != PartitionProxy.CLIENT);
             run.awaitReclaim(reclaimCount);
             Fault.ISOLATION.repairFault(run, replicas);
         } else {
