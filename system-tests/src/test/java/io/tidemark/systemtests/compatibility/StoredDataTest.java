@@ -45,7 +45,7 @@ class StoredDataTest {
 
             checkLedger(cluster);
             checkOrders(cluster);
-            checkFixSession(cluster);
+            checkFixSession(cluster, /* hasUnconfirmedReports= */ fixture.endsWith("0.1.0.zip"));
             cluster.runCommand("cluster", "stop").assertSuccess();
             cluster.runCommand("audit").assertSuccess();
         }
@@ -106,11 +106,13 @@ class StoredDataTest {
         }
     }
 
-    private static void checkFixSession(TestCluster cluster) throws Exception {
+    /** Release 0.1.0 did not ask a client to confirm its reports. */
+    private static void checkFixSession(TestCluster cluster, boolean hasUnconfirmedReports) throws Exception {
         try (var seller = FixClient.logOn(cluster, 0, "SELLER", "RECORDED", "141=Y")) {
-            // The recorded client never confirmed its reports.
-            seller.expectMessage("97=Y|150=0|11=first");
-            seller.expectMessage("97=Y|150=5|11=second");
+            if (hasUnconfirmedReports) {
+                seller.expectMessage("97=Y|150=0|11=first");
+                seller.expectMessage("97=Y|150=5|11=second");
+            }
             seller.sendMessage(MsgType.ORDER_CANCEL_REQUEST, "11=third|41=second|55=X1|54=2|38=2");
             seller.expectMessage("150=4|41=second|38=2|44=120");
         }
