@@ -181,3 +181,20 @@ surplus that leaves the pool below one claim would have avoided this case. Neith
 | `AllocationPolicyTest` | Enabled again, but it allows one false reject in 30,000 orders where it allowed none. The old bound fails on today's tape, also with roomy limits |
 | The verifier's order ids | Follow the rule that an undecided order can be overtaken |
 | The verifier's `frozen` | A range only after a replace or with a close, since events show no marks. Each test also requires zero after its last cancel |
+
+## Review of the three checks that dcce759 changed
+
+A model that had not written that commit reviewed it from the diff, without its failing seeds. With both tightened checks, 200 of
+200 seeds pass.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `ArchiveCheck` reads the archives again while events arrive | The comparison is as exact as before. But the loop had no bound, so a cluster that never came to rest would pass late or hang | At most three passes |
+| `DisconnectCheck` drops a timeout when the faults change | The old check was wrong for a gateway that returned and was lost again. The new one was weaker: any unrelated change of the faults gave a lost gateway another second | Each gateway has its own time of loss. That is stricter than both |
+| `LongFaultRun` waits for a group's recovery before its next fault of single nodes | Right: a recovering replica does not vote, so the second fault cost the majority, and the check demanded progress that is not promised. It adds a bound of 3 s on recovery. It does remove that overlap from the long runs, and `ShortFaultRun` still has it | Unchanged |
+
+## Cases that shared nodes skipped
+
+`leaderRebuildsBothFollowers` first moves all leaders to one process, because two lost shared disks hit every group. The test of a
+lost gateway cuts its replicas' links, because a signal would stop every group. Its first version cut only the links to other groups,
+and timed out: the gateway kept its majority, reached the other groups within its own processes, and was rightly not fenced.

@@ -33,3 +33,25 @@ The opening slices are derived from code. They are tied to the version of `excha
 - The client of 0.1.0 fails on an unknown JSON field, so any new figure in a query result would break it. Marking each new field
   by hand would be forgotten. The node instead removes what the frozen result type does not have.
 - 0.1.0 overwrites a `node.lock` that it cannot parse. So the format stays, and only the owner's line changes, which it refuses.
+
+## A second predecessor
+
+Eight fixtures of two releases replay to the hashes that d74faf4 computed: SHA-256 over the events and a snapshot after every entry,
+for each replica. The jar of 0.2.0 has 1.8 MB, and that of 0.1.0 has 1.0 MB. The speed of a replay was not measured.
+
+| Question | Chosen | Rejected, without building it |
+|---|---|---|
+| Conversion | Through each release's snapshot in turn, so today's classes know one older version | Guards for every version in every `readSnapshot` |
+| Adapter | One proxy that forwards every method by its signature | A typed adapter a release. That of 0.1.0 forwards no default method, so its copy would have dropped `isFull` and `limitOmittedTime` |
+| Content of a jar | Whole modules | A list of classes, which already lacked two that 0.2.0 needs |
+| Allocation policy | Constants of the release. An entry's version names the release, so they change at the upgrade entry on every replica. `exchange.bin` names only the rule of the opening slices | Logging the constants, which adds a command and state for values that no operator sets |
+
+What the first attempts showed:
+
+- The opening slices of funds came from the running `AllocationPolicy`, so tuning it would have changed the derived loans of an
+  existing cluster. `OpeningSliceTest` now compares every slice with that of the frozen classes.
+- The client of 0.2.0 refuses an unknown result field, as that of 0.1.0 does, so nodes filter results for both. Today's client
+  ignores unknown fields. All three fail on an unknown enum value, and a test forbids new ones.
+- `StoredDataTest` failed twice on the fixture of 0.2.0. The working lots were 6 instead of 2 with 0.2.0's own code too, because it
+  counted the engines' idle lots. The test also expected FIX reports to be resent that this fixture's client had confirmed.
+- No fixture fills a channel, so a separate test compares the backlog limits with the frozen ones.
