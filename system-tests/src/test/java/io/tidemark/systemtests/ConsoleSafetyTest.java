@@ -51,7 +51,7 @@ class ConsoleSafetyTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
         browser = new Browser(directory.resolve("profile"));
-        cluster = TestCluster.start(directory, createExchange(), "--shards", "1", TestCluster.MAX_PARK_TIMEOUT_OPTION);
+        cluster = TestCluster.start(directory, createExchange(), "--shards", "1");
         consoleNode = cluster.listNodes().stream()
                 .filter(node -> node.group().equals("ledger-0") && !node.leader())
                 .findFirst()

@@ -35,8 +35,7 @@ class FixRecoveryTest {
                     .addMember(name, "1000000")
                     .addAccount(name, name, 0, "");
         }
-        cluster = TestCluster.start(
-                directory, new Exchange(builder.build()), "--shards", "1", TestCluster.MAX_PARK_TIMEOUT_OPTION);
+        cluster = TestCluster.start(directory, new Exchange(builder.build()), "--shards", "1");
     }
 
     @AfterAll

@@ -25,12 +25,6 @@ public final class TestCluster implements AutoCloseable {
     /** Long, because it only ends a test that has already failed. */
     public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    /**
-     * A start option for a test that expects the ledger's decision on an order. By default the response is
-     * {@code credit_unavailable} if the ledger stalls for little more than 100 ms.
-     */
-    public static final String MAX_PARK_TIMEOUT_OPTION = "--set=park_timeout_ms=10000";
-
     private final Thread shutdownHook = new Thread(this::killAllNodes);
     private final ClusterDirectory directory;
 
