@@ -4,7 +4,6 @@ import io.tidemark.audit.archive.ArchiveAudit;
 import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.Activity;
 import io.tidemark.audit.promise.Promise;
-import io.tidemark.audit.promise.Tasks;
 import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.engine.EngineListener;
@@ -76,7 +75,14 @@ public final class ClusterChecker {
      * also compares loans and positions across groups. May be called whenever no group is within an entry.
      */
     public void checkFinalState() {
-        Tasks.mapInParallel(checkers.length, this::checkGroup);
+        for (GroupChecker checker : checkers) {
+            try {
+                checker.checkState();
+                checkReceivedMessages(checker);
+            } catch (Violation violation) {
+                throw violation.withLocation(layout.getGroupName(checker.group));
+            }
+        }
         if (isQuiescent()) {
             IntStream.range(0, layout.shardCount()).mapToObj(this::getLedger).forEach(this::checkLoansAreHeld);
             checkPositionsAgree();
@@ -169,16 +175,6 @@ public final class ClusterChecker {
                 layout.listGroups(Role.ENGINE)
                         .mapToLong(group -> ((EngineChecker) checkers[group]).getOperatorMarkCount())
                         .sum());
-    }
-
-    private GroupChecker checkGroup(int group) {
-        try {
-            checkers[group].checkState();
-            checkReceivedMessages(checkers[group]);
-            return checkers[group];
-        } catch (Violation violation) {
-            throw violation.withLocation(layout.getGroupName(group));
-        }
     }
 
     private void checkReceivedMessages(GroupChecker receiver) {
