@@ -1,5 +1,8 @@
 package io.tidemark.replication;
 
+import java.util.function.ObjLongConsumer;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.DirectBuffer;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.channel.ChannelTransport;
 import io.tidemark.replication.entry.PendingRecords;
@@ -25,13 +28,17 @@ final class EntryAppender {
     private final HeapBuffer entry = new HeapBuffer(new byte[ReplicatedLog.MAX_ENTRY_LENGTH]);
     private final Queue<UnappendedBarrier> unappendedBarriers = new ArrayDeque<>();
     private final Queue<PendingBarrier> barriers = new ArrayDeque<>();
-    private long appendedCount;
+    private final LongArrayQueue appendTimesNs = new LongArrayQueue();
+private final ObjLongConsumer<EntryStage> stageRecorder;
+private long oldestCommandNs;
+private long appendedCount;
     private long appliedCount;
     private boolean isEntryRequested = true;
     private long lastAppendNs = Long.MIN_VALUE;
     private long timerDeadlineNs = Long.MAX_VALUE;
 
-    EntryAppender(ReplicatedLog log, NodeEnvironment environment, long minEntryIntervalNs) {
+    EntryAppender(ReplicatedLog log, NodeEnvironment environment, long minEntryIntervalNs, ObjLongConsumer<EntryStage> stageRecorder) {
+this.stageRecorder = stageRecorder;
         this.log = log;
         this.environment = environment;
         this.minEntryIntervalNs = minEntryIntervalNs;
@@ -47,7 +54,20 @@ final class EntryAppender {
         return appliedCount > 0;
     }
 
-    boolean addReadBarrier(ReadBarrier barrier) {
+    void addCommand(DirectBuffer buffer, int offset, int length) {
+if (records.getCommandByteCount() == 0) {
+oldestCommandNs = environment.clock().nanoTime();
+}
+records.addCommand(buffer, offset, length);
+}
+
+/** Records the stages of the oldest unrecorded entry, which has been applied from {@code applyStartNs} until now. */
+void recordStages(long applyStartNs) {
+stageRecorder.accept(EntryStage.COMMIT, applyStartNs - appendTimesNs.pollLong());
+stageRecorder.accept(EntryStage.APPLY, environment.clock().nanoTime() - applyStartNs);
+}
+
+boolean addReadBarrier(ReadBarrier barrier) {
         if (unappendedBarriers.size() + barriers.size() == MAX_READ_BARRIER_COUNT) {
             return false;
         }
@@ -61,7 +81,11 @@ final class EntryAppender {
         if (nowNs < getDueTimeNs() || !log.canAppend()) {
             return false;
         }
-        channels.logDeferredAcks();
+        if (records.getCommandByteCount() > 0 && oldestCommandNs >= lastAppendNs) {
+stageRecorder.accept(EntryStage.QUEUE, nowNs - oldestCommandNs);
+}
+appendTimesNs.addLong(nowNs);
+channels.logDeferredAcks();
         long wallTimeUs = environment.wallClock().microTime();
         int length = records.buildEntry(entry, appendedCount == 0, nowNs - startNs, wallTimeUs);
         if (appendedCount == 0 && log.getPreviousTermStartNs() != ReplicatedLog.UNKNOWN_TIME) {

@@ -1,5 +1,6 @@
 package io.tidemark.replication;
 
+import java.util.function.ObjLongConsumer;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.replication.channel.ChannelTransport;
@@ -31,7 +32,8 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     private final ReplicatedLog log;
     private LeadershipListener leadershipListener = isLeader -> {};
     private @Nullable ReplicaExtension extension;
-    private ReplicatedState<S> state;
+    private ObjLongConsumer<EntryStage> stageRecorder = (stage, durationNs) -> {};
+private ReplicatedState<S> state;
     private @Nullable EntryAppender appender;
     private long term;
     private long appliedIndex;
@@ -76,7 +78,12 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         leadershipListener = listener;
     }
 
-    public void setExtension(ReplicaExtension extension) {
+    /** Has {@code recorder} receive the duration in nanoseconds of each stage of the entries that this replica appends. */
+public void setStageRecorder(ObjLongConsumer<EntryStage> recorder) {
+stageRecorder = recorder;
+}
+
+public void setExtension(ReplicaExtension extension) {
         this.extension = extension;
     }
 
@@ -102,7 +109,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         if (leader == null || leader.getRecords().getCommandByteCount() >= config.maxPendingCommandBytes()) {
             return false;
         }
-        leader.getRecords().addCommand(buffer, offset, length);
+        leader.addCommand(buffer, offset, length);
         if (getStateMachine() instanceof CommandForwarder forwarder) {
             forwarder.forwardCommand(buffer, offset, length, forwardingSink);
         }
@@ -302,7 +309,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 leaderChangeCount++;
             }
             if (leaderReplica == ReplicaIds.getReplica(config.node())) {
-                appender = new EntryAppender(log, environment, config.minEntryIntervalNs());
+                appender = new EntryAppender(log, environment, config.minEntryIntervalNs(), stageRecorder);
             }
         }
 
@@ -311,8 +318,10 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
             appliedIndex = index;
             appliedEntryCount++;
             appliedByteCount += length;
-            state.applyEntry(buffer, offset, length);
-            if (appender != null && entryTerm == term) {
+            long startNs = appender == null ? 0 : environment.clock().nanoTime();
+state.applyEntry(buffer, offset, length);
+if (appender != null && entryTerm == term) {
+appender.recordStages(startNs);
                 onOwnEntryApplied(appender);
             }
         }

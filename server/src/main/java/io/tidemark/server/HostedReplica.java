@@ -1,5 +1,12 @@
 package io.tidemark.server;
 
+import static java.util.Objects.requireNonNull;
+import io.tidemark.replication.EntryStage;
+import io.tidemark.protocol.Codes;
+import java.util.EnumMap;
+import java.util.TreeMap;
+import java.util.Map;
+import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
@@ -133,9 +140,7 @@ final class HostedReplica {
         LoopCaller caller = new LoopCaller(agent);
         Router router = new Router(
                 token -> caller.readOnLoop(() -> Optional.ofNullable(authenticator.authenticateToken(token))));
-        new MonitoringRoutes(
-                        agent,
-                        service,
+        new MonitoringRoutes(agent, service, createStageHistograms(),
                         loop.getConnections(),
                         clients,
                         config.getArchiveDirectory(),
@@ -145,4 +150,14 @@ final class HostedReplica {
         StaticFiles.addRoutes(router);
         return router;
     }
+
+private Map<String, LatencyHistogram> createStageHistograms() {
+var entryStages = new EnumMap<EntryStage, LatencyHistogram>(EntryStage.class);
+Map<String, LatencyHistogram> stages = new TreeMap<>(Map.of("loop", loop.getEventLoop().getIterationTimes(), "sync", process.sharedLog().getSyncTimes()));
+for (EntryStage stage : EntryStage.values()) {
+stages.put(Codes.getCode(stage), entryStages.computeIfAbsent(stage, unused -> new LatencyHistogram()));
+}
+service.getReplica().setStageRecorder((stage, durationNs) -> requireNonNull(entryStages.get(stage)).recordLatency(durationNs));
+return stages;
+}
 }

@@ -1,5 +1,6 @@
 package io.tidemark.server;
 
+import io.tidemark.server.loop.LatencyHistogram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -44,7 +45,8 @@ final class SharedLog implements AutoCloseable {
     private final AtomicInteger retiredCount = new AtomicInteger();
     private final ScheduledThreadPoolExecutor retirements =
             new ScheduledThreadPoolExecutor(1, Worker.createThreadFactory("retire-replica"));
-    private final FileDisk disk;
+    private final LatencyHistogram syncTimes = new LatencyHistogram();
+private final FileDisk disk;
     private final WriteAheadLog log;
     private final Thread thread = Worker.createThreadFactory("write-ahead-log").newThread(this::writeBatches);
     private final Consumer<Throwable> failureHandler;
@@ -77,7 +79,12 @@ final class SharedLog implements AutoCloseable {
         }
     }
 
-    WalWriter createWriter(int replicaId, Runnable onSynced) {
+    /** The log's thread records them without a lock, so a reader may miss the latest. */
+LatencyHistogram getSyncTimes() {
+return syncTimes;
+}
+
+WalWriter createWriter(int replicaId, Runnable onSynced) {
         return writers.computeIfAbsent(replicaId, id -> log.createWriter(id, onSynced));
     }
 
@@ -171,7 +178,10 @@ final class SharedLog implements AutoCloseable {
     private void writeBatches() {
         try {
             while (!isStopped) {
-                if (!log.writeBatch()) {
+                long startNs = System.nanoTime();
+if (log.writeBatch()) {
+syncTimes.recordLatency(System.nanoTime() - startNs);
+} else {
                     LockSupport.park(this);
                 }
             }

@@ -1,5 +1,7 @@
 package io.tidemark.benchmarks.load;
 
+import io.tidemark.replication.ReplicaIds;
+import io.tidemark.server.config.Topology;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.client.core.NodeProbe;
@@ -27,7 +29,8 @@ final class ClusterMonitor implements AutoCloseable {
     private static final String CORRECTION_GAUGE = "correction_pass_microseconds";
     private static final Pattern PEAK_RSS_LINE = Pattern.compile("VmHWM:\\s*([0-9]+) kB");
 
-    private final long endSecond;
+    private final Topology topology;
+private final long endSecond;
     private final NodeProbe probe;
     private final OperatorClient operator;
     private final Map<Integer, NodeStatus> initialLeaders;
@@ -36,9 +39,12 @@ final class ClusterMonitor implements AutoCloseable {
     private final LongAccumulator longestCorrectionUs = new LongAccumulator(Math::max, 0);
     private Duration cpuTime = Duration.ZERO;
     private long channelBacklogBytes;
+private double initialStolenSeconds;
+private double stolenSeconds;
 
     ClusterMonitor(ClusterDirectory cluster, long endSecond) throws IOException {
         this.endSecond = endSecond;
+topology = cluster.topology();
         probe = cluster.openProbe();
         operator = OperatorClient.connect(cluster.createClientConfig(UserRole.OPERATOR));
         List<Optional<NodeStatus>> statuses = probe.queryStatuses(QUERY_TIMEOUT);
@@ -55,8 +61,10 @@ final class ClusterMonitor implements AutoCloseable {
     void takeSample(long second) throws IOException {
         sampleCorrections();
         if (second == 0) {
+initialStolenSeconds = readStolenSeconds();
             processes.forEach(process -> readCpuTime(process).ifPresent(time -> initialCpuTimes.put(process, time)));
         } else if (second == endSecond) {
+stolenSeconds = readStolenSeconds() - initialStolenSeconds;
             initialCpuTimes.forEach((process, initialTime) -> cpuTime =
                     cpuTime.plus(readCpuTime(process).orElse(initialTime).minus(initialTime)));
             channelBacklogBytes = probe.queryLeaders(QUERY_TIMEOUT).values().stream()
@@ -65,20 +73,26 @@ final class ClusterMonitor implements AutoCloseable {
         }
     }
 
-    ClusterFigures collectFigures() throws IOException {
+    ClusterFigures collectFigures() throws IOException, InterruptedException {
         long maxResidentBytes = 0;
         for (ProcessHandle process : processes) {
             maxResidentBytes = Math.max(maxResidentBytes, readPeakResidentBytes(process));
         }
-        Map<Integer, NodeStatus> leaders = probe.queryLeaders(QUERY_TIMEOUT);
+        List<Optional<NodeStatus>> statuses = probe.queryStatuses(QUERY_TIMEOUT);
+Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
         long changedLeaderCount = initialLeaders.entrySet().stream()
                 .filter(initial -> {
                     NodeStatus leader = leaders.get(initial.getKey());
                     return leader == null || leader.term() != initial.getValue().term();
                 })
                 .count();
-        return new ClusterFigures(
-                cpuTime.toMillis() / 1e3 / Math.max(1, endSecond),
+        var stageTimes = new StageTimes(topology);
+for (int replicaId = 0; replicaId < statuses.size(); replicaId++) {
+if (statuses.get(replicaId).filter(leaders::containsValue).isPresent()) {
+stageTimes.addReplica(topology.nodes().get(replicaId));
+}
+}
+return new ClusterFigures(cpuTime.toMillis() / 1e3 / Math.max(1, endSecond), stolenSeconds / Math.max(1, endSecond), stageTimes.formatLine(),
                 maxResidentBytes,
                 changedLeaderCount,
                 Duration.of(longestCorrectionUs.get(), ChronoUnit.MICROS),
@@ -108,4 +122,9 @@ final class ClusterMonitor implements AutoCloseable {
         Matcher line = PEAK_RSS_LINE.matcher(Files.exists(statusFile) ? Files.readString(statusFile) : "");
         return line.find() ? Long.parseLong(line.group(1)) << 10 : 0;
     }
+
+/** The eighth number in {@code /proc/stat} counts hundredths of a second over all cores. */
+private static double readStolenSeconds() throws IOException {
+return Long.parseLong(Files.readAllLines(Path.of("/proc/stat")).get(0).split(" +", -1)[8]) / 100.0;
+}
 }

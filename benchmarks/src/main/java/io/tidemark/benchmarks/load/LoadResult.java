@@ -55,7 +55,7 @@ public record LoadResult(
         return String.format(
                 Locale.ROOT,
                 "rate=%.0f p50=%.2f p99=%.2f p999=%.1f worst_second=%.1f max=%.0f off_book_p99=%s cancel_p99=%.1f send_p99=%.2f"
-                        + " slice_hits=%.3f%% rejects=%d false_rejects=%s elections=%d correction=%d cores=%.1f rss_mb=%d start_s=%d %s",
+                        + " slice_hits=%.3f%% rejects=%d false_rejects=%s elections=%d correction=%d cores=%.1f stolen=%.2f rss_mb=%d start_s=%d %s",
                 report.getOrdersPerSecond(),
                 accept.getPercentileUs(50) / 1e3,
                 accept.getPercentileUs(99) / 1e3,
@@ -72,7 +72,7 @@ public record LoadResult(
                         .orElse("?"),
                 figures.changedLeaderCount(),
                 figures.longestCorrection().toMillis(),
-                figures.coreCount(),
+                figures.coreCount(), figures.stolenCoreCount(),
                 figures.maxResidentBytes() / 1_000_000,
                 startDuration.toSeconds(),
                 formatVerdict());

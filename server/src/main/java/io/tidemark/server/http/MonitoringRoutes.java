@@ -1,5 +1,8 @@
 package io.tidemark.server.http;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import io.tidemark.server.loop.LatencyHistogram;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
@@ -25,7 +28,7 @@ import java.util.stream.Stream;
 /** Serves {@code /health}, {@code /ready} and {@code /metrics}. */
 public record MonitoringRoutes(
         Agent agent,
-        RoleService service,
+        RoleService service, Map<String, LatencyHistogram> stages,
         TcpNetwork network,
         ClientRegistry clients,
         Path archiveDirectory,
@@ -55,7 +58,7 @@ public record MonitoringRoutes(
                 service.getReplica().isReplaying() ? null : service.getView().getCounters(),
                 service instanceof GatewayService gateway
                         ? gateway.getAcceptLatency().takeSnapshot()
-                        : null);
+                        : null, stages.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, stage -> stage.getValue().takeSnapshot())));
     }
 
     /** It asks the file system, so it runs off the event loop. */
@@ -79,7 +82,7 @@ public record MonitoringRoutes(
         return new NodeMetrics(
                 Stream.concat(metrics.samples().stream(), samples).toList(),
                 metrics.groupCounters(),
-                metrics.acceptLatency());
+                metrics.acceptLatency(), metrics.stages());
     }
 
     private Response readReadiness() {

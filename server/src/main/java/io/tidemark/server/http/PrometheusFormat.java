@@ -21,7 +21,7 @@ import io.tidemark.protocol.Release;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.server.http.NodeMetrics.Sample;
-import io.tidemark.server.session.LatencyHistogram;
+import io.tidemark.server.loop.LatencyHistogram;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -58,8 +58,11 @@ final class PrometheusFormat {
             }
         }
         if (metrics.acceptLatency() != null) {
-            snapshots.metricSnapshot(convertLatency(metrics.acceptLatency()));
-        }
+            snapshots.metricSnapshot(HistogramSnapshot.builder().name(PREFIX + "accept_latency_seconds").help("From submitting an order to the log to sending its accepted event").dataPoint(convertLatency(metrics.acceptLatency(), Labels.EMPTY)).build());
+}
+var stages = HistogramSnapshot.builder().name(PREFIX + "stage_seconds").help("Duration of each stage of a commit");
+metrics.stages().forEach((name, times) -> stages.dataPoint(convertLatency(times, Labels.of("stage", name))));
+snapshots.metricSnapshot(stages.build());
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(body, snapshots.build());
         return Response.create(HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
@@ -113,7 +116,7 @@ final class PrometheusFormat {
         return counter.build();
     }
 
-    private static MetricSnapshot convertLatency(LatencyHistogram.Snapshot latency) {
+    private static HistogramDataPointSnapshot convertLatency(LatencyHistogram.Snapshot latency, Labels labels) {
         var buckets = ClassicHistogramBuckets.builder();
         int boundCount = latency.upperBoundsNs().size();
         for (int i = 0; i < boundCount; i++) {
@@ -122,13 +125,6 @@ final class PrometheusFormat {
                     latency.counts().get(i));
         }
         buckets.bucket(Double.POSITIVE_INFINITY, latency.counts().get(boundCount));
-        return HistogramSnapshot.builder()
-                .name(PREFIX + "accept_latency_seconds")
-                .help("From submitting an order to the log to sending its accepted event")
-                .dataPoint(HistogramDataPointSnapshot.builder()
-                        .classicHistogramBuckets(buckets.build())
-                        .sum(latency.sumNs() / 1e9)
-                        .build())
-                .build();
+        return HistogramDataPointSnapshot.builder().labels(labels).classicHistogramBuckets(buckets.build()).sum(latency.sumNs() / 1e9).build();
     }
 }

@@ -29,7 +29,6 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     private enum State {
         RUNNING,
         WAITING,
-        PARKED,
         SIGNALLED
     }
 
@@ -44,10 +43,8 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     /** Each submitter bounds its own outstanding tasks. */
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
-    private volatile @Nullable Thread thread;
-    private Runnable idleTask = () -> {};
-    private long socketsDeferredUntilNs = Long.MIN_VALUE;
-    private long minPeriodNs;
+    private final LatencyHistogram iterationTimes = new LatencyHistogram();
+private long minPeriodNs;
     private boolean isStopped;
     private long iterationCount;
     private long busyTimeNs;
@@ -72,10 +69,6 @@ public final class EventLoop implements LoopContext, AutoCloseable {
         pollers.add(poller);
     }
 
-    /** Sets what ends each iteration that leaves no work. It must give the pollers nothing to do. */
-    public void setIdleTask(Runnable task) {
-        idleTask = task;
-    }
 
     /** Returns the monotonic time since the loop was created. It is never negative, so deadlines compare directly. */
     @Override
@@ -91,21 +84,11 @@ public final class EventLoop implements LoopContext, AutoCloseable {
 
     /** Makes the loop run its pollers again. Costs a system call only if the loop is waiting. */
     public void wakeUp() {
-        State previousState = state.getAndSet(State.SIGNALLED);
-        if (previousState == State.WAITING) {
-            selector.wakeup();
-        } else if (previousState == State.PARKED) {
-            LockSupport.unpark(thread);
-        }
+        if (state.getAndSet(State.SIGNALLED) == State.WAITING) {
+selector.wakeup();
+}
     }
 
-    /**
-     * Lets input collect in the sockets' buffers until {@code timeNs}, instead of waking the loop for each packet. A
-     * deadline or {@link #wakeUp} still starts an iteration, which serves the sockets.
-     */
-    public void deferSocketsUntil(long timeNs) {
-        socketsDeferredUntilNs = timeNs;
-    }
 
     /** After an iteration with much work, starts the next one {@code periodNs} after it, or at a poller's earlier deadline. */
     public void setMinPeriodNs(long periodNs) {
@@ -114,7 +97,6 @@ public final class EventLoop implements LoopContext, AutoCloseable {
 
     /** Runs on the calling thread until {@link #stop}. An exception of a handler, a task or a poller propagates. */
     public void run() throws IOException {
-        thread = Thread.currentThread();
         long timeoutNs = 0;
         while (!isStopped) {
             selectSockets(timeoutNs);
@@ -124,13 +106,11 @@ public final class EventLoop implements LoopContext, AutoCloseable {
             state.set(State.RUNNING);
             runTasks();
             long deadlineNs = runPollers();
-            if (deadlineNs > nanoTime()) {
-                idleTask.run();
-            }
             long endNs = nanoTime();
             timeoutNs = deadlineNs <= endNs || !tasks.isEmpty() ? 0 : deadlineNs - endNs;
             iterationCount++;
             busyTimeNs += endNs - startNs;
+iterationTimes.recordLatency(endNs - startNs);
             long pauseNs = Math.min(timeoutNs, startNs + minPeriodNs - endNs);
             if (pauseNs > 0 && endNs - startNs >= MIN_BUSY_ITERATION_NS) {
                 // The state stays RUNNING, so input that arrives meanwhile costs its sender no wake-up.
@@ -149,7 +129,11 @@ public final class EventLoop implements LoopContext, AutoCloseable {
         return iterationCount;
     }
 
-    public long getBusyTimeNs() {
+    public LatencyHistogram getIterationTimes() {
+return iterationTimes;
+}
+
+public long getBusyTimeNs() {
         return busyTimeNs;
     }
 
@@ -169,11 +153,7 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     }
 
     private void selectSockets(long timeoutNs) throws IOException {
-        long nowNs = nanoTime();
-        if (timeoutNs > 0 && nowNs < socketsDeferredUntilNs && state.compareAndSet(State.RUNNING, State.PARKED)) {
-            LockSupport.parkNanos(Math.min(timeoutNs, socketsDeferredUntilNs - nowNs));
-            selector.selectNow(keyCollector);
-        } else if (timeoutNs > 0 && state.compareAndSet(State.RUNNING, State.WAITING)) {
+        if (timeoutNs > 0 && state.compareAndSet(State.RUNNING, State.WAITING)) {
             selector.select(keyCollector, (timeoutNs - 1) / NANOS_PER_MILLI + 1);
         } else {
             selector.selectNow(keyCollector);

@@ -1,5 +1,6 @@
 package io.tidemark.server.session;
 
+import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.EventType;

@@ -1,5 +1,6 @@
 package io.tidemark.server.session;
 
+import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
 import io.tidemark.gateway.fix.ConnectionListener;

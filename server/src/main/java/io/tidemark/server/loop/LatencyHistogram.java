@@ -1,4 +1,4 @@
-package io.tidemark.server.session;
+package io.tidemark.server.loop;
 
 import io.tidemark.protocol.admin.GatewayActivity;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ public final class LatencyHistogram {
     }
 
     /** Lists the buckets that are not empty. Latencies above the last bound are reported at twice that bound. */
-    List<GatewayActivity.Bucket> listBuckets() {
+    public List<GatewayActivity.Bucket> listBuckets() {
         List<GatewayActivity.Bucket> buckets = new ArrayList<>();
         for (int index = 0; index < counts.length; index++) {
             if (counts[index] > 0) {
