@@ -77,7 +77,11 @@ final class HostedReplica {
         agent.runTask(service.getReplica()::startHandover);
     }
 
-    boolean isLeader() {
+    boolean isNetworkSlow() {
+return service.getReplica().isNetworkSlow();
+}
+
+boolean isLeader() {
         return !agent.hasFailed() && service.getReplica().isLeader();
     }
 
@@ -117,12 +121,6 @@ final class HostedReplica {
         var nodeListener = new NodeListener(agent, process.tlsContext(), loop.getConnections(), clients);
         Replica<?> replica = service.getReplica();
         agent.addPoller(nowNs -> replica.poll());
-        agent.addPoller(nowNs -> {
-            if (replica.isNetworkSlow()) {
-                process.sharedConnections().markNetworkSlow();
-            }
-            return Poller.NO_DEADLINE;
-        });
         agent.addPoller(clients);
         agent.addPoller(nodeListener);
         if (config.fixAddress() != null && service instanceof GatewayService gateway) {

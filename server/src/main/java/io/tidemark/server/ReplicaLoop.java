@@ -1,5 +1,6 @@
 package io.tidemark.server;
 
+import io.tidemark.server.loop.WaitStrategy;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.FramedConnection;
@@ -29,18 +30,19 @@ final class ReplicaLoop {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaLoop.class);
     private static final long HANDOVER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    // Larger batches save a tenth of a busy process's CPU time, and so shorten its queues (journal/shared-nodes.md).
-    private static final long GATEWAY_PERIOD_NS = TimeUnit.MICROSECONDS.toNanos(400);
-    private static final long OTHER_PERIOD_NS = TimeUnit.MICROSECONDS.toNanos(800);
+    private static final long STRATEGY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ProcessContext process;
     private final int address;
+private final boolean isGateway;
+private final boolean hasOwnCore;
     private final EventLoop loop;
     private final TcpNetwork connections;
     private final MessageRouter router;
     private final List<HostedReplica> replicas = new ArrayList<>();
     private List<HostedReplica> formerLeaders = List.of();
-    private long stopTimeNs = Poller.NO_DEADLINE;
+    private long nextStrategyNs;
+private long stopTimeNs = Poller.NO_DEADLINE;
 
     /** Opens the replicas. {@code identity} names the first of them. */
     ReplicaLoop(
@@ -54,9 +56,10 @@ final class ReplicaLoop {
         Topology topology = replicaSettings.get(0).topology();
         SharedLog sharedLog = process.sharedLog();
         loop = process.resources().add(new EventLoop());
-        boolean isGateway =
-                topology.layout().getRole(replicaSettings.get(0).node().getGroup()) == Role.GATEWAY;
-        loop.setMinPeriodNs(isGateway ? GATEWAY_PERIOD_NS : OTHER_PERIOD_NS);
+        ReplicaDefinition firstReplica = replicaSettings.get(0).node();
+isGateway = topology.layout().getRole(firstReplica.getGroup()) == Role.GATEWAY;
+int threadCount = topology.getProcessOf(address).loops().size() + 1;
+hasOwnCore = threadCount * topology.countProcessesOnHost(firstReplica) <= Runtime.getRuntime().availableProcessors();
         var routes = new PeerRoutes(
                 topology,
                 replicaSettings.stream().map(settings -> settings.node().id()).toList());
@@ -86,6 +89,10 @@ final class ReplicaLoop {
             sharedLog.flush();
             long deadlineNs = connections.poll(nowNs);
             router.wakeReceivers();
+if (nowNs >= nextStrategyNs) {
+nextStrategyNs = nowNs + STRATEGY_INTERVAL_NS;
+updateWaitStrategy();
+}
             return Math.min(deadlineNs, pollStop(nowNs));
         });
     }
@@ -175,7 +182,15 @@ final class ReplicaLoop {
         });
     }
 
-    private long pollStop(long nowNs) {
+    private void updateWaitStrategy() {
+boolean isNetworkSlow = replicas.stream().anyMatch(HostedReplica::isNetworkSlow);
+if (isNetworkSlow) {
+process.sharedConnections().markNetworkSlow();
+}
+loop.setWaitStrategy(WaitStrategy.selectStrategy(isGateway, hasOwnCore && !isNetworkSlow));
+}
+
+private long pollStop(long nowNs) {
         if (stopTimeNs != Poller.NO_DEADLINE
                 && (nowNs >= stopTimeNs || formerLeaders.stream().allMatch(HostedReplica::followsAnotherLeader))) {
             loop.stop();

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class TapePlaybackTest {
     @Test
-    void acceptanceTakesThreeNetworkHops() {
+    void acceptanceTakesFourNetworkHops() {
         Workload workload = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY)
                 .ordersPerSecond(2000)
                 .duration(Duration.ofSeconds(1))
@@ -29,6 +29,6 @@ class TapePlaybackTest {
         assertThat(calls).hasSize(workload.tape().getRowCount());
         assertThat(orders).extracting(Call::getReason).containsOnly(Reason.NONE);
         assertThat(orders.stream().mapToLong(Call::getLatencyNs).average().orElseThrow())
-                .isBetween(4.5e6, 6e6);
+                .isBetween(6e6, 7.5e6);
     }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.replication.io;
 
+import static java.util.Objects.requireNonNull;
+import org.agrona.CloseHelper;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -55,12 +57,13 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public DiskFile openFile(String name) throws IOException {
-        return openChannel(name, CREATE, READ, WRITE);
+        FileChannel channel = FileChannel.open(directory.resolve(name), CREATE, READ, WRITE);
+return addFile(channel, new DirectWriter(directory.resolve(name), channel));
     }
 
     @Override
     public DiskFile openReadOnlyFile(String name) throws IOException {
-        return openChannel(name, READ);
+        return addFile(FileChannel.open(directory.resolve(name), READ), /* writer= */ null);
     }
 
     @Override
@@ -124,16 +127,18 @@ public final class FileDisk implements Disk, AutoCloseable {
         return new TaskRunner("disk-" + queue.name().toLowerCase(Locale.ROOT), wakeUp);
     }
 
-    private DiskFile openChannel(String name, OpenOption... options) throws IOException {
-        DiskFile file = new ChannelFile(FileChannel.open(directory.resolve(name), options));
+    private DiskFile addFile(FileChannel channel, @Nullable DirectWriter writer) {
+DiskFile file = new ChannelFile(channel, writer);
         openFiles.add(file);
         return file;
     }
 
     private final class ChannelFile implements DiskFile {
         private final FileChannel channel;
+private final @Nullable DirectWriter writer;
 
-        ChannelFile(FileChannel channel) {
+        ChannelFile(FileChannel channel, @Nullable DirectWriter writer) {
+this.writer = writer;
             this.channel = channel;
         }
 
@@ -159,7 +164,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         public void write(long position, ByteBuffer source) throws IOException {
             long nextPosition = position;
             while (source.hasRemaining()) {
-                nextPosition += channel.write(source, nextPosition);
+                nextPosition += requireNonNull(writer, "the file is read-only").writePrefix(nextPosition, source);
             }
         }
 
@@ -180,7 +185,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         @Override
         public void close() throws IOException {
             openFiles.remove(this);
-            channel.close();
+CloseHelper.closeAll(writer, channel);
         }
     }
 }

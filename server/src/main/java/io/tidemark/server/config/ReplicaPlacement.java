@@ -103,9 +103,9 @@ public final class ReplicaPlacement {
         return firstLoop + (int) (rank % countLoops(role));
     }
 
-    /** A process has about one loop for each core, so that a loop is idle for much of the time. */
+    /** The loops leave three cores in ten to the write-ahead log, background threads and the kernel. */
     private int countLoops(Role role) {
-        return Math.max(1, (int) (coresPerProcess * getShare(role)));
+        return Math.max(1, (int) (0.7 * coresPerProcess * getShare(role)));
     }
 
     /** Returns the role's approximate share of a cluster's CPU time. */

@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class EventLoop implements LoopContext, AutoCloseable {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long MIN_BUSY_ITERATION_NS = 30_000;
-    private static final int MAX_TASKS_PER_ITERATION = 64;
+    /** Work adds this multiple of its time to the poll budget, and waiting uses it up. So a loop that is busy for less than a quarter of the time blocks. */
+private static final int POLL_TIME_PER_BUSY_TIME = 3;
+
+private static final long MAX_POLL_BUDGET_NS = 5_000_000;
+private static final int SPINS_PER_POLL = 32;
+private static final int MAX_TASKS_PER_ITERATION = 64;
 
     private enum State {
         RUNNING,
@@ -44,7 +49,8 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
     private final LatencyHistogram iterationTimes = new LatencyHistogram();
-private long minPeriodNs;
+private WaitStrategy waitStrategy = WaitStrategy.BLOCKING;
+private long pollBudgetNs;
     private boolean isStopped;
     private long iterationCount;
     private long busyTimeNs;
@@ -90,16 +96,20 @@ selector.wakeup();
     }
 
 
-    /** After an iteration with much work, starts the next one {@code periodNs} after it, or at a poller's earlier deadline. */
-    public void setMinPeriodNs(long periodNs) {
-        minPeriodNs = periodNs;
-    }
+public void setWaitStrategy(WaitStrategy waitStrategy) {
+this.waitStrategy = waitStrategy;
+}
 
     /** Runs on the calling thread until {@link #stop}. An exception of a handler, a task or a poller propagates. */
     public void run() throws IOException {
         long timeoutNs = 0;
+long previousEndNs = 0;
         while (!isStopped) {
-            selectSockets(timeoutNs);
+            if (pollBudgetNs > MAX_POLL_BUDGET_NS / 2 && waitStrategy.pollTimeNs() > 0) {
+pollSockets(nanoTime() + Math.min(timeoutNs, waitStrategy.pollTimeNs()));
+} else {
+selectSockets(timeoutNs);
+}
             long startNs = nanoTime();
             serveSockets();
             // A wake-up from here on may come too late for this iteration, so it must cancel the next wait.
@@ -110,8 +120,11 @@ selector.wakeup();
             timeoutNs = deadlineNs <= endNs || !tasks.isEmpty() ? 0 : deadlineNs - endNs;
             iterationCount++;
             busyTimeNs += endNs - startNs;
+pollBudgetNs = Math.min(MAX_POLL_BUDGET_NS, pollBudgetNs + POLL_TIME_PER_BUSY_TIME * (endNs - startNs) - (startNs - previousEndNs));
+pollBudgetNs = Math.max(0, pollBudgetNs);
+previousEndNs = endNs;
 iterationTimes.recordLatency(endNs - startNs);
-            long pauseNs = Math.min(timeoutNs, startNs + minPeriodNs - endNs);
+            long pauseNs = Math.min(timeoutNs, startNs + waitStrategy.minPeriodNs() - endNs);
             if (pauseNs > 0 && endNs - startNs >= MIN_BUSY_ITERATION_NS) {
                 // The state stays RUNNING, so input that arrives meanwhile costs its sender no wake-up.
                 LockSupport.parkNanos(pauseNs);
@@ -161,7 +174,15 @@ public long getBusyTimeNs() {
         state.set(State.RUNNING);
     }
 
-    private void serveSockets() {
+    private void pollSockets(long endNs) throws IOException {
+while (selector.selectNow(keyCollector) == 0 && state.get() == State.RUNNING && nanoTime() < endNs) {
+for (int i = 0; i < SPINS_PER_POLL; i++) {
+Thread.onSpinWait();
+}
+}
+}
+
+private void serveSockets() {
         for (int i = 0; i < selectedKeys.size(); i++) {
             SelectionKey key = selectedKeys.get(i);
             if (key.isValid()) {

@@ -1,5 +1,6 @@
 package io.tidemark.server.loop;
 
+import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,16 +39,35 @@ class EventLoopTest {
         }
     }
 
-    @Test
-    void idleTaskWaitsUntilThePollersHaveNoWork() throws IOException {
-        try (EventLoop loop = new EventLoop()) {
-            loop.addPoller(nowNs -> ++completedCount < 3 ? nowNs : Poller.NO_DEADLINE);
-            loop.setIdleTask(loop::stop);
-            loop.run();
-        }
+@Test
+void pollingLoopLosesNoWakeUpAndBlocksOnceItIsIdle() throws IOException {
+try (EventLoop loop = new EventLoop()) {
+loop.setWaitStrategy(WaitStrategy.selectStrategy(/* isGateway= */ true, /* hasSpareCapacity= */ true));
+Worker worker = Worker.create("test-worker", loop);
+int taskCount = 100;
+long[] idleEndNs = {Poller.NO_DEADLINE};
+long[] idleIterationCount = {0};
+int[] submittedCount = {0};
+loop.addPoller(nowNs -> {
+if (completedCount == taskCount) {
+idleEndNs[0] = Math.min(idleEndNs[0], nowNs + 200_000_000);
+idleIterationCount[0]++;
+} else if (submittedCount[0] == completedCount) {
+submittedCount[0]++;
+LockSupport.parkNanos(1_000_000);
+worker.submit(() -> 1, count -> completedCount += count);
+}
+if (nowNs >= idleEndNs[0]) {
+loop.stop();
+}
+return idleEndNs[0];
+});
 
-        assertThat(completedCount).isEqualTo(3);
-    }
+loop.run();
+
+assertThat(idleIterationCount[0]).isLessThan(15);
+}
+}
 
     @Test
     void failureOfBackgroundWorkEndsTheLoop() throws IOException {

@@ -1,5 +1,6 @@
 package io.tidemark.server.session;
 
+import io.tidemark.server.loop.LatencyHistogram;
 import static io.tidemark.server.session.SimulatedServers.ALPHA_ACCOUNT;
 import static io.tidemark.server.session.SimulatedServers.BETA_ACCOUNT;
 import static io.tidemark.server.session.SimulatedServers.ENGINE;

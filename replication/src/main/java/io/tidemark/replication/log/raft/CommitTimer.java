@@ -14,7 +14,6 @@ final class CommitTimer {
     private long meanLatencyNs;
     private long deviationNs;
     private long syncedIndex;
-    private long meanSyncLatencyNs;
     private long minLatencyNs = Long.MAX_VALUE;
     private long minSyncLatencyNs = Long.MAX_VALUE;
 
@@ -45,14 +44,9 @@ final class CommitTimer {
             syncedIndex = index;
             long latencyNs = nowNs - appendTimesNs[toSlot(index)];
             minSyncLatencyNs = Math.min(minSyncLatencyNs, latencyNs);
-            meanSyncLatencyNs += (latencyNs - meanSyncLatencyNs) / MEAN_SMOOTHING;
         }
     }
 
-    /** Returns whether a sync takes more than half of the time of a commit. */
-    boolean isDiskBound() {
-        return 2 * meanSyncLatencyNs > meanLatencyNs;
-    }
 
     /** Returns whether one network hop outlasts a sync. It compares minima, so the load does not change the result. */
     boolean isHopSlowerThanSync() {

@@ -80,11 +80,6 @@ final class Pipeline {
         if (uncommittedCount == 0 || lastEntryLength == 0 || lastEntryLength > ReplicatedLog.MAX_ENTRY_LENGTH / 4) {
             return lastAppendNs;
         }
-        // An entry that would only queue for a disk is better merged into the next one. This disk does not matter while
-        // commits bypass it.
-        if ((log.isSyncing() || timer.isDiskBound()) && log.getSyncedIndex() >= context.getCommitIndex()) {
-            return Long.MAX_VALUE;
-        }
         // Even spacing keeps the entries from leaving in one burst per round trip.
         return lastAppendNs + timer.getMeanLatencyNs() / depth;
     }

@@ -174,9 +174,6 @@ public final class SegmentStore {
         return endsWithEmptyEntry;
     }
 
-    public boolean isSyncing() {
-        return writer.isSyncing();
-    }
 
     /**
      * Reads the entry {@code fromIndex}, and as many of the entries up to {@code maxIndex} as lie in the same segment and fit

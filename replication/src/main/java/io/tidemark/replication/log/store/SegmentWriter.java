@@ -127,9 +127,6 @@ final class SegmentWriter implements Disk.Task {
         }
     }
 
-    boolean isSyncing() {
-        return walWriter == null ? taskSegment != null : getSyncedPosition() < endPosition;
-    }
 
     int getUnsyncedSegmentCount() {
         return unsyncedSegments.size();

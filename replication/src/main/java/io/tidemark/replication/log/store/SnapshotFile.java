@@ -17,10 +17,10 @@ import java.util.zip.CRC32C;
 final class SnapshotFile {
     static final NumberedFiles FILE_NAMES = new NumberedFiles("snapshot-");
 
-    /** Bounds the dirty data of a snapshot, which would otherwise delay the syncs of every log on the same device. */
-    static final int SYNC_INTERVAL_BYTES = 128 << 10;
+    /** Bounds the dirty data of a snapshot where the file system has no direct writes. It would delay the syncs of every log on the same device. */
+    static final int SYNC_INTERVAL_BYTES = 4 << 20;
 
-    private static final int BUFFER_LENGTH = 16 << 10;
+    private static final int BUFFER_LENGTH = 128 << 10;
     private static final int CHECKSUM_FIELD = 3;
 
     private SnapshotFile() {}
