@@ -1,8 +1,5 @@
 package io.tidemark.replication;
 
-import java.util.function.ObjLongConsumer;
-import org.agrona.collections.LongArrayQueue;
-import org.agrona.DirectBuffer;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.replication.channel.ChannelTransport;
 import io.tidemark.replication.entry.PendingRecords;
@@ -10,6 +7,9 @@ import io.tidemark.replication.entry.TermAgeTrailer;
 import io.tidemark.replication.log.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.ObjLongConsumer;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayQueue;
 
 /** Decides when a leader appends an entry: for input, a read barrier or a deadline. Lives for one term. */
 final class EntryAppender {
@@ -29,16 +29,20 @@ final class EntryAppender {
     private final Queue<UnappendedBarrier> unappendedBarriers = new ArrayDeque<>();
     private final Queue<PendingBarrier> barriers = new ArrayDeque<>();
     private final LongArrayQueue appendTimesNs = new LongArrayQueue();
-private final ObjLongConsumer<EntryStage> stageRecorder;
-private long oldestCommandNs;
-private long appendedCount;
+    private final ObjLongConsumer<EntryStage> stageRecorder;
+    private long oldestCommandNs;
+    private long appendedCount;
     private long appliedCount;
     private boolean isEntryRequested = true;
     private long lastAppendNs = Long.MIN_VALUE;
     private long timerDeadlineNs = Long.MAX_VALUE;
 
-    EntryAppender(ReplicatedLog log, NodeEnvironment environment, long minEntryIntervalNs, ObjLongConsumer<EntryStage> stageRecorder) {
-this.stageRecorder = stageRecorder;
+    EntryAppender(
+            ReplicatedLog log,
+            NodeEnvironment environment,
+            long minEntryIntervalNs,
+            ObjLongConsumer<EntryStage> stageRecorder) {
+        this.stageRecorder = stageRecorder;
         this.log = log;
         this.environment = environment;
         this.minEntryIntervalNs = minEntryIntervalNs;
@@ -55,19 +59,19 @@ this.stageRecorder = stageRecorder;
     }
 
     void addCommand(DirectBuffer buffer, int offset, int length) {
-if (records.getCommandByteCount() == 0) {
-oldestCommandNs = environment.clock().nanoTime();
-}
-records.addCommand(buffer, offset, length);
-}
+        if (records.getCommandByteCount() == 0) {
+            oldestCommandNs = environment.clock().nanoTime();
+        }
+        records.addCommand(buffer, offset, length);
+    }
 
-/** Records the stages of the oldest unrecorded entry, which has been applied from {@code applyStartNs} until now. */
-void recordStages(long applyStartNs) {
-stageRecorder.accept(EntryStage.COMMIT, applyStartNs - appendTimesNs.pollLong());
-stageRecorder.accept(EntryStage.APPLY, environment.clock().nanoTime() - applyStartNs);
-}
+    /** Records the stages of the oldest unrecorded entry, which has been applied from {@code applyStartNs} until now. */
+    void recordStages(long applyStartNs) {
+        stageRecorder.accept(EntryStage.COMMIT, applyStartNs - appendTimesNs.pollLong());
+        stageRecorder.accept(EntryStage.APPLY, environment.clock().nanoTime() - applyStartNs);
+    }
 
-boolean addReadBarrier(ReadBarrier barrier) {
+    boolean addReadBarrier(ReadBarrier barrier) {
         if (unappendedBarriers.size() + barriers.size() == MAX_READ_BARRIER_COUNT) {
             return false;
         }
@@ -82,10 +86,10 @@ boolean addReadBarrier(ReadBarrier barrier) {
             return false;
         }
         if (records.getCommandByteCount() > 0 && oldestCommandNs >= lastAppendNs) {
-stageRecorder.accept(EntryStage.QUEUE, nowNs - oldestCommandNs);
-}
-appendTimesNs.addLong(nowNs);
-channels.logDeferredAcks();
+            stageRecorder.accept(EntryStage.QUEUE, nowNs - oldestCommandNs);
+        }
+        appendTimesNs.addLong(nowNs);
+        channels.logDeferredAcks();
         long wallTimeUs = environment.wallClock().microTime();
         int length = records.buildEntry(entry, appendedCount == 0, nowNs - startNs, wallTimeUs);
         if (appendedCount == 0 && log.getPreviousTermStartNs() != ReplicatedLog.UNKNOWN_TIME) {

@@ -1,6 +1,5 @@
 package io.tidemark.replication;
 
-import java.util.function.ObjLongConsumer;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.replication.channel.ChannelTransport;
@@ -12,6 +11,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     private LeadershipListener leadershipListener = isLeader -> {};
     private @Nullable ReplicaExtension extension;
     private ObjLongConsumer<EntryStage> stageRecorder = (stage, durationNs) -> {};
-private ReplicatedState<S> state;
+    private ReplicatedState<S> state;
     private @Nullable EntryAppender appender;
     private long term;
     private long appliedIndex;
@@ -79,11 +79,11 @@ private ReplicatedState<S> state;
     }
 
     /** Has {@code recorder} receive the duration in nanoseconds of each stage of the entries that this replica appends. */
-public void setStageRecorder(ObjLongConsumer<EntryStage> recorder) {
-stageRecorder = recorder;
-}
+    public void setStageRecorder(ObjLongConsumer<EntryStage> recorder) {
+        stageRecorder = recorder;
+    }
 
-public void setExtension(ReplicaExtension extension) {
+    public void setExtension(ReplicaExtension extension) {
         this.extension = extension;
     }
 
@@ -319,9 +319,9 @@ public void setExtension(ReplicaExtension extension) {
             appliedEntryCount++;
             appliedByteCount += length;
             long startNs = appender == null ? 0 : environment.clock().nanoTime();
-state.applyEntry(buffer, offset, length);
-if (appender != null && entryTerm == term) {
-appender.recordStages(startNs);
+            state.applyEntry(buffer, offset, length);
+            if (appender != null && entryTerm == term) {
+                appender.recordStages(startNs);
                 onOwnEntryApplied(appender);
             }
         }

@@ -1,13 +1,10 @@
 package io.tidemark.server;
 
 import static java.util.Objects.requireNonNull;
-import io.tidemark.replication.EntryStage;
+
 import io.tidemark.protocol.Codes;
-import java.util.EnumMap;
-import java.util.TreeMap;
-import java.util.Map;
-import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.protocol.Role;
+import io.tidemark.replication.EntryStage;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaIds;
@@ -26,7 +23,7 @@ import io.tidemark.server.http.MonitoringRoutes;
 import io.tidemark.server.http.Router;
 import io.tidemark.server.loop.Agent;
 import io.tidemark.server.loop.AgentListener;
-import io.tidemark.server.loop.Poller;
+import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.Worker;
 import io.tidemark.server.session.Authenticator;
@@ -37,8 +34,11 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.agrona.concurrent.SystemEpochMicroClock;
 
 /** One replica of one group with its listeners, wired to the event loop and the log that its process provides. */
@@ -78,10 +78,10 @@ final class HostedReplica {
     }
 
     boolean isNetworkSlow() {
-return service.getReplica().isNetworkSlow();
-}
+        return service.getReplica().isNetworkSlow();
+    }
 
-boolean isLeader() {
+    boolean isLeader() {
         return !agent.hasFailed() && service.getReplica().isLeader();
     }
 
@@ -138,7 +138,10 @@ boolean isLeader() {
         LoopCaller caller = new LoopCaller(agent);
         Router router = new Router(
                 token -> caller.readOnLoop(() -> Optional.ofNullable(authenticator.authenticateToken(token))));
-        new MonitoringRoutes(agent, service, createStageHistograms(),
+        new MonitoringRoutes(
+                        agent,
+                        service,
+                        createStageHistograms(),
                         loop.getConnections(),
                         clients,
                         config.getArchiveDirectory(),
@@ -149,13 +152,19 @@ boolean isLeader() {
         return router;
     }
 
-private Map<String, LatencyHistogram> createStageHistograms() {
-var entryStages = new EnumMap<EntryStage, LatencyHistogram>(EntryStage.class);
-Map<String, LatencyHistogram> stages = new TreeMap<>(Map.of("loop", loop.getEventLoop().getIterationTimes(), "sync", process.sharedLog().getSyncTimes()));
-for (EntryStage stage : EntryStage.values()) {
-stages.put(Codes.getCode(stage), entryStages.computeIfAbsent(stage, unused -> new LatencyHistogram()));
-}
-service.getReplica().setStageRecorder((stage, durationNs) -> requireNonNull(entryStages.get(stage)).recordLatency(durationNs));
-return stages;
-}
+    private Map<String, LatencyHistogram> createStageHistograms() {
+        var entryStages = new EnumMap<EntryStage, LatencyHistogram>(EntryStage.class);
+        Map<String, LatencyHistogram> stages = new TreeMap<>(Map.of(
+                "loop",
+                loop.getEventLoop().getIterationTimes(),
+                "sync",
+                process.sharedLog().getSyncTimes()));
+        for (EntryStage stage : EntryStage.values()) {
+            stages.put(Codes.getCode(stage), entryStages.computeIfAbsent(stage, unused -> new LatencyHistogram()));
+        }
+        service.getReplica()
+                .setStageRecorder((stage, durationNs) ->
+                        requireNonNull(entryStages.get(stage)).recordLatency(durationNs));
+        return stages;
+    }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.server;
 
-import io.tidemark.server.loop.WaitStrategy;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.FramedConnection;
@@ -11,6 +10,7 @@ import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.UnauthenticatedConnections;
+import io.tidemark.server.loop.WaitStrategy;
 import io.tidemark.server.peer.MessageRouter;
 import io.tidemark.server.peer.PeerIdentity;
 import io.tidemark.server.peer.PeerRoutes;
@@ -34,15 +34,15 @@ final class ReplicaLoop {
 
     private final ProcessContext process;
     private final int address;
-private final boolean isGateway;
-private final boolean hasOwnCore;
+    private final boolean isGateway;
+    private final boolean hasOwnCore;
     private final EventLoop loop;
     private final TcpNetwork connections;
     private final MessageRouter router;
     private final List<HostedReplica> replicas = new ArrayList<>();
     private List<HostedReplica> formerLeaders = List.of();
     private long nextStrategyNs;
-private long stopTimeNs = Poller.NO_DEADLINE;
+    private long stopTimeNs = Poller.NO_DEADLINE;
 
     /** Opens the replicas. {@code identity} names the first of them. */
     ReplicaLoop(
@@ -57,9 +57,10 @@ private long stopTimeNs = Poller.NO_DEADLINE;
         SharedLog sharedLog = process.sharedLog();
         loop = process.resources().add(new EventLoop());
         ReplicaDefinition firstReplica = replicaSettings.get(0).node();
-isGateway = topology.layout().getRole(firstReplica.getGroup()) == Role.GATEWAY;
-int threadCount = topology.getProcessOf(address).loops().size() + 1;
-hasOwnCore = threadCount * topology.countProcessesOnHost(firstReplica) <= Runtime.getRuntime().availableProcessors();
+        isGateway = topology.layout().getRole(firstReplica.getGroup()) == Role.GATEWAY;
+        int threadCount = topology.getProcessOf(address).loops().size() + 1;
+        hasOwnCore = threadCount * topology.countProcessesOnHost(firstReplica)
+                <= Runtime.getRuntime().availableProcessors();
         var routes = new PeerRoutes(
                 topology,
                 replicaSettings.stream().map(settings -> settings.node().id()).toList());
@@ -89,10 +90,10 @@ hasOwnCore = threadCount * topology.countProcessesOnHost(firstReplica) <= Runtim
             sharedLog.flush();
             long deadlineNs = connections.poll(nowNs);
             router.wakeReceivers();
-if (nowNs >= nextStrategyNs) {
-nextStrategyNs = nowNs + STRATEGY_INTERVAL_NS;
-updateWaitStrategy();
-}
+            if (nowNs >= nextStrategyNs) {
+                nextStrategyNs = nowNs + STRATEGY_INTERVAL_NS;
+                updateWaitStrategy();
+            }
             return Math.min(deadlineNs, pollStop(nowNs));
         });
     }
@@ -183,14 +184,14 @@ updateWaitStrategy();
     }
 
     private void updateWaitStrategy() {
-boolean isNetworkSlow = replicas.stream().anyMatch(HostedReplica::isNetworkSlow);
-if (isNetworkSlow) {
-process.sharedConnections().markNetworkSlow();
-}
-loop.setWaitStrategy(WaitStrategy.selectStrategy(isGateway, hasOwnCore && !isNetworkSlow));
-}
+        boolean isNetworkSlow = replicas.stream().anyMatch(HostedReplica::isNetworkSlow);
+        if (isNetworkSlow) {
+            process.sharedConnections().markNetworkSlow();
+        }
+        loop.setWaitStrategy(WaitStrategy.selectStrategy(isGateway, hasOwnCore && !isNetworkSlow));
+    }
 
-private long pollStop(long nowNs) {
+    private long pollStop(long nowNs) {
         if (stopTimeNs != Poller.NO_DEADLINE
                 && (nowNs >= stopTimeNs || formerLeaders.stream().allMatch(HostedReplica::followsAnotherLeader))) {
             loop.stop();

@@ -1,6 +1,5 @@
 package io.tidemark.server;
 
-import io.tidemark.server.loop.LatencyHistogram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.replication.log.wal.WriteAheadLog;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.loop.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,7 +46,7 @@ final class SharedLog implements AutoCloseable {
     private final ScheduledThreadPoolExecutor retirements =
             new ScheduledThreadPoolExecutor(1, Worker.createThreadFactory("retire-replica"));
     private final LatencyHistogram syncTimes = new LatencyHistogram();
-private final FileDisk disk;
+    private final FileDisk disk;
     private final WriteAheadLog log;
     private final Thread thread = Worker.createThreadFactory("write-ahead-log").newThread(this::writeBatches);
     private final Consumer<Throwable> failureHandler;
@@ -80,11 +80,11 @@ private final FileDisk disk;
     }
 
     /** The log's thread records them without a lock, so a reader may miss the latest. */
-LatencyHistogram getSyncTimes() {
-return syncTimes;
-}
+    LatencyHistogram getSyncTimes() {
+        return syncTimes;
+    }
 
-WalWriter createWriter(int replicaId, Runnable onSynced) {
+    WalWriter createWriter(int replicaId, Runnable onSynced) {
         return writers.computeIfAbsent(replicaId, id -> log.createWriter(id, onSynced));
     }
 
@@ -179,9 +179,9 @@ WalWriter createWriter(int replicaId, Runnable onSynced) {
         try {
             while (!isStopped) {
                 long startNs = System.nanoTime();
-if (log.writeBatch()) {
-syncTimes.recordLatency(System.nanoTime() - startNs);
-} else {
+                if (log.writeBatch()) {
+                    syncTimes.recordLatency(System.nanoTime() - startNs);
+                } else {
                     LockSupport.park(this);
                 }
             }

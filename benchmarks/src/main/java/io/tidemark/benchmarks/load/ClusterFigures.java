@@ -14,7 +14,9 @@ import java.time.Duration;
  * @param channelBacklogBytes the unacknowledged messages between groups when the tape ended
  */
 public record ClusterFigures(
-        double coreCount, double stolenCoreCount, String stageTimes,
+        double coreCount,
+        double stolenCoreCount,
+        String stageTimes,
         long maxResidentBytes,
         long changedLeaderCount,
         Duration longestCorrection,

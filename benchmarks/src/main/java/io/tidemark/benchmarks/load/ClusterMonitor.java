@@ -1,7 +1,5 @@
 package io.tidemark.benchmarks.load;
 
-import io.tidemark.replication.ReplicaIds;
-import io.tidemark.server.config.Topology;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.client.core.NodeProbe;
@@ -9,6 +7,7 @@ import io.tidemark.client.core.NodeStatus;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +29,7 @@ final class ClusterMonitor implements AutoCloseable {
     private static final Pattern PEAK_RSS_LINE = Pattern.compile("VmHWM:\\s*([0-9]+) kB");
 
     private final Topology topology;
-private final long endSecond;
+    private final long endSecond;
     private final NodeProbe probe;
     private final OperatorClient operator;
     private final Map<Integer, NodeStatus> initialLeaders;
@@ -39,12 +38,12 @@ private final long endSecond;
     private final LongAccumulator longestCorrectionUs = new LongAccumulator(Math::max, 0);
     private Duration cpuTime = Duration.ZERO;
     private long channelBacklogBytes;
-private double initialStolenSeconds;
-private double stolenSeconds;
+    private double initialStolenSeconds;
+    private double stolenSeconds;
 
     ClusterMonitor(ClusterDirectory cluster, long endSecond) throws IOException {
         this.endSecond = endSecond;
-topology = cluster.topology();
+        topology = cluster.topology();
         probe = cluster.openProbe();
         operator = OperatorClient.connect(cluster.createClientConfig(UserRole.OPERATOR));
         List<Optional<NodeStatus>> statuses = probe.queryStatuses(QUERY_TIMEOUT);
@@ -61,10 +60,10 @@ topology = cluster.topology();
     void takeSample(long second) throws IOException {
         sampleCorrections();
         if (second == 0) {
-initialStolenSeconds = readStolenSeconds();
+            initialStolenSeconds = readStolenSeconds();
             processes.forEach(process -> readCpuTime(process).ifPresent(time -> initialCpuTimes.put(process, time)));
         } else if (second == endSecond) {
-stolenSeconds = readStolenSeconds() - initialStolenSeconds;
+            stolenSeconds = readStolenSeconds() - initialStolenSeconds;
             initialCpuTimes.forEach((process, initialTime) -> cpuTime =
                     cpuTime.plus(readCpuTime(process).orElse(initialTime).minus(initialTime)));
             channelBacklogBytes = probe.queryLeaders(QUERY_TIMEOUT).values().stream()
@@ -79,7 +78,7 @@ stolenSeconds = readStolenSeconds() - initialStolenSeconds;
             maxResidentBytes = Math.max(maxResidentBytes, readPeakResidentBytes(process));
         }
         List<Optional<NodeStatus>> statuses = probe.queryStatuses(QUERY_TIMEOUT);
-Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
+        Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
         long changedLeaderCount = initialLeaders.entrySet().stream()
                 .filter(initial -> {
                     NodeStatus leader = leaders.get(initial.getKey());
@@ -87,12 +86,15 @@ Map<Integer, NodeStatus> leaders = NodeProbe.selectLeaders(statuses);
                 })
                 .count();
         var stageTimes = new StageTimes(topology);
-for (int replicaId = 0; replicaId < statuses.size(); replicaId++) {
-if (statuses.get(replicaId).filter(leaders::containsValue).isPresent()) {
-stageTimes.addReplica(topology.nodes().get(replicaId));
-}
-}
-return new ClusterFigures(cpuTime.toMillis() / 1e3 / Math.max(1, endSecond), stolenSeconds / Math.max(1, endSecond), stageTimes.formatLine(),
+        for (int replicaId = 0; replicaId < statuses.size(); replicaId++) {
+            if (statuses.get(replicaId).filter(leaders::containsValue).isPresent()) {
+                stageTimes.addReplica(topology.nodes().get(replicaId));
+            }
+        }
+        return new ClusterFigures(
+                cpuTime.toMillis() / 1e3 / Math.max(1, endSecond),
+                stolenSeconds / Math.max(1, endSecond),
+                stageTimes.formatLine(),
                 maxResidentBytes,
                 changedLeaderCount,
                 Duration.of(longestCorrectionUs.get(), ChronoUnit.MICROS),
@@ -123,8 +125,8 @@ return new ClusterFigures(cpuTime.toMillis() / 1e3 / Math.max(1, endSecond), sto
         return line.find() ? Long.parseLong(line.group(1)) << 10 : 0;
     }
 
-/** The eighth number in {@code /proc/stat} counts hundredths of a second over all cores. */
-private static double readStolenSeconds() throws IOException {
-return Long.parseLong(Files.readAllLines(Path.of("/proc/stat")).get(0).split(" +", -1)[8]) / 100.0;
-}
+    /** The eighth number in {@code /proc/stat} counts hundredths of a second over all cores. */
+    private static double readStolenSeconds() throws IOException {
+        return Long.parseLong(Files.readAllLines(Path.of("/proc/stat")).get(0).split(" +", -1)[8]) / 100.0;
+    }
 }

@@ -73,8 +73,10 @@ public final class LoadCommand implements Callable<Integer> {
             if (reportFile != null) {
                 Files.writeString(reportFile, result.report().formatJson(/* includesHistograms= */ false));
             }
-            spec.commandLine().getErr().println("stages, mean/p99: " + result.figures().stageTimes());
-spec.commandLine().getOut().println(result.formatLine());
+            spec.commandLine()
+                    .getErr()
+                    .println("stages, mean/p99: " + result.figures().stageTimes());
+            spec.commandLine().getOut().println(result.formatLine());
             return result.listFailures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
         }
     }

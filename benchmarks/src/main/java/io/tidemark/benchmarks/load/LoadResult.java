@@ -72,7 +72,8 @@ public record LoadResult(
                         .orElse("?"),
                 figures.changedLeaderCount(),
                 figures.longestCorrection().toMillis(),
-                figures.coreCount(), figures.stolenCoreCount(),
+                figures.coreCount(),
+                figures.stolenCoreCount(),
                 figures.maxResidentBytes() / 1_000_000,
                 startDuration.toSeconds(),
                 formatVerdict());

@@ -14,47 +14,50 @@ import java.nio.file.StandardOpenOption;
  * burst at the sync, and the write-ahead log would wait behind it (journal/one-commit-path.md).
  */
 final class DirectWriter implements Closeable {
-private static final int PAGE_LENGTH = 4_096;
-private static final int MAX_REQUEST_LENGTH = 128 << 10;
-private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_REQUEST_LENGTH + PAGE_LENGTH).alignedSlice(PAGE_LENGTH));
+    private static final int PAGE_LENGTH = 4_096;
+    private static final int MAX_REQUEST_LENGTH = 128 << 10;
+    private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocateDirect(MAX_REQUEST_LENGTH + PAGE_LENGTH).alignedSlice(PAGE_LENGTH));
 
-private final FileChannel cachedChannel;
-private final FileChannel directChannel;
+    private final FileChannel cachedChannel;
+    private final FileChannel directChannel;
 
-/** {@code cachedChannel} is open on {@code file}, and takes the partial pages. */
-DirectWriter(Path file, FileChannel cachedChannel) {
-this.cachedChannel = cachedChannel;
-directChannel = openDirectChannel(file, cachedChannel);
-}
+    /** {@code cachedChannel} is open on {@code file}, and takes the partial pages. */
+    DirectWriter(Path file, FileChannel cachedChannel) {
+        this.cachedChannel = cachedChannel;
+        directChannel = openDirectChannel(file, cachedChannel);
+    }
 
-/** Writes a prefix of {@code source}, and returns its length. */
-int writePrefix(long position, ByteBuffer source) throws IOException {
-int headLength = Math.floorMod(-position, PAGE_LENGTH);
-int length;
-if (source.remaining() < headLength + PAGE_LENGTH) {
-return cachedChannel.write(source, position);
-} else if (headLength > 0) {
-length = cachedChannel.write(source.slice(source.position(), headLength), position);
-} else {
-int requestLength = Math.min(MAX_REQUEST_LENGTH, source.remaining() & -PAGE_LENGTH);
-ByteBuffer request = ALIGNED_BUFFER.get().clear().limit(requestLength);
-length = directChannel.write(request.put(0, source, source.position(), requestLength), position);
-}
-source.position(source.position() + length);
-return length;
-}
+    /** Writes a prefix of {@code source}, and returns its length. */
+    int writePrefix(long position, ByteBuffer source) throws IOException {
+        int headLength = Math.floorMod(-position, PAGE_LENGTH);
+        int length;
+        if (source.remaining() < headLength + PAGE_LENGTH) {
+            return cachedChannel.write(source, position);
+        } else if (headLength > 0) {
+            length = cachedChannel.write(source.slice(source.position(), headLength), position);
+        } else {
+            int requestLength = Math.min(MAX_REQUEST_LENGTH, source.remaining() & -PAGE_LENGTH);
+            ByteBuffer request = ALIGNED_BUFFER.get().clear().limit(requestLength);
+            length = directChannel.write(request.put(0, source, source.position(), requestLength), position);
+        }
+        source.position(source.position() + length);
+        return length;
+    }
 
-@Override
-public void close() throws IOException {
-directChannel.close();
-}
+    @Override
+    public void close() throws IOException {
+        directChannel.close();
+    }
 
-/** Returns {@code cachedChannel} on a file system that cannot write single pages directly. */
-private static FileChannel openDirectChannel(Path file, FileChannel cachedChannel) {
-try {
-return PAGE_LENGTH % Files.getFileStore(file).getBlockSize() == 0 ? FileChannel.open(file, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT) : cachedChannel;
-} catch (IOException | UnsupportedOperationException unsupported) {
-return cachedChannel;
-}
-}
+    /** Returns {@code cachedChannel} on a file system that cannot write single pages directly. */
+    private static FileChannel openDirectChannel(Path file, FileChannel cachedChannel) {
+        try {
+            return PAGE_LENGTH % Files.getFileStore(file).getBlockSize() == 0
+                    ? FileChannel.open(file, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)
+                    : cachedChannel;
+        } catch (IOException | UnsupportedOperationException unsupported) {
+            return cachedChannel;
+        }
+    }
 }

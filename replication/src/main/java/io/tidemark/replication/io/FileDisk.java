@@ -1,16 +1,14 @@
 package io.tidemark.replication.io;
 
-import static java.util.Objects.requireNonNull;
-import org.agrona.CloseHelper;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -19,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of the file system. Each queue gets its own thread when it is first used. */
@@ -58,7 +57,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public DiskFile openFile(String name) throws IOException {
         FileChannel channel = FileChannel.open(directory.resolve(name), CREATE, READ, WRITE);
-return addFile(channel, new DirectWriter(directory.resolve(name), channel));
+        return addFile(channel, new DirectWriter(directory.resolve(name), channel));
     }
 
     @Override
@@ -128,17 +127,17 @@ return addFile(channel, new DirectWriter(directory.resolve(name), channel));
     }
 
     private DiskFile addFile(FileChannel channel, @Nullable DirectWriter writer) {
-DiskFile file = new ChannelFile(channel, writer);
+        DiskFile file = new ChannelFile(channel, writer);
         openFiles.add(file);
         return file;
     }
 
     private final class ChannelFile implements DiskFile {
         private final FileChannel channel;
-private final @Nullable DirectWriter writer;
+        private final @Nullable DirectWriter writer;
 
         ChannelFile(FileChannel channel, @Nullable DirectWriter writer) {
-this.writer = writer;
+            this.writer = writer;
             this.channel = channel;
         }
 
@@ -185,7 +184,7 @@ this.writer = writer;
         @Override
         public void close() throws IOException {
             openFiles.remove(this);
-CloseHelper.closeAll(writer, channel);
+            CloseHelper.closeAll(writer, channel);
         }
     }
 }

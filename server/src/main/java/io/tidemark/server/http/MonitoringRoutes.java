@@ -1,8 +1,5 @@
 package io.tidemark.server.http;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import io.tidemark.server.loop.LatencyHistogram;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
@@ -12,6 +9,7 @@ import io.tidemark.replication.channel.ChannelCounters;
 import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.http.NodeMetrics.Sample;
 import io.tidemark.server.loop.Agent;
+import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.peer.TcpNetwork;
 import io.tidemark.server.session.ClientRegistry;
 import io.tidemark.server.session.GatewayService;
@@ -22,13 +20,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Serves {@code /health}, {@code /ready} and {@code /metrics}. */
 public record MonitoringRoutes(
         Agent agent,
-        RoleService service, Map<String, LatencyHistogram> stages,
+        RoleService service,
+        Map<String, LatencyHistogram> stages,
         TcpNetwork network,
         ClientRegistry clients,
         Path archiveDirectory,
@@ -58,7 +59,10 @@ public record MonitoringRoutes(
                 service.getReplica().isReplaying() ? null : service.getView().getCounters(),
                 service instanceof GatewayService gateway
                         ? gateway.getAcceptLatency().takeSnapshot()
-                        : null, stages.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, stage -> stage.getValue().takeSnapshot())));
+                        : null,
+                stages.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, stage -> stage.getValue().takeSnapshot())));
     }
 
     /** It asks the file system, so it runs off the event loop. */
@@ -82,7 +86,8 @@ public record MonitoringRoutes(
         return new NodeMetrics(
                 Stream.concat(metrics.samples().stream(), samples).toList(),
                 metrics.groupCounters(),
-                metrics.acceptLatency(), metrics.stages());
+                metrics.acceptLatency(),
+                metrics.stages());
     }
 
     private Response readReadiness() {

@@ -1,9 +1,9 @@
 package io.tidemark.server.http;
 
-import java.util.Map;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.server.loop.LatencyHistogram;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param acceptLatency null unless the node is a gateway
  */
 public record NodeMetrics(
-        List<Sample> samples, @Nullable Counters groupCounters, LatencyHistogram.@Nullable Snapshot acceptLatency, Map<String, LatencyHistogram.Snapshot> stages) {
+        List<Sample> samples,
+        @Nullable Counters groupCounters,
+        LatencyHistogram.@Nullable Snapshot acceptLatency,
+        Map<String, LatencyHistogram.Snapshot> stages) {
     /** A counter if {@code name} ends in {@code _total}, otherwise a gauge. */
     public record Sample(String name, Number value, String help) {}
 }

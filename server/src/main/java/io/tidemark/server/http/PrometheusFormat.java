@@ -58,11 +58,16 @@ final class PrometheusFormat {
             }
         }
         if (metrics.acceptLatency() != null) {
-            snapshots.metricSnapshot(HistogramSnapshot.builder().name(PREFIX + "accept_latency_seconds").help("From submitting an order to the log to sending its accepted event").dataPoint(convertLatency(metrics.acceptLatency(), Labels.EMPTY)).build());
-}
-var stages = HistogramSnapshot.builder().name(PREFIX + "stage_seconds").help("Duration of each stage of a commit");
-metrics.stages().forEach((name, times) -> stages.dataPoint(convertLatency(times, Labels.of("stage", name))));
-snapshots.metricSnapshot(stages.build());
+            snapshots.metricSnapshot(HistogramSnapshot.builder()
+                    .name(PREFIX + "accept_latency_seconds")
+                    .help("From submitting an order to the log to sending its accepted event")
+                    .dataPoint(convertLatency(metrics.acceptLatency(), Labels.EMPTY))
+                    .build());
+        }
+        var stages =
+                HistogramSnapshot.builder().name(PREFIX + "stage_seconds").help("Duration of each stage of a commit");
+        metrics.stages().forEach((name, times) -> stages.dataPoint(convertLatency(times, Labels.of("stage", name))));
+        snapshots.metricSnapshot(stages.build());
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(body, snapshots.build());
         return Response.create(HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
@@ -125,6 +130,10 @@ snapshots.metricSnapshot(stages.build());
                     latency.counts().get(i));
         }
         buckets.bucket(Double.POSITIVE_INFINITY, latency.counts().get(boundCount));
-        return HistogramDataPointSnapshot.builder().labels(labels).classicHistogramBuckets(buckets.build()).sum(latency.sumNs() / 1e9).build();
+        return HistogramDataPointSnapshot.builder()
+                .labels(labels)
+                .classicHistogramBuckets(buckets.build())
+                .sum(latency.sumNs() / 1e9)
+                .build();
     }
 }

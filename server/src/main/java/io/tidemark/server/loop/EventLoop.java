@@ -12,7 +12,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.CloseHelper;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that owns the state of its replicas. Each iteration waits for a socket, a wake-up or the earliest deadline,
@@ -25,11 +24,11 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long MIN_BUSY_ITERATION_NS = 30_000;
     /** Work adds this multiple of its time to the poll budget, and waiting uses it up. So a loop that is busy for less than a quarter of the time blocks. */
-private static final int POLL_TIME_PER_BUSY_TIME = 3;
+    private static final int POLL_TIME_PER_BUSY_TIME = 3;
 
-private static final long MAX_POLL_BUDGET_NS = 5_000_000;
-private static final int SPINS_PER_POLL = 32;
-private static final int MAX_TASKS_PER_ITERATION = 64;
+    private static final long MAX_POLL_BUDGET_NS = 5_000_000;
+    private static final int SPINS_PER_POLL = 32;
+    private static final int MAX_TASKS_PER_ITERATION = 64;
 
     private enum State {
         RUNNING,
@@ -49,8 +48,8 @@ private static final int MAX_TASKS_PER_ITERATION = 64;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
     private final LatencyHistogram iterationTimes = new LatencyHistogram();
-private WaitStrategy waitStrategy = WaitStrategy.BLOCKING;
-private long pollBudgetNs;
+    private WaitStrategy waitStrategy = WaitStrategy.BLOCKING;
+    private long pollBudgetNs;
     private boolean isStopped;
     private long iterationCount;
     private long busyTimeNs;
@@ -75,7 +74,6 @@ private long pollBudgetNs;
         pollers.add(poller);
     }
 
-
     /** Returns the monotonic time since the loop was created. It is never negative, so deadlines compare directly. */
     @Override
     public long nanoTime() {
@@ -91,25 +89,24 @@ private long pollBudgetNs;
     /** Makes the loop run its pollers again. Costs a system call only if the loop is waiting. */
     public void wakeUp() {
         if (state.getAndSet(State.SIGNALLED) == State.WAITING) {
-selector.wakeup();
-}
+            selector.wakeup();
+        }
     }
 
-
-public void setWaitStrategy(WaitStrategy waitStrategy) {
-this.waitStrategy = waitStrategy;
-}
+    public void setWaitStrategy(WaitStrategy waitStrategy) {
+        this.waitStrategy = waitStrategy;
+    }
 
     /** Runs on the calling thread until {@link #stop}. An exception of a handler, a task or a poller propagates. */
     public void run() throws IOException {
         long timeoutNs = 0;
-long previousEndNs = 0;
+        long previousEndNs = 0;
         while (!isStopped) {
             if (pollBudgetNs > MAX_POLL_BUDGET_NS / 2 && waitStrategy.pollTimeNs() > 0) {
-pollSockets(nanoTime() + Math.min(timeoutNs, waitStrategy.pollTimeNs()));
-} else {
-selectSockets(timeoutNs);
-}
+                pollSockets(nanoTime() + Math.min(timeoutNs, waitStrategy.pollTimeNs()));
+            } else {
+                selectSockets(timeoutNs);
+            }
             long startNs = nanoTime();
             serveSockets();
             // A wake-up from here on may come too late for this iteration, so it must cancel the next wait.
@@ -120,10 +117,12 @@ selectSockets(timeoutNs);
             timeoutNs = deadlineNs <= endNs || !tasks.isEmpty() ? 0 : deadlineNs - endNs;
             iterationCount++;
             busyTimeNs += endNs - startNs;
-pollBudgetNs = Math.min(MAX_POLL_BUDGET_NS, pollBudgetNs + POLL_TIME_PER_BUSY_TIME * (endNs - startNs) - (startNs - previousEndNs));
-pollBudgetNs = Math.max(0, pollBudgetNs);
-previousEndNs = endNs;
-iterationTimes.recordLatency(endNs - startNs);
+            pollBudgetNs = Math.min(
+                    MAX_POLL_BUDGET_NS,
+                    pollBudgetNs + POLL_TIME_PER_BUSY_TIME * (endNs - startNs) - (startNs - previousEndNs));
+            pollBudgetNs = Math.max(0, pollBudgetNs);
+            previousEndNs = endNs;
+            iterationTimes.recordLatency(endNs - startNs);
             long pauseNs = Math.min(timeoutNs, startNs + waitStrategy.minPeriodNs() - endNs);
             if (pauseNs > 0 && endNs - startNs >= MIN_BUSY_ITERATION_NS) {
                 // The state stays RUNNING, so input that arrives meanwhile costs its sender no wake-up.
@@ -143,10 +142,10 @@ iterationTimes.recordLatency(endNs - startNs);
     }
 
     public LatencyHistogram getIterationTimes() {
-return iterationTimes;
-}
+        return iterationTimes;
+    }
 
-public long getBusyTimeNs() {
+    public long getBusyTimeNs() {
         return busyTimeNs;
     }
 
@@ -175,14 +174,14 @@ public long getBusyTimeNs() {
     }
 
     private void pollSockets(long endNs) throws IOException {
-while (selector.selectNow(keyCollector) == 0 && state.get() == State.RUNNING && nanoTime() < endNs) {
-for (int i = 0; i < SPINS_PER_POLL; i++) {
-Thread.onSpinWait();
-}
-}
-}
+        while (selector.selectNow(keyCollector) == 0 && state.get() == State.RUNNING && nanoTime() < endNs) {
+            for (int i = 0; i < SPINS_PER_POLL; i++) {
+                Thread.onSpinWait();
+            }
+        }
+    }
 
-private void serveSockets() {
+    private void serveSockets() {
         for (int i = 0; i < selectedKeys.size(); i++) {
             SelectionKey key = selectedKeys.get(i);
             if (key.isValid()) {

@@ -8,17 +8,17 @@ package io.tidemark.server.loop;
  * @param minPeriodNs the least time between the starts of two iterations, which gives larger batches
  */
 public record WaitStrategy(long pollTimeNs, long minPeriodNs) {
-static final WaitStrategy BLOCKING = new WaitStrategy(0, 0);
+    static final WaitStrategy BLOCKING = new WaitStrategy(0, 0);
 
-/**
- * Only gateways are on the path of every accept, so only their loops poll.
- *
- * @param hasSpareCapacity whether each loop has a core, and packets are cheap
- */
-public static WaitStrategy selectStrategy(boolean isGateway, boolean hasSpareCapacity) {
-if (hasSpareCapacity) {
-return isGateway ? new WaitStrategy(500_000, 0) : new WaitStrategy(0, 200_000);
-}
-return new WaitStrategy(0, isGateway ? 400_000 : 800_000);
-}
+    /**
+     * Only gateways are on the path of every accept, so only their loops poll.
+     *
+     * @param hasSpareCapacity whether each loop has a core, and packets are cheap
+     */
+    public static WaitStrategy selectStrategy(boolean isGateway, boolean hasSpareCapacity) {
+        if (hasSpareCapacity) {
+            return isGateway ? new WaitStrategy(500_000, 0) : new WaitStrategy(0, 200_000);
+        }
+        return new WaitStrategy(0, isGateway ? 400_000 : 800_000);
+    }
 }

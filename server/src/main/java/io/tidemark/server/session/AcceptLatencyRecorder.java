@@ -1,10 +1,10 @@
 package io.tidemark.server.session;
 
-import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.server.events.EventStream;
+import io.tidemark.server.loop.LatencyHistogram;
 import org.agrona.DirectBuffer;
 
 /**

@@ -1,6 +1,5 @@
 package io.tidemark.server.session;
 
-import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
 import io.tidemark.gateway.fix.ConnectionListener;
@@ -19,6 +18,7 @@ import io.tidemark.server.config.Setting;
 import io.tidemark.server.events.EventRing;
 import io.tidemark.server.events.EventStream;
 import io.tidemark.server.events.LogEventArchive;
+import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.loop.Worker;
 import java.util.Iterator;
 import java.util.LinkedHashMap;

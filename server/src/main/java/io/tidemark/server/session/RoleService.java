@@ -1,6 +1,5 @@
 package io.tidemark.server.session;
 
-import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;

@@ -1,12 +1,12 @@
 package io.tidemark.server.loop;
 
-import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -39,35 +39,35 @@ class EventLoopTest {
         }
     }
 
-@Test
-void pollingLoopLosesNoWakeUpAndBlocksOnceItIsIdle() throws IOException {
-try (EventLoop loop = new EventLoop()) {
-loop.setWaitStrategy(WaitStrategy.selectStrategy(/* isGateway= */ true, /* hasSpareCapacity= */ true));
-Worker worker = Worker.create("test-worker", loop);
-int taskCount = 100;
-long[] idleEndNs = {Poller.NO_DEADLINE};
-long[] idleIterationCount = {0};
-int[] submittedCount = {0};
-loop.addPoller(nowNs -> {
-if (completedCount == taskCount) {
-idleEndNs[0] = Math.min(idleEndNs[0], nowNs + 200_000_000);
-idleIterationCount[0]++;
-} else if (submittedCount[0] == completedCount) {
-submittedCount[0]++;
-LockSupport.parkNanos(1_000_000);
-worker.submit(() -> 1, count -> completedCount += count);
-}
-if (nowNs >= idleEndNs[0]) {
-loop.stop();
-}
-return idleEndNs[0];
-});
+    @Test
+    void pollingLoopLosesNoWakeUpAndBlocksOnceItIsIdle() throws IOException {
+        try (EventLoop loop = new EventLoop()) {
+            loop.setWaitStrategy(WaitStrategy.selectStrategy(/* isGateway= */ true, /* hasSpareCapacity= */ true));
+            Worker worker = Worker.create("test-worker", loop);
+            int taskCount = 100;
+            long[] idleEndNs = {Poller.NO_DEADLINE};
+            long[] idleIterationCount = {0};
+            int[] submittedCount = {0};
+            loop.addPoller(nowNs -> {
+                if (completedCount == taskCount) {
+                    idleEndNs[0] = Math.min(idleEndNs[0], nowNs + 200_000_000);
+                    idleIterationCount[0]++;
+                } else if (submittedCount[0] == completedCount) {
+                    submittedCount[0]++;
+                    LockSupport.parkNanos(1_000_000);
+                    worker.submit(() -> 1, count -> completedCount += count);
+                }
+                if (nowNs >= idleEndNs[0]) {
+                    loop.stop();
+                }
+                return idleEndNs[0];
+            });
 
-loop.run();
+            loop.run();
 
-assertThat(idleIterationCount[0]).isLessThan(15);
-}
-}
+            assertThat(idleIterationCount[0]).isLessThan(15);
+        }
+    }
 
     @Test
     void failureOfBackgroundWorkEndsTheLoop() throws IOException {

@@ -1,6 +1,5 @@
 package io.tidemark.server.session;
 
-import io.tidemark.server.loop.LatencyHistogram;
 import static io.tidemark.server.session.SimulatedServers.ALPHA_ACCOUNT;
 import static io.tidemark.server.session.SimulatedServers.BETA_ACCOUNT;
 import static io.tidemark.server.session.SimulatedServers.ENGINE;
@@ -34,6 +33,7 @@ import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.session.TestClient.Event;
 import java.io.IOException;
 import java.nio.file.Path;

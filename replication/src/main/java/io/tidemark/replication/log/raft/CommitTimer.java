@@ -47,7 +47,6 @@ final class CommitTimer {
         }
     }
 
-
     /** Returns whether one network hop outlasts a sync. It compares minima, so the load does not change the result. */
     boolean isHopSlowerThanSync() {
         return minLatencyNs != Long.MAX_VALUE && (minLatencyNs - minSyncLatencyNs) / 2 > minSyncLatencyNs;

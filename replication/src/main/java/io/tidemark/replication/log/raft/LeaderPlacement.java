@@ -15,8 +15,10 @@ final class LeaderPlacement {
 
     private static final long SLOW_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(350);
 
-    /** Where the followers are slow too, stalls are long, so the leader must also stay slow for this multiple of their delay. */
+    /** Where the followers are slow too, stalls are long, so the leader must also stay slow for this multiple of their recent peak. */
     private static final int PERSISTENCE_FACTOR = 30;
+
+    private static final int PEAK_DECAY_ROUND_COUNT = 64;
 
     private static final long RETURN_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -30,6 +32,7 @@ final class LeaderPlacement {
     private final Pipeline pipeline;
     private final PeerMonitor monitor;
     private long lastRoundNs;
+    private long peakFollowerDelayNs;
 
     /** The time for which this leader was slow, less the later time for which it was not. */
     private long slowDurationNs;
@@ -68,7 +71,9 @@ final class LeaderPlacement {
     /** Returns whether this leader has been slow for long enough. */
     private boolean trackSlowness(long delayNs, long roundNs, long nowNs) {
         long followerDelayNs = computeFollowerDelayNs(nowNs);
-        long requiredNs = SLOW_DURATION_NS + PERSISTENCE_FACTOR * followerDelayNs;
+        peakFollowerDelayNs =
+                Math.max(followerDelayNs, peakFollowerDelayNs - peakFollowerDelayNs / PEAK_DECAY_ROUND_COUNT);
+        long requiredNs = SLOW_DURATION_NS + PERSISTENCE_FACTOR * peakFollowerDelayNs;
         boolean isSlow = isSlow(delayNs, followerDelayNs);
         slowDurationNs = isSlow
                 ? Math.min(requiredNs, slowDurationNs + roundNs)

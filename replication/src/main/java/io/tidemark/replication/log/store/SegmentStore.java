@@ -174,7 +174,6 @@ public final class SegmentStore {
         return endsWithEmptyEntry;
     }
 
-
     /**
      * Reads the entry {@code fromIndex}, and as many of the entries up to {@code maxIndex} as lie in the same segment and fit
      * in {@code maxLength} bytes. Entries that have left the memory buffer are read from their file; see {@link ReadAhead}.

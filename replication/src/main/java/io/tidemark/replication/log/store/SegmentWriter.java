@@ -127,7 +127,6 @@ final class SegmentWriter implements Disk.Task {
         }
     }
 
-
     int getUnsyncedSegmentCount() {
         return unsyncedSegments.size();
     }
