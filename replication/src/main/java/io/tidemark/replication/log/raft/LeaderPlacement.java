@@ -73,7 +73,9 @@ final class LeaderPlacement {
         long followerDelayNs = computeFollowerDelayNs(nowNs);
         peakFollowerDelayNs =
                 Math.max(followerDelayNs, peakFollowerDelayNs - peakFollowerDelayNs / PEAK_DECAY_ROUND_COUNT);
-        long requiredNs = SLOW_DURATION_NS + PERSISTENCE_FACTOR * peakFollowerDelayNs;
+        // A slow leader is not replaced sooner than a silent one.
+        long minDurationNs = Math.max(SLOW_DURATION_NS, 2 * context.config.electionTimeoutNs());
+        long requiredNs = minDurationNs + PERSISTENCE_FACTOR * peakFollowerDelayNs;
         boolean isSlow = isSlow(delayNs, followerDelayNs);
         slowDurationNs = isSlow
                 ? Math.min(requiredNs, slowDurationNs + roundNs)
