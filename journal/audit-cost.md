@@ -25,3 +25,6 @@ rows to the ideal exchange.
 
 The guess that the barriers between stages set the time was wrong. The ideal exchange's thread is the likely limit. Splitting it by member
 is untried: marks and the limits of account groups span members.
+
+The groups' final checks ran in parallel in 1e49de0a. The simulator calls them after commits, so `FaultSimulationTest` took 743 s.
+They run in turn again.

@@ -105,3 +105,9 @@ With 30,000 contracts on two gateways and two engines, at load averages of 180 t
 | `--nodes 3` | 29 s; one election | 19 s; no leader change |
 
 Both commands completed. All 30,000 contracts had their new prices, and the sampled account list and statement were right.
+
+## Two terms that had to return
+
+The simpler rule first judged persistence by the followers' current delay plus a constant. A shared disk that stalls the replicas in turn
+then caused a handover, and so did a busy machine with an election timeout of 5 s. The followers' recent peak and the election
+timeout are part of the duration again.
