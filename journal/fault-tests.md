@@ -198,3 +198,24 @@ A model that had not written that commit reviewed it from the diff, without its 
 `leaderRebuildsBothFollowers` first moves all leaders to one process, because two lost shared disks hit every group. The test of a
 lost gateway cuts its replicas' links, because a signal would stop every group. Its first version cut only the links to other groups,
 and timed out: the gateway kept its majority, reached the other groups within its own processes, and was rightly not fenced.
+
+## The independent check of 0.3.0
+
+A model that wrote none of the code checked the promises of `docs/guarantees.md` at 30db6f6. The workload moves the marks
+by up to 15%. **The three kinds of failure below were not fixed at that commit.** No failed check was repeated for a pass.
+
+| Run | Result |
+|---|---|
+| `check-promises 150 58417` | Passed |
+| `check-promises 150 91573 nodes=3` | Random faults passed. **One scripted test of a failed disk failed** |
+| Simulator, seeds 300,000 to 301,299 | **6 failed** |
+| `model/run` | 62 checks, no unexpected result |
+| Planted bugs, 150 seeds each | 42 of 44 caught. Missed: `snapshot-without-scan-position`, `no-fence-without-loan` |
+
+| Failure | Found by |
+|---|---|
+| After the disk fault, node-2 exits with "ledger-0-c was last run by node-0, which did not stop cleanly" | `FaultTest.sharedProcessWithAFailedDisk…`, third case |
+| After recovery, a withdrawal of all withdrawable funds gets `insufficient_funds` | Seeds 300192, 300643, 300695, 300827, 300990 |
+| A paused gateway's orders remain after 1 s. One of its links to the engine was cut when the pause began | Seed 300020 |
+
+Three cases that were deleted with `ReplicaSpeculationTest` still apply, and are restored as `ReplicaCommitTest`.
