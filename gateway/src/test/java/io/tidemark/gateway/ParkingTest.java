@@ -41,10 +41,11 @@ class ParkingTest extends GatewayFixture {
 
     @Test
     void replaceInAnotherContractWaitsOnlyIfTheSliceLacksItsFunds() {
-        placeOrder(GROUP_ACCOUNT, 9, 22, 100);
+        int idleLots = (int) (view.getIdleLots(ResourceIds.getFunds(MEMBER)) / 1_000);
+        sendOrder(GROUP_ACCOUNT, 9, idleLots, 100);
         sendOrder(ACCOUNT, 1, 1, 100, order -> order.contract(LIMITED));
-        expectEvents("accepted 1 x1 1.00");
-        sendOrder(ACCOUNT, 2, 60, 100);
+        expectEvents("accepted 9 x%d %d0.00".formatted(idleLots, idleLots), "accepted 1 x1 1.00");
+        sendOrder(ACCOUNT, 2, 50, 100);
 
         sendReplace(ACCOUNT, 1, 2, 100);
         sendReplace(ACCOUNT, 1, 30, 100);
@@ -53,7 +54,7 @@ class ParkingTest extends GatewayFixture {
 
         runLedger();
         runEngine();
-        expectEvents("accepted 2 x60 600.00", "replaced 1 x30 30.00");
+        expectEvents("accepted 2 x50 500.00", "replaced 1 x30 30.00");
     }
 
     @Test
@@ -90,8 +91,8 @@ class ParkingTest extends GatewayFixture {
 
     @Test
     void timeoutStartsAgainWithEachAnswerOfTheLedger() {
-        sendOrder(ACCOUNT, 1, 30, 100);
-        sendOrder(ACCOUNT, 2, 70, 100);
+        sendOrder(ACCOUNT, 1, 45, 100);
+        sendOrder(ACCOUNT, 2, 55, 100);
         advanceTime(PARK_TIMEOUT.minusNanos(1));
         while (events.isEmpty()) {
             assertThat(peers.deliverMessage(nowNs)).isTrue();
@@ -100,7 +101,7 @@ class ParkingTest extends GatewayFixture {
         advanceTime(PARK_TIMEOUT.minusNanos(1));
         runLedger();
 
-        expectEvents("accepted 1 x30 300.00", "accepted 2 x70 700.00");
+        expectEvents("accepted 1 x45 450.00", "accepted 2 x55 550.00");
     }
 
     @Test

@@ -105,7 +105,7 @@ final class OrderFlow {
         order.openLots = quote
                 ? pattern.drawQuoteQuantity(timeUs, market.getReferenceData().getAccountMember(order.account), random)
                 : OrderSizes.ORDINARY.drawLots(random);
-        Effect effect = drawEffect(order);
+        Effect effect = quote && !pattern.population.isHedgedAccount(order.account) ? Effect.OPEN : drawEffect(order);
         market.submitOrder(timeUs, order, effect, TimeInForce.DAY);
         long cancelTimeUs = pattern.drawCancelTimeUs(timeUs, order, random);
         if (quote) {
@@ -122,22 +122,25 @@ final class OrderFlow {
         long requoteTimeUs = timeUs + 1 + (long) (meanIntervalUs * -StrictMath.log(1 - random.nextDouble()));
         if (requoteTimeUs < cancelTimeUs) {
             timeline.schedule(requoteTimeUs, nowUs -> {
-                replaceOrder(nowUs, order, Effect.AUTO);
+                replaceOrder(
+                        nowUs, order, pattern.population.isHedgedAccount(order.account) ? Effect.AUTO : Effect.OPEN);
                 scheduleRequote(nowUs, cancelTimeUs, order);
             });
         }
     }
 
-    /** Only an order that is certain to be opening may grow, because a close needs the position for that. */
+    /** A quote or an order with effect {@code open} changes its quantity. Only an opening one grows, because a close needs the position for that. */
     private void replaceOrder(long timeUs, ModelOrder order, Effect effect) {
         if (order.openLots > 0) {
-            long change = Math.min(random.nextInt(-2, 3), effect == Effect.OPEN ? Long.MAX_VALUE : 0);
+            long change = order.isQuote || effect == Effect.OPEN
+                    ? Math.min(random.nextInt(-2, 3), order.opening ? Long.MAX_VALUE : 0)
+                    : 0;
             market.replaceOrder(timeUs, order, Math.max(1, order.openLots + change), drawRestingPrice(order));
         }
     }
 
     private Effect drawEffect(ModelOrder order) {
-        if (pattern.population.isMarketMakerAccount(order.account)) {
+        if (pattern.population.isHedgedAccount(order.account)) {
             return Effect.AUTO;
         }
         if (random.nextDouble() < OPEN_EFFECT_SHARE) {

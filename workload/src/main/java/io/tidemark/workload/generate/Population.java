@@ -79,6 +79,10 @@ final class Population {
         return positions;
     }
 
+    boolean isHedgedAccount(int account) {
+        return options.hedgesMarketMakers() && isMarketMakerAccount(account);
+    }
+
     boolean isMarketMakerAccount(int account) {
         return account < marketMakerAccountCount;
     }
@@ -158,11 +162,12 @@ final class Population {
         }
     }
 
-    /** A market maker's account carries every contract. */
+    /** A hedged market maker's account carries every contract. */
     private CarriedPositions createPositions(SplittableRandom random) {
         CarriedPositions.Builder builder = CarriedPositions.builder(referenceData);
         BitSet contracts = new BitSet();
-        for (int account = 0; account < options.accountCount(); account++) {
+        int firstAccount = options.hedgesMarketMakers() ? 0 : marketMakerAccountCount;
+        for (int account = firstAccount; account < options.accountCount(); account++) {
             int positionCount = Math.min(random.nextInt(1, 2 * MEAN_POSITION_COUNT), referenceData.getContractCount());
             contracts.set(0, referenceData.getContractCount(), isMarketMakerAccount(account));
             while (contracts.cardinality() < positionCount) {

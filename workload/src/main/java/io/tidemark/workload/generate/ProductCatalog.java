@@ -69,7 +69,7 @@ final class ProductCatalog {
                 builder.addSpread(getName(product - TEMPLATES.size()), 1, getName(product), 1, "0.7");
             }
         }
-        for (int product = 1; product < options.productCount(); product++) {
+        for (int product = 1; product < options.productCount(); product += options.hedgesMarketMakers() ? 1 : 2) {
             builder.addSpread(getName(product - 1), 3, getName(product), 2, "0.35");
         }
     }

@@ -27,7 +27,8 @@ public record WorkloadOptions(
         int utilizationPercent,
         OptionalInt limitRoomOrders,
         Duration quoteLifetime,
-        long firstOrderId) {
+        long firstOrderId,
+        boolean hedgesMarketMakers) {
     private static final long MAX_ORDER_COUNT = 500_000_000;
 
     public WorkloadOptions {
@@ -78,6 +79,7 @@ public record WorkloadOptions(
         private int utilizationPercent = 70;
         private OptionalInt limitRoomOrders = OptionalInt.empty();
         private Duration quoteLifetime;
+        private boolean hedgesMarketMakers = true;
         private long firstOrderId = 1;
 
         private Builder(Preset preset, Scenario scenario) {
@@ -148,6 +150,12 @@ public record WorkloadOptions(
         }
 
         /** Returns the options, or throws an {@code InvalidInputException} that names a value out of range. */
+        /** If false, market makers start without positions and only open, and spread rows link pairs of products. */
+        public Builder hedgesMarketMakers(boolean value) {
+            hedgesMarketMakers = value;
+            return this;
+        }
+
         public WorkloadOptions build() {
             return new WorkloadOptions(
                     scenario,
@@ -162,7 +170,8 @@ public record WorkloadOptions(
                     utilizationPercent,
                     limitRoomOrders,
                     quoteLifetime,
-                    firstOrderId);
+                    firstOrderId,
+                    hedgesMarketMakers);
         }
     }
 }
