@@ -64,6 +64,9 @@ final class SingleBalanceModel {
     private long closeCents;
     private Runnable closeEffect = () -> {};
 
+    /** Whether the latest request is a new close that cannot fund its loss, and so freezes none. */
+    private boolean hasPriceProtection;
+
     private final Map<Long, Order> orderById = new HashMap<>();
     private final PlainValuation valuation;
 
@@ -79,6 +82,7 @@ final class SingleBalanceModel {
 
     Reason predictResponse(SimulatedRequest request) {
         closeEffect = () -> {};
+        hasPriceProtection = false;
         if (request instanceof SimulatedRequest.NewOrder order) {
             return predictNewOrder(order);
         } else if (request instanceof SimulatedRequest.OrderRequest change
@@ -104,6 +108,12 @@ final class SingleBalanceModel {
     /** Applies the events that one request caused. */
     void applyEvents(List<AuditedEvent> events) {
         events.forEach(this::applyEvent);
+        if (hasPriceProtection) {
+            assertThat(events)
+                    .filteredOn(event -> event.type() == HistoryType.ACCEPTED)
+                    .as("a close with price protection must not rest")
+                    .noneMatch(event -> orderById.containsKey(event.orderId()));
+        }
         valuation.applyTrades();
         events.stream().filter(event -> event.type() == HistoryType.FILLED).forEach(this::fundReserve);
     }
@@ -139,7 +149,7 @@ final class SingleBalanceModel {
                         event,
                         0,
                         getFreezePrice(event.contract(), event.price()),
-                        computeLotFreeze(event, event.quantity(), 0));
+                        hasPriceProtection ? 0 : computeLotFreeze(event, event.quantity(), 0));
                 if (event.effect() == Effect.CLOSE) {
                     assertThat(event.amount()).as("freeze of %s", event).isEqualTo(closeCents);
                 }
@@ -203,7 +213,12 @@ final class SingleBalanceModel {
                 && order.quantity() <= countUnreservedLots(order.account(), order.contract(), !isBuy)) {
             long lotLoss =
                     computeClosingLoss(order.account(), order.contract(), !isBuy, order.quantity(), 0, order.price());
-            return checkClose(order.account(), order.contract(), !isBuy, order.quantity(), order.quantity() * lotLoss);
+            Reason reason =
+                    checkClose(order.account(), order.contract(), !isBuy, order.quantity(), order.quantity() * lotLoss);
+            hasPriceProtection = lotLoss > 0 && reason != Reason.NONE;
+            return hasPriceProtection
+                    ? checkClose(order.account(), order.contract(), !isBuy, order.quantity(), /* lossCents= */ 0)
+                    : reason;
         }
         if (order.effect() == Effect.CLOSE) {
             return Reason.INSUFFICIENT_POSITION;
