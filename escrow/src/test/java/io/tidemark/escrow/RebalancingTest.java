@@ -1,5 +1,7 @@
 package io.tidemark.escrow;
 
+import io.tidemark.margin.OpeningRule;
+
 import static io.tidemark.escrow.ClaimResult.DENIED;
 import static io.tidemark.escrow.ClaimResult.GRANTED;
 import static io.tidemark.escrow.ClaimResult.PENDING;
@@ -18,7 +20,8 @@ class RebalancingTest {
     private static final long ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final EscrowFixture escrow = new EscrowFixture(FUNDS);
+    /** The amounts below assume that half of the funds start in the pool. */
+private final EscrowFixture escrow = new EscrowFixture(FUNDS, OpeningRule.V0_2_0);
 
     @Test
     void oneGrantCoversTheWholeQueue() {
@@ -118,7 +121,23 @@ class RebalancingTest {
         assertThat(escrow.getResult(claimId)).isEqualTo(GRANTED);
     }
 
-    private void announceQueue(int holder, long amount) {
+    @Test
+    void depositThatCoversTwoClaimsServesEachInOneRoundTrip() {
+        escrow.completeClaim(2, CAPACITY);
+        escrow.advanceTime(SECOND_NS);
+        escrow.runLenderEntry(pool -> {
+            escrow.lender.setCapacityTarget(pool, CAPACITY + 200);
+            escrow.lender.retainDeposit(pool);
+        });
+
+        List<Long> claimIds = List.of(escrow.startClaim(0, 100), escrow.startClaim(1, 100));
+        completeRoundTrip(0);
+        completeRoundTrip(1);
+
+        assertThat(claimIds).map(escrow::getResult).containsOnly(GRANTED);
+    }
+
+private void announceQueue(int holder, long amount) {
         escrow.runHolderEntry(holder, target -> target.announceClaim(target.getSlice(FUNDS), amount));
     }
 
