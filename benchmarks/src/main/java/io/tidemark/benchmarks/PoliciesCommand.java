@@ -1,7 +1,5 @@
 package io.tidemark.benchmarks;
 
-import io.tidemark.simulation.policy.CommitTimes;
-
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.cli.WorkloadArguments;
 import io.tidemark.simulation.policy.HindsightSplit;
@@ -33,9 +31,6 @@ final class PoliciesCommand implements Runnable {
     @Option(names = "--commit-us", split = ",", paramLabel = "N", description = "Median times of one commit.")
     List<Long> commitTimesUs = List.of(2_000L, 6_000L);
 
-    @Option(names = "--stalls", description = "Pause each group for 20 to 50 ms, every 2 s on average.")
-    boolean hasStalls;
-
     @Option(names = "--hindsight", description = "Also estimate the misses of the best fixed split of the limits.")
     boolean includesHindsight;
 
@@ -49,8 +44,8 @@ final class PoliciesCommand implements Runnable {
                         + "| Requests per 1,000 | The same, second half | Messages per 1,000 | p99, ms | p99.9, ms |");
         output.println("|---:".repeat(10) + "|");
         for (long commitTimeUs : commitTimesUs) {
-            var commitTimes = new CommitTimes(Duration.of(commitTimeUs, ChronoUnit.MICROS), hasStalls);
-PolicyTrial trial = PolicyTrial.runTrial(workload, commitTimes, event -> {});
+            PolicyTrial trial =
+                    PolicyTrial.runTrial(workload, Duration.of(commitTimeUs, ChronoUnit.MICROS), event -> {});
             output.printf("| %d | %s |%n", commitTimeUs, formatFigures(trial));
         }
         for (long commitTimeUs : includesHindsight ? commitTimesUs : List.<Long>of()) {

@@ -5,9 +5,9 @@ import io.tidemark.protocol.GroupLayout;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides how much of a member's funds sits idle at each holder. Most of the free credit is spread over the gateways, so
- * that a quiet one covers a large order. The rest is a reserve, from which a busy holder draws in proportion to its demand.
- * Safety never depends on these amounts; false rejects and ledger load do.
+ * Decides how much of a member's funds sits idle at each holder. Half of the free credit is spread evenly, so that a quiet
+ * holder absorbs the start of a burst. The other half is a reserve, from which a busy holder draws in proportion to its
+ * demand. Safety never depends on these amounts; false rejects and ledger load do.
  *
  * @param parkTimeoutNs how long an order waits for credit before it is rejected with {@code credit_unavailable}
  * @param stepSize the orders that one step of a {@link StepPacer} ends
@@ -18,12 +18,6 @@ public record AllocationPolicy(long parkTimeoutNs, int stepSize, LimitPolicy lim
 
     /** Engines pay only the difference between a freeze and a fill, so a small part of the funds is enough. */
     private static final int ENGINE_FUNDS_DIVISOR = 32;
-
-/** A refill takes this many even shares of the pool, so that the pool settles at about a fifth of the free funds. */
-private static final int SHARES_PER_REFILL = 4;
-
-/** An allowance, and the pool after a refill, have room for this many of the largest recent claims. */
-static final int LARGE_CLAIM_COUNT = 4;
 
     public AllocationPolicy(long parkTimeoutNs) {
         this(parkTimeoutNs, DEFAULT_STEP_SIZE);
@@ -52,8 +46,8 @@ static final int LARGE_CLAIM_COUNT = 4;
 
     /** Returns the idle amount to which a requesting holder is refilled, at most {@code free}. */
     long getRefillLevel(long free, int holderCount, long expectedDemand) {
-        long share = free / (holderCount + SHARES_PER_REFILL) * SHARES_PER_REFILL;
-return Math.min(free, share + Math.min(SaturatingMath.add(expectedDemand, expectedDemand / 4), free / 3));
+        return Math.max(
+                getShare(free, holderCount), Math.min(MarginMath.multiplySaturated(expectedDemand, 4), free / 3));
     }
 
     /**
@@ -61,22 +55,16 @@ return Math.min(free, share + Math.min(SaturatingMath.add(expectedDemand, expect
      * level 0, so that a requote reuses the margin of the cancelled order.
      */
     long getAllowance(long level, long claimSize) {
-        return Math.max(SaturatingMath.add(level, level), MarginMath.multiplySaturated(claimSize, LARGE_CLAIM_COUNT));
-}
-
-
-
-static long toRefillLevel(long allowance) {
-return allowance / 2;
-}
+        return MarginMath.multiplySaturated(Math.max(level, claimSize), 4);
+    }
 
     /** Returns the level below which a holder asks for a refill. It applies to the idle amount less the waiting claims. */
     long getLowWaterMark(long allowance, long expectedDemand) {
-        return Math.max(allowance / 8 * 3, expectedDemand);
+        return Math.max(allowance / 8, expectedDemand);
     }
 
     /** Returns whether the pool is so low that the holders' allowances are trimmed. */
     boolean isReserveLow(long free, long allowanceTotal) {
-        return free < toRefillLevel(allowanceTotal) / 8;
+        return free < allowanceTotal / 8;
     }
 }

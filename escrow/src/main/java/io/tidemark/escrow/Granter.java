@@ -1,7 +1,5 @@
 package io.tidemark.escrow;
 
-import io.tidemark.margin.MarginMath;
-
 import io.tidemark.protocol.GroupLayout;
 import java.util.Comparator;
 
@@ -81,15 +79,9 @@ final class Granter {
     }
 
     private void planRefills(Pool pool) {
-        // A forecast does not take the pool's last claim, as after a deposit that just covers the orders of two gateways.
-if (pool.requests.stream().anyMatch(request -> request.smallestClaim >= unplanned)) {
-return;
-}
-pool.requests.sort(SMALLEST_DEMAND_FIRST);
+        pool.requests.sort(SMALLEST_DEMAND_FIRST);
         pool.requests.forEach(request -> planGrant(request, getUnmetDemand(request)));
-        // A large claim that the pool lacks needs a recall, which takes a second round trip.
-unplanned = Math.max(0, unplanned - MarginMath.multiplySaturated(pool.claimSize, AllocationPolicy.LARGE_CLAIM_COUNT));
-int gatewayCount = pool.countGateways(layout);
+        int gatewayCount = pool.countGateways(layout);
         for (WaitingRequest request : pool.requests) {
             if (!request.isAnswered && !request.isBlocked() && unplanned > 0) {
                 long idle = request.getProjectedIdle();

@@ -1,7 +1,5 @@
 package io.tidemark.escrow;
 
-import io.tidemark.margin.MarginMath;
-
 import io.tidemark.escrow.ParkedClaims.Claim;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -338,9 +336,9 @@ public final class Holder {
         slice.isReturnDue |= allocation.requiresReturn() == Flag.TRUE;
         slice.allowance = allocation.allowance();
         if (allocation.trimTarget() > 0) {
-            long keptAmount = MarginMath.multiplySaturated(slice.getExpectedDemand(refillTime.getDemandWindow()), 2);
+            long expectedDemand = slice.getExpectedDemand(refillTime.getDemandWindow());
             slice.trimAllowance(
-                    allocation.trimTarget(), SaturatingMath.add(parkedClaims.sumWaitingClaims(slice), keptAmount));
+                    allocation.trimTarget(), SaturatingMath.add(parkedClaims.sumWaitingClaims(slice), expectedDemand));
         }
         if (allocation.recallAmount() > 0) {
             slice.returnSurplus(Math.max(0, slice.idle - allocation.recallAmount()));
@@ -446,7 +444,7 @@ public final class Holder {
     private Slice createSlice(long resource) {
         Slice slice = slices.createSlice(resource);
         slice.idle = getOpeningAmount(resource);
-        slice.allowance = opening.getAllowance(resource, slice.idle);
+        slice.allowance = policy.getAllowance(slice.idle, 0);
         slice.refillCeiling = slice.idle - slice.idle / 8;
         return slice;
     }

@@ -31,7 +31,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 public final class Lender {
     private final OpeningAllocation opening;
-    
+    private final AllocationPolicy policy;
     private final LongUnaryOperator capacityOf;
     private final HolderChannels holders;
     private final Rebalancer rebalancer;
@@ -65,7 +65,7 @@ public final class Lender {
             MessageSink sink,
             LongUnaryOperator capacityOf) {
         this.opening = opening;
-        
+        this.policy = policy;
         this.capacityOf = capacityOf;
         this.holders = new HolderChannels(sink);
         this.rebalancer = new Rebalancer(layout, policy, holders);
@@ -342,7 +342,7 @@ public final class Lender {
             Loan loan = new Loan(openingHolders[index], 0);
             pool.loans.add(loan);
             pool.lendCredit(loan, opening.getSlice(resource, loan.holder));
-            loan.allowance = opening.getAllowance(resource, loan.outstanding);
+            loan.allowance = policy.getAllowance(loan.outstanding, 0);
             loan.idleLimit = loan.allowance;
             loan.share = loan.outstanding;
             pool.settleFill(loan, openingFills.getAmount(resource, index));

@@ -37,8 +37,6 @@ public final class OpeningAllocation {
     /** The part of the room of a limit that starts at the engines. */
     private final int enginePercent;
 
-private final OpeningRule rule;
-
     private final int[][] gatewaysByMember;
     private final int[][] gatewaysByGroup;
 
@@ -59,8 +57,7 @@ private final OpeningRule rule;
     public OpeningAllocation(Exchange exchange, GroupLayout layout, AllocationPolicy policy) {
         this.referenceData = exchange.referenceData();
         this.layout = layout;
-        rule = exchange.openingRule();
-enginePercent = rule == OpeningRule.V0_1_0 ? 0 : 50;
+        enginePercent = exchange.openingRule() == OpeningRule.V0_1_0 ? 0 : 50;
         gatewaysByMember = collectGateways(referenceData.getMemberCount(), referenceData::getAccountMember);
         gatewaysByGroup = collectGateways(referenceData.getGroupCount(), referenceData::getAccountGroup);
         limitPolicy = policy.limitPolicy();
@@ -109,7 +106,8 @@ enginePercent = rule == OpeningRule.V0_1_0 ? 0 : 50;
         if (ResourceIds.isFunds(resource)) {
             return getFundsSlice(free, gateways.length, holder);
         }
-        long enginePart = gateways.length == 1 && rule == OpeningRule.V0_2_0 ? 0 : free * enginePercent / 100;
+        // A sole gateway misses only if the limit is exceeded.
+        long enginePart = gateways.length == 1 ? 0 : free * enginePercent / 100;
         if (holder >= layout.gatewayCount()) {
             return getEngineShare(resource, holder, enginePart);
         }
@@ -134,12 +132,7 @@ enginePercent = rule == OpeningRule.V0_1_0 ? 0 : 50;
         return committed;
     }
 
-    /** Returns the allowance of an opening slice of {@code amount}. */
-long getAllowance(long resource, long amount) {
-return rule == OpeningRule.V0_3_0 && ResourceIds.isFunds(resource) ? 2 * amount : MarginMath.multiplySaturated(amount, 4);
-}
-
-/** Returns the gateways of the owner's accounts, then the engines that may have an opening slice. */
+    /** Returns the gateways of the owner's accounts, then the engines that may have an opening slice. */
     int[] getHolders(long resource) {
         int[] gateways = getGateways(resource);
         int[] engines = getEngines(resource);
@@ -173,11 +166,11 @@ return rule == OpeningRule.V0_3_0 && ResourceIds.isFunds(resource) ? 2 * amount 
         return weight == 0 ? 0 : MarginMath.multiplyDivide(enginePart, weight, engineWeightTotals[product]);
     }
 
-    
+    /** Half of the free funds starts at the holders. */
     private long getFundsSlice(long free, int gatewayCount, int holder) {
         long enginePart = free / ENGINE_FUNDS_DIVISOR;
-        int gatewayPercent = rule == OpeningRule.V0_3_0 ? 80 : 50;
-return holder < layout.gatewayCount() ? MarginMath.multiplyDivide(free - enginePart, gatewayPercent, 100L * gatewayCount)
+        return holder < layout.gatewayCount()
+                ? (free - enginePart) / (2L * gatewayCount)
                 : enginePart / (2L * layout.engineCount());
     }
 

@@ -31,7 +31,7 @@ public final class Pool {
     /** The amount that a withdrawal keeps from being granted. */
     long hold;
 
-    /** The peak claim of the latest holder with a grant. */
+    /** The peak claim of the latest holder with a grant: a smaller slice is of no use. */
     long claimSize;
 
     /** When a holder last returned credit without being asked. */

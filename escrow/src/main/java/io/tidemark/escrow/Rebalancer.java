@@ -17,12 +17,6 @@ final class Rebalancer {
     /** One trim lowers the mean allowance by at most this factor. */
     private static final int TRIM_FACTOR = 4;
 
-/** A recall asks for this multiple of the backlog, because busy holders have little idle. */
-private static final int RECALL_FACTOR = 3;
-
-/** A slice of this part of the largest recent claim still covers most orders. */
-private static final int USEFUL_SHARE_DIVISOR = 16;
-
     /** How long a sweep waits for the responses to a trim, or for the next release. */
     static final int SWEEP_DELAY_ROUND_TRIPS = 2;
 
@@ -64,11 +58,9 @@ private static final int USEFUL_SHARE_DIVISOR = 16;
         }
         if (!isSweepDue) {
             restoreSlices(pool, /* hasGranted= */ pool.getFree() < freeBefore);
-            recallBacklog(pool);
-trimAllowances(pool);
+            trimAllowances(pool);
         }
-        pool.requests.forEach(request -> request.isNew = false);
-long sweepTimeNs = isSweepDue ? nowNs : getSweepTimeNs(pool);
+        long sweepTimeNs = isSweepDue ? nowNs : getSweepTimeNs(pool);
         if (sweepTimeNs <= nowNs) {
             sweepPool(pool);
         }
@@ -84,7 +76,7 @@ long sweepTimeNs = isSweepDue ? nowNs : getSweepTimeNs(pool);
      */
     void recallSlices(Pool pool) {
         long allowanceTotal = pool.getAllowanceTotal();
-        long budget = Math.min(pool.getGrantable() - pool.getGrantable() / 8, AllocationPolicy.toRefillLevel(allowanceTotal));
+        long budget = Math.min(pool.getGrantable() - pool.getGrantable() / 8, allowanceTotal / 4);
         for (Loan loan : pool.loans) {
             if (loan.isFenced) {
                 loan.awaitedNumber = Integer.MAX_VALUE;
@@ -164,27 +156,7 @@ long sweepTimeNs = isSweepDue ? nowNs : getSweepTimeNs(pool);
         return nextDenialTimeNs;
     }
 
-    /** Takes what a new claim lacks from the other gateways, at most a third of each allowance, so that no sweep empties them. */
-private void recallBacklog(Pool pool) {
-long backlog = pool.getBacklog();
-if (backlog <= pool.getGrantable() || pool.requests.stream().noneMatch(request -> request.isBlocked() && request.isNew)) {
-return;
-}
-long allowanceTotal = pool.getAllowanceTotal();
-long recallTotal = Math.min(allowanceTotal / 3, MarginMath.multiplySaturated(backlog, RECALL_FACTOR));
-if (backlog - pool.getGrantable() >= recallTotal / 2) {
-return;
-}
-for (Loan loan : pool.loans) {
-long amount = MarginMath.multiplyDivide(recallTotal, loan.allowance, allowanceTotal);
-if (amount > 0 && loan.holder < layout.gatewayCount() && !loan.isUnreachable(nowNs)
- && pool.requests.stream().noneMatch(request -> request.loan == loan && request.getBacklog() > 0)) {
-holders.sendRecall(pool, loan, amount);
-}
-}
-}
-
-/** Asks the holders with large allowances for the credit that they do not need, before the pool is empty. */
+    /** Asks the holders with large allowances for the credit that they do not need, before the pool is empty. */
     private void trimAllowances(Pool pool) {
         long allowanceTotal = pool.getAllowanceTotal();
         long reserve = Math.max(0, pool.getGrantable() - pool.getBacklog());
@@ -229,7 +201,7 @@ holders.sendRecall(pool, loan, amount);
     private void grantShares(Pool pool, List<Loan> loans) {
         long grantable = pool.getGrantable();
         int gatewayCount = pool.countGateways(layout);
-        if (policy.getShare(grantable, gatewayCount) < pool.claimSize / USEFUL_SHARE_DIVISOR) {
+        if (policy.getShare(grantable, gatewayCount) < pool.claimSize) {
             return;
         }
         for (Loan loan : loans) {

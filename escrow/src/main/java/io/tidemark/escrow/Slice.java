@@ -1,9 +1,5 @@
 package io.tidemark.escrow;
 
-import java.util.stream.DoubleStream;
-import io.tidemark.margin.MarginMath;
-
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -18,13 +14,10 @@ public final class Slice {
     private static final int PEAK_DECAY_SHIFT = 7;
 
     /**
-     * By the number of elapsed demand windows, the part of the gross demand that remains. With windows of 10 ms it is the sum of
-     * the claims of about 200 ms.
+     * A busy holder's releases balance its claims on average, so its net demand says little about the next burst. Its trend
+     * is at least its gross demand divided by this.
      */
-    private static final double[] GROSS_DECAY_FACTORS = DoubleStream.iterate(1, factor -> 0.95 * factor).limit(256).toArray();
-
-    /** The part of the gross demand that a slice should cover, about 70 ms, because no release arrives during a stall. */
-    private static final double STALL_FRACTION = 0.35;
+    private static final int GROSS_DEMAND_DIVISOR = 2;
 
     // The order path touches only the first eleven fields, which the JVM lays out in this order.
     long idle;
@@ -42,7 +35,7 @@ public final class Slice {
 
     long demandWindow;
 
-    /** The recent claims, without the releases. */
+    /** Like {@link #netDemand}, without the releases. */
     long grossDemand;
 
     /** A claim of at least this amount is denied without asking the ledger. */
@@ -110,8 +103,8 @@ public final class Slice {
     }
 
     void addDemand(long amount, long currentWindow) {
-        netDemand = SaturatingMath.add(decayNetDemand(currentWindow), amount);
-        grossDemand = SaturatingMath.add(decayGrossDemand(currentWindow), amount);
+        netDemand = SaturatingMath.add(decayDemand(netDemand, currentWindow), amount);
+        grossDemand = SaturatingMath.add(decayDemand(grossDemand, currentWindow), amount);
         demandWindow = currentWindow;
     }
 
@@ -119,26 +112,21 @@ public final class Slice {
         netDemand = Math.max(0, netDemand - amount);
     }
 
-    private long decayNetDemand(long currentWindow) {
-        return netDemand >> Math.min(currentWindow - demandWindow, Long.SIZE - 1);
+    private long decayDemand(long demand, long currentWindow) {
+        return demand >> Math.min(currentWindow - demandWindow, Long.SIZE - 1);
     }
 
-    private long decayGrossDemand(long currentWindow) {
-        long windowCount = currentWindow - demandWindow;
-        return windowCount < GROSS_DECAY_FACTORS.length ? (long) (grossDemand * GROSS_DECAY_FACTORS[(int) windowCount]) : 0;
-    }
-
-    /** Returns what the slice needs for a stall, or for a burst until a refill can arrive. One large claim is not a trend. */
+    /** Returns what the slice needs until a refill can arrive. One large claim is not a trend. */
     long getExpectedDemand(long currentWindow) {
-        long burstDemand = MarginMath.multiplySaturated(Math.max(0, decayNetDemand(currentWindow) - peakClaim), 2);
-        long stallDemand = (long) (STALL_FRACTION * (decayGrossDemand(currentWindow) - peakClaim));
-        return SaturatingMath.add(Math.max(burstDemand, stallDemand), peakClaim);
+        long demand = decayDemand(Math.max(netDemand, grossDemand / GROSS_DEMAND_DIVISOR), currentWindow);
+        long trend = Math.max(0, demand - peakClaim);
+        return SaturatingMath.add(SaturatingMath.add(trend, trend), peakClaim);
     }
 
-    /** Returns down to the refill level, so that the next releases cause no further message. */
+    /** Returns down to half of the allowance, so that the next releases cause no further message. */
     void enforceAllowance() {
         if (idle > allowance) {
-            returnSurplus(AllocationPolicy.toRefillLevel(allowance));
+            returnSurplus(allowance / 2);
         }
     }
 

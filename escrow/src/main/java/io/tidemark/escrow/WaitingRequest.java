@@ -29,16 +29,12 @@ final class WaitingRequest {
 
     boolean isAnswered;
 
-/** Whether the request has arrived in the current entry. */
-boolean isNew;
-
     /** What the current entry grants. It is 0 between entries. */
     long plannedGrant;
 
     WaitingRequest(Loan loan, CreditRequestDecoder message, long nowNs) {
         this.loan = loan;
         arrivalTimeNs = nowNs;
-isNew = true;
         requestNumber = message.requestNumber();
         grantedTotal = message.grantedTotal();
         idleAmount = message.idleAmount();

@@ -1,7 +1,5 @@
 package io.tidemark.escrow;
 
-import io.tidemark.margin.OpeningRule;
-
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
@@ -34,7 +32,7 @@ final class EscrowFixture {
 
     static final GroupLayout LAYOUT = new GroupLayout(GATEWAY_COUNT, 1, 1);
     private static final AllocationPolicy POLICY = AllocationPolicy.createDefault();
-    private final OpeningAllocation opening;
+    private static final OpeningAllocation OPENING = new OpeningAllocation(createExchange(), LAYOUT, POLICY);
 
     final long resource;
     final Holder[] holders = new Holder[HOLDER_COUNT];
@@ -54,12 +52,6 @@ final class EscrowFixture {
     private final Map<Long, ClaimResult> claimResults = new HashMap<>();
 
     EscrowFixture(long resource) {
-this(resource, OpeningRule.LATEST);
-}
-
-EscrowFixture(long resource, OpeningRule rule) {
-Exchange exchange = createExchange();
-opening = new OpeningAllocation(new Exchange(exchange.referenceData(), exchange.positions(), rule), LAYOUT, POLICY);
         this.resource = resource;
         createTiers();
     }
@@ -181,7 +173,7 @@ opening = new OpeningAllocation(new Exchange(exchange.referenceData(), exchange.
     private void createTiers() {
         lender = new Lender(
                 LAYOUT,
-                opening,
+                OPENING,
                 POLICY,
                 (group, buffer, offset, length) -> enqueue(toHolder.get(group), buffer, offset, length),
                 unused -> CAPACITY);
@@ -190,7 +182,7 @@ opening = new OpeningAllocation(new Exchange(exchange.referenceData(), exchange.
             holders[holder] = new Holder(
                     holder,
                     LAYOUT,
-                    opening,
+                    OPENING,
                     POLICY,
                     new MessageSink() {
                         @Override

@@ -1,7 +1,5 @@
 package io.tidemark.escrow;
 
-import io.tidemark.margin.OpeningRule;
-
 import static io.tidemark.escrow.ClaimResult.DENIED;
 import static io.tidemark.escrow.ClaimResult.GRANTED;
 import static io.tidemark.escrow.ClaimResult.PENDING;
@@ -20,8 +18,7 @@ class RebalancingTest {
     private static final long ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The amounts below assume that half of the funds start in the pool. */
-private final EscrowFixture escrow = new EscrowFixture(FUNDS, OpeningRule.V0_2_0);
+    private final EscrowFixture escrow = new EscrowFixture(FUNDS);
 
     @Test
     void oneGrantCoversTheWholeQueue() {
@@ -121,23 +118,7 @@ private final EscrowFixture escrow = new EscrowFixture(FUNDS, OpeningRule.V0_2_0
         assertThat(escrow.getResult(claimId)).isEqualTo(GRANTED);
     }
 
-    @Test
-    void depositThatCoversTwoClaimsServesEachInOneRoundTrip() {
-        escrow.completeClaim(2, CAPACITY);
-        escrow.advanceTime(SECOND_NS);
-        escrow.runLenderEntry(pool -> {
-            escrow.lender.setCapacityTarget(pool, CAPACITY + 200);
-            escrow.lender.retainDeposit(pool);
-        });
-
-        List<Long> claimIds = List.of(escrow.startClaim(0, 100), escrow.startClaim(1, 100));
-        completeRoundTrip(0);
-        completeRoundTrip(1);
-
-        assertThat(claimIds).map(escrow::getResult).containsOnly(GRANTED);
-    }
-
-private void announceQueue(int holder, long amount) {
+    private void announceQueue(int holder, long amount) {
         escrow.runHolderEntry(holder, target -> target.announceClaim(target.getSlice(FUNDS), amount));
     }
 

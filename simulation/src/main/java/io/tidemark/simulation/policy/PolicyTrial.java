@@ -1,7 +1,5 @@
 package io.tidemark.simulation.policy;
 
-import io.tidemark.escrow.ResourceIds;
-
 import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.audit.promise.AuditedEvent;
@@ -60,21 +58,21 @@ public final class PolicyTrial {
     }
 
     private PolicyTrial(
-            Workload workload, AllocationPolicy policy, CommitTimes commitTimes, Consumer<AuditedEvent> eventListener) {
+            Workload workload, AllocationPolicy policy, Duration commitTime, Consumer<AuditedEvent> eventListener) {
         this.eventListener = eventListener;
         referenceData = workload.exchange().referenceData();
         falseRejectCounter = new FalseRejectCounter(workload.exchange());
-        exchange = new UnreplicatedExchange(workload.exchange(), policy, commitTimes, this::recordEvent);
+        exchange = new UnreplicatedExchange(workload.exchange(), policy, commitTime, this::recordEvent);
         startNs = exchange.getTimeNs();
     }
 
-    public static PolicyTrial runTrial(Workload workload, CommitTimes commitTimes, Consumer<AuditedEvent> eventListener) {
-        return runTrial(workload, AllocationPolicy.createDefault(), commitTimes, eventListener);
+    public static PolicyTrial runTrial(Workload workload, Duration commitTime, Consumer<AuditedEvent> eventListener) {
+        return runTrial(workload, AllocationPolicy.createDefault(), commitTime, eventListener);
     }
 
     public static PolicyTrial runTrial(
-            Workload workload, AllocationPolicy policy, CommitTimes commitTimes, Consumer<AuditedEvent> eventListener) {
-        PolicyTrial trial = new PolicyTrial(workload, policy, commitTimes, eventListener);
+            Workload workload, AllocationPolicy policy, Duration commitTime, Consumer<AuditedEvent> eventListener) {
+        PolicyTrial trial = new PolicyTrial(workload, policy, commitTime, eventListener);
         trial.playTape(workload.tape());
         return trial;
     }
@@ -88,18 +86,7 @@ public final class PolicyTrial {
         return Duration.ofNanos(responseLatenciesNs.getValueAtPercentile(percentile));
     }
 
-    /** Returns the part of the credit checks that a gateway decided alone. */
-public double getSliceHitRatio() {
-return exchange.getSliceHitRatio();
-}
-
-/** Returns the requests for funds that the gateways have sent for {@code member}. */
-public long countFundsRequests(String member) {
-long funds = ResourceIds.getFunds(referenceData.requireMember(member));
-return exchange.listGateways().stream().mapToLong(gateway -> gateway.getHolder().getSlice(funds).getRequestCount()).sum();
-}
-
-public Counts getCounts() {
+    public Counts getCounts() {
         long requestCount = exchange.countMessages(CreditRequestDecoder.TEMPLATE_ID, LimitDemandDecoder.TEMPLATE_ID);
         return new Counts(
                 orderCount,

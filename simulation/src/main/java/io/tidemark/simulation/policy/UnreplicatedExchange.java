@@ -1,7 +1,5 @@
 package io.tidemark.simulation.policy;
 
-import io.tidemark.protocol.admin.Counters;
-
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.engine.Engine;
 import io.tidemark.escrow.AllocationPolicy;
@@ -43,7 +41,8 @@ final class UnreplicatedExchange {
     private static final int CLIENT = -1;
     private static final long CLIENT_ID = 1;
 
-    
+    /** Commit times are log-normal with this deviation, so that 1 in 100 takes twice the median. */
+    private static final double COMMIT_TIME_DEVIATION = 0.3;
 
     private record Input(int sourceGroup, UnsafeBuffer buffer) {}
 
@@ -52,7 +51,7 @@ final class UnreplicatedExchange {
 
     private final Exchange exchange;
     private final GroupLayout layout;
-    private final CommitTimes commitTimes;
+    private final long commitTimeNs;
     private final List<Group> groups = new ArrayList<>();
     private final Queue<Wakeup> wakeups = new PriorityQueue<>(Comparator.comparingLong(Wakeup::timeNs)
             .thenComparingInt(Wakeup::group)
@@ -71,7 +70,6 @@ final class UnreplicatedExchange {
         int entryLength = -1;
 
         long entryTimeNs;
-long nextStallNs = commitTimes.drawNextStallNs(random, nowNs);
         long scheduledDeadlineNs = StateMachine.NO_DEADLINE;
         long nextRequestId = CLIENT_ID;
         boolean hasApplied;
@@ -121,13 +119,8 @@ long nextStallNs = commitTimes.drawNextStallNs(random, nowNs);
         void startEntry() {
             entryLength = inputs.size();
             entryTimeNs = nowNs;
-            long commitNs = nowNs + commitTimes.drawCommitTimeNs(random);
-            while (nextStallNs <= commitNs) {
-                long stallEndNs = nextStallNs + commitTimes.drawStallDurationNs(random);
-                commitNs = Math.max(commitNs, stallEndNs);
-                nextStallNs = commitTimes.drawNextStallNs(random, stallEndNs);
-            }
-            wakeups.add(new Wakeup(commitNs, index, true));
+            long durationNs = (long) (commitTimeNs * StrictMath.exp(COMMIT_TIME_DEVIATION * random.nextGaussian()));
+            wakeups.add(new Wakeup(nowNs + durationNs, index, true));
         }
 
         void applyEntry() {
@@ -160,11 +153,11 @@ long nextStallNs = commitTimes.drawNextStallNs(random, nowNs);
         }
     }
 
-    /** Returns an exchange whose gateways accept orders.  */
+    /** Returns an exchange whose gateways accept orders. {@code commitTime} is the median time of one commit. */
     UnreplicatedExchange(
-            Exchange exchange, AllocationPolicy policy, CommitTimes commitTimes, Consumer<AuditedEvent> eventListener) {
+            Exchange exchange, AllocationPolicy policy, Duration commitTime, Consumer<AuditedEvent> eventListener) {
         this.exchange = exchange;
-        this.commitTimes = commitTimes;
+        commitTimeNs = commitTime.toNanos();
         layout = new GroupLayout(
                 exchange.referenceData().getGatewayCount(),
                 exchange.referenceData().getEngineCount(),
@@ -218,16 +211,7 @@ long nextStallNs = commitTimes.drawNextStallNs(random, nowNs);
                 .sum();
     }
 
-    double getSliceHitRatio() {
-double hitCount = sumGatewayCounters(Counters.SLICE_HITS);
-return hitCount / (hitCount + sumGatewayCounters(Counters.SLICE_MISSES));
-}
-
-private long sumGatewayCounters(String name) {
-return listGateways().stream().mapToLong(gateway -> gateway.getView().getCounters().values().getOrDefault(name, 0L)).sum();
-}
-
-List<Gateway> listGateways() {
+    private List<Gateway> listGateways() {
         return groups.subList(0, layout.gatewayCount()).stream()
                 .map(group -> (Gateway) group.machine)
                 .toList();
