@@ -267,7 +267,9 @@ public final class SimulatedExchange {
 
     private void onCommit(int group, DirectBuffer buffer, int offset, int length) {
         commitListeners.forEach(listener -> listener.onCommit(group, buffer, offset, length));
-        if (group == layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD)) {
+        if (layout.getRole(group) == Role.GATEWAY) {
+            sessions.get(group).onEntryApplied(getGateway(group));
+        } else if (group == layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD)) {
             respondToOperatorCommands(sessions.get(group));
         }
     }
@@ -308,6 +310,7 @@ public final class SimulatedExchange {
                     environment.disk(),
                     environment);
             replica.setExtension(archiver);
+            replica.enableOverloadAnnouncements();
             archiversByNode.put(node, archiver);
         }
         return replica;

@@ -22,6 +22,13 @@ final class ChannelLink {
     private boolean isBroadcastDue = true;
     private boolean isResponseDue;
     private int pendingFlags;
+
+    /** The {@code BACKLOGGED} and {@code OVERLOADED} flags of every packet that is sent. */
+    private int loadFlags;
+
+    // The same flags of the peer's latest packet, until the peer falls silent.
+    private boolean isPeerBacklogged;
+    private boolean isPeerOverloaded;
     private long retryNs = Long.MIN_VALUE;
     private long retryDelayNs = MIN_RETRY_DELAY_NS;
 
@@ -39,10 +46,16 @@ final class ChannelLink {
         return sender.getUnloggedAckBytes();
     }
 
+    boolean isPeerBacklogged() {
+        return isPeerBacklogged;
+    }
+
     /** Handles a packet from {@code source}, the latest known leader of the peer group. */
     void onPacket(PeerLeader source, int arrivalRoute, ChannelPacket packet) {
         silence.recordContact();
         sender.onAck(packet.getAckPosition());
+        isPeerBacklogged = packet.hasFlag(ChannelPacket.BACKLOGGED);
+        isPeerOverloaded = packet.hasFlag(ChannelPacket.OVERLOADED);
         boolean isRouteChanged = route.onPacket(arrivalRoute, packet);
         if (isRouteChanged || !source.equals(peerLeader) || packet.hasFlag(ChannelPacket.REWIND)) {
             peerLeader = source;
@@ -87,9 +100,8 @@ final class ChannelLink {
     }
 
     /** Sends what is due and returns the next deadline. Messages behind a packet sent now wait for {@code nextRoundNs}. */
-    long poll(long nowNs, long nextRoundNs) {
+    long poll(long nowNs, long nextRoundNs, boolean announcesOverload) {
         sender.setNextRoundNs(nextRoundNs);
-        sender.updateResponsiveness(nowNs);
         isResponseDue |= route.updateInboundRoute(nowNs);
         if (route.pollSurveyResponse()) {
             broadcastPacket(0);
@@ -100,6 +112,11 @@ final class ChannelLink {
         } else if (action == SilenceMonitor.Action.REPORT_LOSS) {
             reportLoss();
         }
+        if (action == SilenceMonitor.Action.SURVEY) {
+            isPeerBacklogged = false;
+            isPeerOverloaded = false;
+        }
+        updateLoad(announcesOverload, nowNs);
         if (sender.getMonitor().pollProbe(nowNs) || action == SilenceMonitor.Action.SURVEY) {
             broadcastPacket(ChannelPacket.PROBE | ChannelPacket.SURVEY);
         } else if (isBroadcastDue) {
@@ -117,6 +134,14 @@ final class ChannelLink {
         long flushNs = sender.getNextFlushNs();
         deadlineNs = Math.min(deadlineNs, sendDuePackets(getNextHop(peerLeader), nowNs));
         return Math.min(Math.min(deadlineNs, route.getDeadlineNs()), sendForwardedCommands(nowNs, flushNs));
+    }
+
+    private void updateLoad(boolean announcesOverload, long nowNs) {
+        sender.updateStatus(isPeerOverloaded, nowNs);
+        int flags = (sender.isBacklogExcessive(nowNs) ? ChannelPacket.BACKLOGGED : 0)
+                | (announcesOverload ? ChannelPacket.OVERLOADED : 0);
+        isResponseDue |= flags != loadFlags;
+        loadFlags = flags;
     }
 
     private long sendForwardedCommands(long nowNs, long flushNs) {
@@ -163,8 +188,7 @@ final class ChannelLink {
     }
 
     private void sendToLeader(int node, int payloadLength, long nowNs) {
-        // A stalled peer acknowledges without delay, so that it is responsive again as soon as it has caught up.
-        boolean isAckUrgent = payloadLength > 0 && sender.getMonitor().isStalled();
+        boolean isAckUrgent = payloadLength > 0 && sender.isAckUrgent();
         if (!sendPacket(node, isAckUrgent ? pendingFlags | ChannelPacket.PROBE : pendingFlags, payloadLength)) {
             retryNs = nowNs + retryDelayNs;
             retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
@@ -182,7 +206,7 @@ final class ChannelLink {
     private boolean sendPacket(int node, int flags, int payloadLength) {
         ChannelPacket packet = context.packet();
         packet.putHeader(
-                flags,
+                flags | loadFlags,
                 route.getInboundRoute(),
                 context.term(),
                 receiver.getCommittedPosition(),

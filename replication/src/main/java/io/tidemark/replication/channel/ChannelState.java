@@ -22,7 +22,7 @@ public final class ChannelState implements Outbox {
     private static final int MAX_PREFETCH_LENGTH = 256;
 
     private final Backlog[] backlogs;
-    private final boolean[] stalled;
+    private final byte[] peerStatuses;
     private final long[] receivedPositions;
 
     // The backlogs that this instance has appended to. They only select what is prefetched, and are not replicated.
@@ -33,7 +33,7 @@ public final class ChannelState implements Outbox {
     public ChannelState(int groupCount) {
         backlogs = new Backlog[groupCount];
         Arrays.setAll(backlogs, group -> new Backlog());
-        stalled = new boolean[groupCount];
+        peerStatuses = new byte[groupCount];
         receivedPositions = new long[groupCount];
         isUsedByGroup = new boolean[groupCount];
         usedBacklogs = new Backlog[groupCount];
@@ -51,7 +51,17 @@ public final class ChannelState implements Outbox {
 
     @Override
     public boolean isResponsive(int group) {
-        return !stalled[group] && backlogs[group].getLength() <= MAX_RESPONSIVE_BACKLOG_BYTES;
+        return !hasStatus(group, PeerStatus.STALLED) && backlogs[group].getLength() <= MAX_RESPONSIVE_BACKLOG_BYTES;
+    }
+
+    @Override
+    public boolean isReceiving(int group) {
+        return !hasStatus(group, PeerStatus.STALLED) || hasStatus(group, PeerStatus.ADVANCING);
+    }
+
+    @Override
+    public boolean isOverloaded(int group) {
+        return hasStatus(group, PeerStatus.OVERLOADED);
     }
 
     @Override
@@ -93,17 +103,17 @@ public final class ChannelState implements Outbox {
         receivedPositions[group] += length;
     }
 
-    /** Discards the messages before {@code position}, which {@code group} has committed. */
-    public void applyAcknowledgement(int group, long position, boolean isStalled) {
+    /** Discards the messages before {@code position}, which {@code group} has committed, and sets its {@link PeerStatus}. */
+    public void applyAcknowledgement(int group, long position, int peerStatus) {
         backlogs[group].removeBefore(position);
-        stalled[group] = isStalled;
+        peerStatuses[group] = (byte) peerStatus;
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(backlogs.length);
         for (int group = 0; group < backlogs.length; group++) {
             backlogs[group].writeSnapshot(output);
-            output.writeBoolean(stalled[group]);
+            output.writeByte(peerStatuses[group]);
             output.writeLong(receivedPositions[group]);
         }
     }
@@ -116,7 +126,7 @@ public final class ChannelState implements Outbox {
         }
         for (int group = 0; group < groupCount; group++) {
             backlogs[group].readSnapshot(input);
-            stalled[group] = input.readBoolean();
+            peerStatuses[group] = input.readByte();
             receivedPositions[group] = input.readLong();
         }
     }
@@ -125,7 +135,11 @@ public final class ChannelState implements Outbox {
         return backlogs[group];
     }
 
-    boolean isStalled(int group) {
-        return stalled[group];
+    int getPeerStatus(int group) {
+        return peerStatuses[group];
+    }
+
+    private boolean hasStatus(int group, int flag) {
+        return (peerStatuses[group] & flag) != 0;
     }
 }

@@ -59,6 +59,7 @@ final class LedgerService extends RoleService {
                 archiveDisk,
                 context.environment());
         replica.setExtension(archiver);
+        replica.enableOverloadAnnouncements();
         archiveReader = new ArchiveReader(
                 archiver,
                 replica::getStateMachine,

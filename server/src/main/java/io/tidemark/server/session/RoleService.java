@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.agrona.DirectBuffer;
 
 /** A node's replica of a gateway, an engine or a ledger shard, as its clients see it. Event-loop thread only. */
 public abstract sealed class RoleService permits GatewayService, EngineService, LedgerService {
@@ -62,17 +61,17 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return role;
     }
 
-    public final AdmissionControl getAdmissionControl() {
-        return admissionControl;
+    /** Returns the queue through which a new connection of {@code sender} reaches the log. */
+    public CommandQueue openQueue(Principal sender) {
+        return admissionControl.openQueue(sender, getCommandSink(sender));
     }
 
     public final Tuning getTuning() {
         return tuning;
     }
 
-    /** Submits a validated {@code RequestBatch}, and returns false if the log has no room for it. */
-    boolean submitBatch(Principal sender, DirectBuffer buffer, int offset, int length) {
-        return getReplica().submit(buffer, offset, length);
+    CommandQueue.CommandSink getCommandSink(Principal sender) {
+        return (buffer, offset, length, isExcess) -> getReplica().submit(buffer, offset, length);
     }
 
     final RecentResults getRecentResults() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.fix.MessageFields;
+import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.protocol.wire.UserRole;
@@ -71,7 +72,9 @@ class FixConnectionTest {
         List<String> exchangeText(String text) {
             sendText(text);
             servers.runUntil(() -> sendText(""));
-            servers.runFor(Duration.ofMillis(10));
+            do {
+                servers.runFor(Duration.ofMillis(10));
+            } while (connection.poll(servers.getTimeNs()) == servers.getTimeNs());
             StringBuilder received = new StringBuilder();
             for (boolean hasMore = true; hasMore; output.clear()) {
                 hasMore = connection.writeMessages(servers.getTimeNs());
@@ -337,13 +340,14 @@ class FixConnectionTest {
     }
 
     @Test
-    void burstBeyondTheWindowGetsBackPressureAndEveryAnswer() {
+    void burstBeyondTheWindowWaitsAndGetsEveryAnswer() {
         Client client = logOn();
 
-        assertThat(client.sendText(
-                        IntStream.range(2, 1_002).mapToObj(this::formatOrder).collect(Collectors.joining())))
-                .isFalse();
+        client.sendText(IntStream.range(2, 1_002).mapToObj(this::formatOrder).collect(Collectors.joining()));
+        servers.runFor(Duration.ofMillis(10));
 
+        assertThat(client.leader.service().getView().getCounters().getValue(Counters.ORDERS))
+                .isEqualTo(100);
         assertThat(client.exchangeText("")).hasSize(1_000).allMatch(report -> report.contains("|150=0|"));
     }
 
