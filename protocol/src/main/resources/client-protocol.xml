@@ -295,9 +295,4 @@
   <sbe:message name="FixDisconnect" id="64">
     <field name="connectionId" id="1" type="int64"/>
   </sbe:message>
-
-  <!-- In a gateway's log only: applies to the requests that follow it, until the next such command or leader change. -->
-  <sbe:message name="AdmissionVerdict" id="65" sinceVersion="3">
-    <field name="isExcess" id="1" type="Flag" description="The requests exceed the gateway's capacity"/>
-  </sbe:message>
 </sbe:messageSchema>

@@ -20,7 +20,6 @@ import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.protocol.wire.AdmissionVerdictDecoder;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.CancelNoticeAckEncoder;
 import io.tidemark.protocol.wire.CancelNoticeDecoder;
@@ -101,7 +100,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final CancelForwarder cancelForwarder;
     private final EarlyRemovals earlyRemovals;
     private final Prefetcher prefetcher;
-    private final LoadShedder shedder;
     private final RequestDispatcher dispatcher;
     private final FixAcceptor fixAcceptor;
     private final FixDispatcher fixDispatcher;
@@ -115,7 +113,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
     private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
     private final AllocationDecoder allocation = new AllocationDecoder();
-    private final AdmissionVerdictDecoder verdict = new AdmissionVerdictDecoder();
     private final MarkDecoder mark = new MarkDecoder();
     private long nowNs;
     private long wallTimeUs;
@@ -162,9 +159,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancelForwarder = new CancelForwarder(index, deduplicator, contracts, orders);
         earlyRemovals = new EarlyRemovals(orders, lifecycle);
         prefetcher = new Prefetcher(accounts, contracts, positions, orders);
-        shedder = new LoadShedder(layout, outbox, contracts, orders, admission);
         dispatcher = new RequestDispatcher(
-                deduplicator, prefetcher, accounts, shedder, parkedRequests, cancellations, massCancels, listener);
+                deduplicator, prefetcher, accounts, parkedRequests, cancellations, massCancels, listener);
         fixDispatcher = new FixDispatcher(fixAcceptor, dispatcher, massCancels, cancelOnDisconnect);
         reader = new GatewayReader(
                 settings, accounts, contracts, positions, orders, holder, credit, parkedRequests, counters);
@@ -200,11 +196,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
     /** Returns whether the gateway held the lease of every shard in the latest entry. */
     public boolean isReady() {
         return leases.areAllHeld();
-    }
-
-    /** Returns whether this or an earlier leader has logged excess requests within the last second. */
-    public boolean hasRecentExcess() {
-        return shedder.hasRecentExcess(nowNs);
     }
 
     /** Returns the wall time of the latest entry. */
@@ -253,7 +244,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
     @Override
     public void onLeaderChange() {
         leases.onLeaderChange();
-        shedder.setInputExcess(false, nowNs);
         cancelOnDisconnect.onLeaderChange(nowNs);
         fixAcceptor.onLeaderChange();
     }
@@ -264,8 +254,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
         switch (templateId) {
             case RequestBatchDecoder.TEMPLATE_ID -> dispatcher.dispatchBatch(buffer, offset, length);
             case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
-            case AdmissionVerdictDecoder.TEMPLATE_ID ->
-                shedder.setInputExcess(wrapDecoder(verdict, buffer, offset).isExcess() == Flag.TRUE, nowNs);
             case FixInputDecoder.TEMPLATE_ID -> {
                 fixAcceptor.onInput(buffer, offset);
                 fixDispatcher.dispatchActions();
@@ -357,7 +345,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
         fixAcceptor.writeSnapshot(output);
         cancelScan.writeSnapshot(output);
         earlyRemovals.writeSnapshot(output);
-        shedder.writeSnapshot(output);
     }
 
     @Override
@@ -380,7 +367,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
         fixAcceptor.readSnapshot(input);
         cancelScan.readSnapshot(input);
         earlyRemovals.readSnapshot(input);
-        shedder.readSnapshot(input);
     }
 
     private boolean cancelsOnDisconnect(long clientId) {

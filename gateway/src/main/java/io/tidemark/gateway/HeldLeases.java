@@ -65,7 +65,7 @@ final class HeldLeases {
 
     /** Returns whether the confirmation of the epoch can still arrive before {@code deadlineNs}. */
     boolean isConfirmationExpected(long deadlineNs) {
-        return nowNs < deadlineNs && isReceiving(LedgerRequest.AUTHORITY_SHARD);
+        return nowNs < deadlineNs && isResponsive(LedgerRequest.AUTHORITY_SHARD);
     }
 
     boolean areAllHeld() {
@@ -133,10 +133,10 @@ final class HeldLeases {
         }
     }
 
-    /** Sends the renewals that are due. A shard that receives nothing gets none, which bounds the backlog of its channel. */
+    /** Sends the renewals that are due. An unresponsive shard gets none, which bounds the backlog of its channel. */
     void sendRenewals(int epoch) {
         for (int shard = 0; shard < renewalNs.length; shard++) {
-            if (nowNs >= renewalNs[shard] && isReceiving(shard)) {
+            if (nowNs >= renewalNs[shard] && isResponsive(shard)) {
                 writer.begin(encoder).requestTimeNs(getRequestTimeNs()).epoch(epoch);
                 writer.send(layout.getShardGroup(shard), encoder);
                 renewalNs[shard] = nowNs + RENEWAL_INTERVAL_NS;
@@ -147,7 +147,7 @@ final class HeldLeases {
     long getNextDeadlineNs() {
         long deadlineNs = StateMachine.NO_DEADLINE;
         for (int shard = 0; shard < renewalNs.length; shard++) {
-            if (isReceiving(shard)) {
+            if (isResponsive(shard)) {
                 deadlineNs = Math.min(deadlineNs, renewalNs[shard]);
             }
         }
@@ -196,10 +196,10 @@ final class HeldLeases {
     }
 
     private boolean isHeldOrExpected(int shard) {
-        return isHeld(shard) || isReceiving(shard);
+        return isHeld(shard) || isResponsive(shard);
     }
 
-    private boolean isReceiving(int shard) {
-        return outbox.isReceiving(layout.getShardGroup(shard));
+    private boolean isResponsive(int shard) {
+        return outbox.isResponsive(layout.getShardGroup(shard));
     }
 }

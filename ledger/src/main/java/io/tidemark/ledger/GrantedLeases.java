@@ -170,7 +170,7 @@ final class GrantedLeases {
         boolean isFenceNear = false;
         for (GatewayState gateway : gateways) {
             // A gateway that can send but not receive cannot use or return its credit, so it counts as silent.
-            if (gateway.requestTimeNs != NO_REQUEST && shard.outbox.isReceiving(gateway.index)) {
+            if (gateway.requestTimeNs != NO_REQUEST && shard.outbox.isResponsive(gateway.index)) {
                 respondToRequest(gateway);
             }
             if (!isActive(gateway)) {
@@ -225,7 +225,7 @@ final class GrantedLeases {
 
     /** Returns the part of the holder's loans that can be neither recalled nor reclaimed at present. */
     long computeAmountInDoubt(Pool pool, int holder) {
-        if (!shard.outbox.isReceiving(holder)) {
+        if (!shard.outbox.isResponsive(holder)) {
             return pool.getOutstanding(holder);
         }
         if (holder >= gateways.length) {

@@ -24,7 +24,7 @@ final class EntryAppender {
     private final NodeEnvironment environment;
     private final long minEntryIntervalNs;
     private final long startNs;
-    private final PendingRecords records;
+    private final PendingRecords records = new PendingRecords();
     private final HeapBuffer entry = new HeapBuffer(new byte[ReplicatedLog.MAX_ENTRY_LENGTH]);
     private final Queue<UnappendedBarrier> unappendedBarriers = new ArrayDeque<>();
     private final Queue<PendingBarrier> barriers = new ArrayDeque<>();
@@ -40,13 +40,12 @@ final class EntryAppender {
     EntryAppender(
             ReplicatedLog log,
             NodeEnvironment environment,
-            ReplicaConfig config,
+            long minEntryIntervalNs,
             ObjLongConsumer<EntryStage> stageRecorder) {
         this.stageRecorder = stageRecorder;
         this.log = log;
         this.environment = environment;
-        minEntryIntervalNs = config.minEntryIntervalNs();
-        records = new PendingRecords(config.maxEntryInputBytes());
+        this.minEntryIntervalNs = minEntryIntervalNs;
         startNs = environment.clock().nanoTime();
     }
 

@@ -17,16 +17,6 @@ public record ObservedOutbox(Outbox outbox, MessageSink observer) implements Out
     }
 
     @Override
-    public boolean isReceiving(int group) {
-        return outbox.isReceiving(group);
-    }
-
-    @Override
-    public boolean isOverloaded(int group) {
-        return outbox.isOverloaded(group);
-    }
-
-    @Override
     public boolean isFull(int group) {
         return outbox.isFull(group);
     }

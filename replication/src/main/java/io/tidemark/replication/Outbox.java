@@ -15,14 +15,4 @@ public interface Outbox extends MessageSink {
      * withholding optional messages while this is false. Takes constant time.
      */
     boolean isResponsive(int group);
-
-    /** Returns whether {@code group} acknowledges messages at all. One that is not responsive may only be behind. */
-    default boolean isReceiving(int group) {
-        return isResponsive(group);
-    }
-
-    /** Returns whether {@code group} runs but gets more input than it can apply, so that new work for it should be refused. */
-    default boolean isOverloaded(int group) {
-        return false;
-    }
 }

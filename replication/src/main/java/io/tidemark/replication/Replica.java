@@ -92,11 +92,6 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         channels.openChannel(group);
     }
 
-    /** Tells all peers when any of them overloads this group. It suits a group whose senders cannot reduce their own input. */
-    public void enableOverloadAnnouncements() {
-        channels.enableOverloadAnnouncements();
-    }
-
     /** Makes messages to {@code group} share packets where the network is slow, by waiting for up to one commit latency. */
     public void paceChannel(int group) {
         channels.paceChannel(group);
@@ -314,7 +309,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 leaderChangeCount++;
             }
             if (leaderReplica == ReplicaIds.getReplica(config.node())) {
-                appender = new EntryAppender(log, environment, config, stageRecorder);
+                appender = new EntryAppender(log, environment, config.minEntryIntervalNs(), stageRecorder);
             }
         }
 

@@ -9,7 +9,6 @@ import io.tidemark.replication.channel.ChannelConfig;
  * @param minEntryIntervalNs the minimum time between two partly filled entries. A positive value trades
  *     latency for fewer syncs, so it is 0 unless many nodes share a disk (journal/channels.md)
  * @param maxPendingCommandBytes the size of the commands waiting for an entry at which back pressure starts
- * @param maxEntryInputBytes an entry takes no more input, unless that is one record. The simulator scales it to its slow nodes
  */
 public record ReplicaConfig(
         int node,
@@ -17,39 +16,20 @@ public record ReplicaConfig(
         LogFactory logFactory,
         long minEntryIntervalNs,
         int maxPendingCommandBytes,
-        int maxEntryInputBytes,
         ChannelConfig channels) {
     private static final int DEFAULT_MAX_PENDING_COMMAND_BYTES = 1 << 20;
 
     public static ReplicaConfig createDefault(int node, int groupCount, LogFactory logFactory) {
         return new ReplicaConfig(
-                node,
-                groupCount,
-                logFactory,
-                0,
-                DEFAULT_MAX_PENDING_COMMAND_BYTES,
-                Integer.MAX_VALUE,
-                ChannelConfig.DEFAULT);
+                node, groupCount, logFactory, 0, DEFAULT_MAX_PENDING_COMMAND_BYTES, ChannelConfig.DEFAULT);
     }
 
     public ReplicaConfig withMinEntryIntervalNs(long intervalNs) {
-        return new ReplicaConfig(
-                node, groupCount, logFactory, intervalNs, maxPendingCommandBytes, maxEntryInputBytes, channels);
-    }
-
-    public ReplicaConfig withMaxEntryInputBytes(int byteCount) {
-        return new ReplicaConfig(
-                node, groupCount, logFactory, minEntryIntervalNs, maxPendingCommandBytes, byteCount, channels);
+        return new ReplicaConfig(node, groupCount, logFactory, intervalNs, maxPendingCommandBytes, channels);
     }
 
     public ReplicaConfig withChannels(ChannelConfig channelConfig) {
         return new ReplicaConfig(
-                node,
-                groupCount,
-                logFactory,
-                minEntryIntervalNs,
-                maxPendingCommandBytes,
-                maxEntryInputBytes,
-                channelConfig);
+                node, groupCount, logFactory, minEntryIntervalNs, maxPendingCommandBytes, channelConfig);
     }
 }

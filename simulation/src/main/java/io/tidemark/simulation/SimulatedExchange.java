@@ -267,9 +267,7 @@ public final class SimulatedExchange {
 
     private void onCommit(int group, DirectBuffer buffer, int offset, int length) {
         commitListeners.forEach(listener -> listener.onCommit(group, buffer, offset, length));
-        if (layout.getRole(group) == Role.GATEWAY) {
-            sessions.get(group).onEntryApplied(getGateway(group));
-        } else if (group == layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD)) {
+        if (group == layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD)) {
             respondToOperatorCommands(sessions.get(group));
         }
     }
@@ -310,7 +308,6 @@ public final class SimulatedExchange {
                     environment.disk(),
                     environment);
             replica.setExtension(archiver);
-            replica.enableOverloadAnnouncements();
             archiversByNode.put(node, archiver);
         }
         return replica;

@@ -3,24 +3,17 @@ package io.tidemark.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.audit.promise.AuditedEvent;
-import io.tidemark.gateway.Gateway;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
-import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
-import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
-import io.tidemark.server.config.Tuning;
-import io.tidemark.server.session.AdmissionControl;
-import io.tidemark.server.session.CommandQueue;
-import io.tidemark.server.session.GatewayCommandSink;
 import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +21,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A client's session with one group, in place of the client library and the server's sockets. It submits requests to
@@ -39,21 +31,14 @@ final class SimulatedSession implements OutputListener {
     /** This many answered requests are sent again too, as if their responses had been lost. */
     private static final int REDUNDANT_RETRANSMISSION_COUNT = 8;
 
-    private static final Principal USER = new Principal("simulated", UserRole.MEMBER);
-
     private final int group;
-    private final Role role;
+    private final boolean isLedger;
     private final long clientId;
     private final SimulatedCluster<StateMachine> cluster;
     private final long latencyNs;
     private final Consumer<AuditedEvent> eventListener;
     private final List<Call> calls = new ArrayList<>();
-
-    /** The path into the log of a gateway's current leader. */
-    private @Nullable CommandQueue queue;
-
     private int arrivedCount;
-    private int appliedCount;
     private int submittedCount;
     private int firstUnansweredIndex;
     private long leaderTerm;
@@ -71,7 +56,7 @@ final class SimulatedSession implements OutputListener {
         this.cluster = cluster;
         this.latencyNs = latencyNs;
         this.eventListener = eventListener;
-        this.role = role;
+        isLedger = role == Role.LEDGER;
         clientId = (group + 1L) << 32;
     }
 
@@ -92,18 +77,6 @@ final class SimulatedSession implements OutputListener {
 
     boolean cancelsOnDisconnect() {
         return cancelsOnDisconnect;
-    }
-
-    /** Reports the applied requests to the admission control, as the server does. */
-    void onEntryApplied(Gateway gateway) {
-        int newCount = Math.toIntExact(Math.min(gateway.getNextRequestId(clientId) - clientId, submittedCount));
-        if (queue != null && newCount > appliedCount) {
-            queue.onApplied(newCount - appliedCount, cluster.getScheduler().nanoTime());
-            appliedCount = newCount;
-        }
-        if (appliedCount < submittedCount) {
-            cluster.getScheduler().schedule(0, this::submitRequests);
-        }
     }
 
     boolean isIdle() {
@@ -180,29 +153,14 @@ final class SimulatedSession implements OutputListener {
             leaderTerm = term;
             isConnectionReported = false;
             submittedCount = Math.max(0, firstUnansweredIndex - REDUNDANT_RETRANSMISSION_COUNT);
-            appliedCount = submittedCount;
-            if (role == Role.GATEWAY) {
-                queue = new AdmissionControl(Tuning.DEFAULTS)
-                        .openQueue(USER, new GatewayCommandSink(leader.getReplica()));
-                if (((Gateway) leader.getReplica().getStateMachine()).hasRecentExcess()) {
-                    queue.assumeOverload();
-                }
-            }
         }
         if (cancelsOnDisconnect && !isConnectionReported) {
             byte[] command = Messages.encode(new ClientConnectedEncoder(), connected -> connected.clientId(clientId));
             isConnectionReported = leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length);
         }
-        long nowNs = cluster.getScheduler().nanoTime();
-        if (queue != null) {
-            queue.submitWaitingCommands(nowNs);
-        }
         for (; submittedCount < arrivedCount; submittedCount++) {
-            var command = new UnsafeBuffer(encodeCommand(submittedCount));
-            boolean isSubmitted = queue == null
-                    ? leader.getReplica().submit(command, 0, command.capacity())
-                    : queue.offerCommand(command, 0, command.capacity(), 1, nowNs);
-            if (!isSubmitted) {
+            byte[] command = encodeCommand(submittedCount);
+            if (!leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length)) {
                 scheduleRetry();
                 break;
             }
@@ -212,7 +170,7 @@ final class SimulatedSession implements OutputListener {
 
     private byte[] encodeCommand(int index) {
         byte[] message = calls.get(index).getRequest().encodeMessage();
-        if (role == Role.LEDGER) {
+        if (isLedger) {
             return message;
         }
         byte[] header = Messages.encode(

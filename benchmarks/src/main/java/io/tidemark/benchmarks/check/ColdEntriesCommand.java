@@ -5,7 +5,6 @@ import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.channel.ChannelState;
-import io.tidemark.replication.channel.PeerStatus;
 import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.server.events.EventRing;
 import io.tidemark.workload.generate.Preset;
@@ -104,7 +103,7 @@ public final class ColdEntriesCommand implements Callable<Integer> {
             timeNs += isTimed ? System.nanoTime() - startNs : 0;
             ChannelState channels = state.getChannels();
             for (int peer = 0; peer < groupCount; peer++) {
-                channels.applyAcknowledgement(peer, channels.getSentPosition(peer), PeerStatus.HEALTHY);
+                channels.applyAcknowledgement(peer, channels.getSentPosition(peer), /* isStalled= */ false);
             }
         }
         return timeNs;

@@ -4,7 +4,6 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.channel.ChannelState;
-import io.tidemark.replication.channel.PeerStatus;
 import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.server.events.EventRing;
@@ -133,7 +132,7 @@ public final class StateMachinesCommand implements Callable<Integer> {
 
     private static void acknowledgeMessages(ChannelState channels, int groupCount) {
         for (int peer = 0; peer < groupCount; peer++) {
-            channels.applyAcknowledgement(peer, channels.getSentPosition(peer), PeerStatus.HEALTHY);
+            channels.applyAcknowledgement(peer, channels.getSentPosition(peer), /* isStalled= */ false);
         }
     }
 

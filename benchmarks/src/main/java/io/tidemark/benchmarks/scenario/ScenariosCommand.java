@@ -14,6 +14,5 @@ import picocli.CommandLine.Command;
             PriceMoveCommand.class,
             GatewayLossCommand.class,
             TransfersCommand.class,
-            OverloadCommand.class,
         })
 public final class ScenariosCommand {}

@@ -15,22 +15,13 @@ final class AckMonitor {
     private long startNs;
     private long nextProbeNs;
     private int probeCount;
-    private long lastAckPosition;
 
-    /** The probes since the acknowledgements last advanced. A new leader has not seen them advance. */
-    private long unansweredProbeCount = Integer.MAX_VALUE;
-
-    AckMonitor(ChannelConfig config, boolean isStalled, long ackPosition) {
-        lastAckPosition = ackPosition;
+    AckMonitor(ChannelConfig config, boolean isStalled) {
         this.config = config;
         this.isStalled = isStalled;
     }
 
     void update(long ackPosition, long endPosition, long nowNs) {
-        if (ackPosition > lastAckPosition) {
-            lastAckPosition = ackPosition;
-            unansweredProbeCount = 0;
-        }
         if (isTiming) {
             boolean isOverdue = nowNs >= getStallDeadlineNs();
             if (ackPosition >= timedPosition) {
@@ -59,17 +50,11 @@ final class AckMonitor {
         }
         nextProbeNs = nowNs + config.probeTimeoutNs();
         probeCount++;
-        unansweredProbeCount++;
         return true;
     }
 
     boolean isStalled() {
         return isStalled;
-    }
-
-    /** Returns whether the acknowledgements have advanced within the stall timeout, however late they are. */
-    boolean isAdvancing() {
-        return unansweredProbeCount * config.probeTimeoutNs() < config.stallTimeoutNs();
     }
 
     long getDeadlineNs() {

@@ -14,5 +14,5 @@ public interface ChannelInput {
     void addMessages(int group, long position, DirectBuffer buffer, int offset, int length);
 
     /** Adds the arguments of a call of {@link ChannelState#applyAcknowledgement}. */
-    void addAcknowledgement(int group, long position, int peerStatus);
+    void addAcknowledgement(int group, long position, boolean isStalled);
 }

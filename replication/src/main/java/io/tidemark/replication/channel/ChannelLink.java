@@ -22,13 +22,6 @@ final class ChannelLink {
     private boolean isBroadcastDue = true;
     private boolean isResponseDue;
     private int pendingFlags;
-
-    /** The {@code BACKLOGGED} and {@code OVERLOADED} flags of every packet that is sent. */
-    private int loadFlags;
-
-    // The same flags of the peer's latest packet, until the peer falls silent.
-    private boolean isPeerBacklogged;
-    private boolean isPeerOverloaded;
     private long retryNs = Long.MIN_VALUE;
     private long retryDelayNs = MIN_RETRY_DELAY_NS;
 
@@ -46,16 +39,10 @@ final class ChannelLink {
         return sender.getUnloggedAckBytes();
     }
 
-    boolean isPeerBacklogged() {
-        return isPeerBacklogged;
-    }
-
     /** Handles a packet from {@code source}, the latest known leader of the peer group. */
     void onPacket(PeerLeader source, int arrivalRoute, ChannelPacket packet) {
         silence.recordContact();
         sender.onAck(packet.getAckPosition());
-        isPeerBacklogged = packet.hasFlag(ChannelPacket.BACKLOGGED);
-        isPeerOverloaded = packet.hasFlag(ChannelPacket.OVERLOADED);
         boolean isRouteChanged = route.onPacket(arrivalRoute, packet);
         if (isRouteChanged || !source.equals(peerLeader) || packet.hasFlag(ChannelPacket.REWIND)) {
             peerLeader = source;
@@ -100,8 +87,9 @@ final class ChannelLink {
     }
 
     /** Sends what is due and returns the next deadline. Messages behind a packet sent now wait for {@code nextRoundNs}. */
-    long poll(long nowNs, long nextRoundNs, boolean announcesOverload) {
+    long poll(long nowNs, long nextRoundNs) {
         sender.setNextRoundNs(nextRoundNs);
+        sender.updateResponsiveness(nowNs);
         isResponseDue |= route.updateInboundRoute(nowNs);
         if (route.pollSurveyResponse()) {
             broadcastPacket(0);
@@ -112,11 +100,6 @@ final class ChannelLink {
         } else if (action == SilenceMonitor.Action.REPORT_LOSS) {
             reportLoss();
         }
-        if (action == SilenceMonitor.Action.SURVEY) {
-            isPeerBacklogged = false;
-            isPeerOverloaded = false;
-        }
-        updateLoad(announcesOverload, nowNs);
         if (sender.getMonitor().pollProbe(nowNs) || action == SilenceMonitor.Action.SURVEY) {
             broadcastPacket(ChannelPacket.PROBE | ChannelPacket.SURVEY);
         } else if (isBroadcastDue) {
@@ -134,14 +117,6 @@ final class ChannelLink {
         long flushNs = sender.getNextFlushNs();
         deadlineNs = Math.min(deadlineNs, sendDuePackets(getNextHop(peerLeader), nowNs));
         return Math.min(Math.min(deadlineNs, route.getDeadlineNs()), sendForwardedCommands(nowNs, flushNs));
-    }
-
-    private void updateLoad(boolean announcesOverload, long nowNs) {
-        sender.updateStatus(isPeerOverloaded, nowNs);
-        int flags = (sender.isBacklogExcessive(nowNs) ? ChannelPacket.BACKLOGGED : 0)
-                | (announcesOverload ? ChannelPacket.OVERLOADED : 0);
-        isResponseDue |= flags != loadFlags;
-        loadFlags = flags;
     }
 
     private long sendForwardedCommands(long nowNs, long flushNs) {
@@ -188,7 +163,8 @@ final class ChannelLink {
     }
 
     private void sendToLeader(int node, int payloadLength, long nowNs) {
-        boolean isAckUrgent = payloadLength > 0 && sender.isAckUrgent();
+        // A stalled peer acknowledges without delay, so that it is responsive again as soon as it has caught up.
+        boolean isAckUrgent = payloadLength > 0 && sender.getMonitor().isStalled();
         if (!sendPacket(node, isAckUrgent ? pendingFlags | ChannelPacket.PROBE : pendingFlags, payloadLength)) {
             retryNs = nowNs + retryDelayNs;
             retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
@@ -206,7 +182,7 @@ final class ChannelLink {
     private boolean sendPacket(int node, int flags, int payloadLength) {
         ChannelPacket packet = context.packet();
         packet.putHeader(
-                flags | loadFlags,
+                flags,
                 route.getInboundRoute(),
                 context.term(),
                 receiver.getCommittedPosition(),

@@ -14,8 +14,7 @@ import org.agrona.DirectBuffer;
  *  2  int64  the sender's term
  * 10  int64  committed position of the stream in the opposite direction: the acknowledgement
  * 18  int64  position of the payload in the sender's stream
- * 26  uint8  further flags
- * 27  payload: zero or more complete frames
+ * 26  payload: zero or more complete frames
  * </pre>
  */
 final class ChannelPacket {
@@ -29,21 +28,16 @@ final class ChannelPacket {
     static final int PRESENCE = 8;
     /** Marks a payload of {@link ForwardedCommands}, which is no part of the stream. */
     static final int COMMANDS = 16;
-    /** The sender has a longer backlog for the receiver than that applies in time. */
-    static final int BACKLOGGED = 1 << 8;
-    /** Some group is {@link #BACKLOGGED} toward the sender. */
-    static final int OVERLOADED = 1 << 9;
 
-    static final int HEADER_LENGTH = 27;
+    static final int HEADER_LENGTH = 26;
     static final int MAX_PAYLOAD_LENGTH = 0xFFFF;
 
-    private static final byte VERSION = 2;
+    private static final byte VERSION = 1;
     private static final int FLAGS_OFFSET = 1;
     private static final int ROUTE_SHIFT = 6;
     private static final int TERM_OFFSET = 2;
     private static final int ACK_POSITION_OFFSET = 10;
     private static final int POSITION_OFFSET = 18;
-    private static final int HIGH_FLAGS_OFFSET = 26;
 
     private final HeapBuffer buffer = new HeapBuffer(new byte[0]);
 
@@ -66,7 +60,6 @@ final class ChannelPacket {
     void putHeader(int flags, int requestedRoute, long term, long ackPosition, long position) {
         buffer.putByte(0, VERSION);
         buffer.putByte(FLAGS_OFFSET, (byte) (flags | (requestedRoute - ChannelRoute.DIRECT) << ROUTE_SHIFT));
-        buffer.putByte(HIGH_FLAGS_OFFSET, (byte) (flags >> Byte.SIZE));
         buffer.putLong(TERM_OFFSET, term, LITTLE_ENDIAN);
         buffer.putLong(ACK_POSITION_OFFSET, ackPosition, LITTLE_ENDIAN);
         buffer.putLong(POSITION_OFFSET, position, LITTLE_ENDIAN);
@@ -81,8 +74,7 @@ final class ChannelPacket {
     }
 
     boolean hasFlag(int flag) {
-        int flags = Byte.toUnsignedInt(buffer.getByte(FLAGS_OFFSET)) | (buffer.getByte(HIGH_FLAGS_OFFSET) << Byte.SIZE);
-        return (flags & flag) != 0;
+        return (buffer.getByte(FLAGS_OFFSET) & flag) != 0;
     }
 
     int getRequestedRoute() {

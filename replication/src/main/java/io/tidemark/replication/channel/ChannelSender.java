@@ -5,18 +5,14 @@ final class ChannelSender {
     /** Logging an acknowledgement only frees memory, so it waits until it frees this much or empties the backlog. */
     private static final int MIN_TRIM_BYTES = 4096;
 
-    /** About 150 orders. A sender with a shorter backlog is not the cause of its receiver's overload. */
-    private static final int MIN_OVERLOAD_BYTES = 8 << 10;
-
     private final int destinationGroup;
     private final LeaderContext context;
     private final Backlog backlog;
     private final AckMonitor monitor;
-    private final OverloadDetector overloadDetector;
     private long nextPosition;
     private long ackPosition;
     private long loggedAckPosition;
-    private int loggedStatus;
+    private boolean isStallLogged;
     private long nextRoundNs;
     private long nextFlushNs = Long.MIN_VALUE;
 
@@ -24,10 +20,9 @@ final class ChannelSender {
         this.destinationGroup = destinationGroup;
         this.context = context;
         backlog = context.state().getBacklog(destinationGroup);
-        loggedStatus = context.state().getPeerStatus(destinationGroup);
+        isStallLogged = context.state().isStalled(destinationGroup);
+        monitor = new AckMonitor(context.config(), isStallLogged);
         ackPosition = backlog.getStartPosition();
-        monitor = new AckMonitor(context.config(), (loggedStatus & PeerStatus.STALLED) != 0, ackPosition);
-        overloadDetector = new OverloadDetector(ackPosition, MIN_OVERLOAD_BYTES);
         loggedAckPosition = ackPosition;
         nextPosition = ackPosition;
     }
@@ -61,29 +56,13 @@ final class ChannelSender {
         nextPosition = ackPosition;
     }
 
-    /** Runs the timeouts, and forces a log entry only if that can change what {@link ChannelState} reports of the peer. */
-    void updateStatus(boolean isOverloadAnnounced, long nowNs) {
+    /** Runs the timeouts, and forces a log entry only if that can change {@link ChannelState#isResponsive}. */
+    void updateResponsiveness(long nowNs) {
         monitor.update(ackPosition, backlog.getEndPosition(), nowNs);
-        overloadDetector.updatePositions(ackPosition, backlog.getEndPosition(), nowNs);
-        int status = isOverloadAnnounced || isBacklogExcessive(nowNs) ? PeerStatus.OVERLOADED : PeerStatus.HEALTHY;
-        if (monitor.isStalled()) {
-            status |= monitor.isAdvancing() ? PeerStatus.STALLED | PeerStatus.ADVANCING : PeerStatus.STALLED;
-        }
         boolean isBacklogLarge = backlog.getLength() > ChannelState.MAX_RESPONSIVE_BACKLOG_BYTES / 2;
-        if (status != loggedStatus || (isBacklogLarge && ackPosition > loggedAckPosition)) {
-            loggedStatus = status;
+        if (monitor.isStalled() != isStallLogged || (isBacklogLarge && ackPosition > loggedAckPosition)) {
             logAck();
         }
-    }
-
-    /** Returns whether the peer applies this channel's messages, but too slowly. */
-    boolean isBacklogExcessive(long nowNs) {
-        return overloadDetector.isOverloaded(nowNs) && monitor.isAdvancing();
-    }
-
-    /** A peer that is behind acknowledges without delay, so that its status follows its progress. */
-    boolean isAckUrgent() {
-        return monitor.isStalled() || overloadDetector.needsPromptUpdates();
     }
 
     void logDeferredAck() {
@@ -128,6 +107,7 @@ final class ChannelSender {
 
     private void logAck() {
         loggedAckPosition = ackPosition;
-        context.input().addAcknowledgement(destinationGroup, ackPosition, loggedStatus);
+        isStallLogged = monitor.isStalled();
+        context.input().addAcknowledgement(destinationGroup, ackPosition, isStallLogged);
     }
 }

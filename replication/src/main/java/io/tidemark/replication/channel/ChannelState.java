@@ -22,7 +22,7 @@ public final class ChannelState implements Outbox {
     private static final int MAX_PREFETCH_LENGTH = 256;
 
     private final Backlog[] backlogs;
-    private final byte[] peerStatuses;
+    private final boolean[] stalled;
     private final long[] receivedPositions;
 
     // The backlogs that this instance has appended to. They only select what is prefetched, and are not replicated.
@@ -33,7 +33,7 @@ public final class ChannelState implements Outbox {
     public ChannelState(int groupCount) {
         backlogs = new Backlog[groupCount];
         Arrays.setAll(backlogs, group -> new Backlog());
-        peerStatuses = new byte[groupCount];
+        stalled = new boolean[groupCount];
         receivedPositions = new long[groupCount];
         isUsedByGroup = new boolean[groupCount];
         usedBacklogs = new Backlog[groupCount];
@@ -51,17 +51,7 @@ public final class ChannelState implements Outbox {
 
     @Override
     public boolean isResponsive(int group) {
-        return !hasStatus(group, PeerStatus.STALLED) && backlogs[group].getLength() <= MAX_RESPONSIVE_BACKLOG_BYTES;
-    }
-
-    @Override
-    public boolean isReceiving(int group) {
-        return !hasStatus(group, PeerStatus.STALLED) || hasStatus(group, PeerStatus.ADVANCING);
-    }
-
-    @Override
-    public boolean isOverloaded(int group) {
-        return hasStatus(group, PeerStatus.OVERLOADED);
+        return !stalled[group] && backlogs[group].getLength() <= MAX_RESPONSIVE_BACKLOG_BYTES;
     }
 
     @Override
@@ -103,17 +93,17 @@ public final class ChannelState implements Outbox {
         receivedPositions[group] += length;
     }
 
-    /** Discards the messages before {@code position}, which {@code group} has committed, and sets its {@link PeerStatus}. */
-    public void applyAcknowledgement(int group, long position, int peerStatus) {
+    /** Discards the messages before {@code position}, which {@code group} has committed. */
+    public void applyAcknowledgement(int group, long position, boolean isStalled) {
         backlogs[group].removeBefore(position);
-        peerStatuses[group] = (byte) peerStatus;
+        stalled[group] = isStalled;
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(backlogs.length);
         for (int group = 0; group < backlogs.length; group++) {
             backlogs[group].writeSnapshot(output);
-            output.writeByte(peerStatuses[group]);
+            output.writeBoolean(stalled[group]);
             output.writeLong(receivedPositions[group]);
         }
     }
@@ -126,7 +116,7 @@ public final class ChannelState implements Outbox {
         }
         for (int group = 0; group < groupCount; group++) {
             backlogs[group].readSnapshot(input);
-            peerStatuses[group] = input.readByte();
+            stalled[group] = input.readBoolean();
             receivedPositions[group] = input.readLong();
         }
     }
@@ -135,11 +125,7 @@ public final class ChannelState implements Outbox {
         return backlogs[group];
     }
 
-    int getPeerStatus(int group) {
-        return peerStatuses[group];
-    }
-
-    private boolean hasStatus(int group, int flag) {
-        return (peerStatuses[group] & flag) != 0;
+    boolean isStalled(int group) {
+        return stalled[group];
     }
 }

@@ -46,7 +46,6 @@ public final class ChannelTransport implements Network.Listener {
     private int leaderReplica = ReplicatedLog.NO_LEADER;
     private long presenceEndNs = Long.MIN_VALUE;
     private long loopbackPosition;
-    private boolean announcesOverload;
     private long nextRoundNs = Long.MIN_VALUE;
 
     /** {@code onUnsentAcknowledged} receives a group that acknowledges more than this leader's log has sent to it. */
@@ -95,11 +94,6 @@ public final class ChannelTransport implements Network.Listener {
         paced[group] = true;
     }
 
-    /** Makes this group count as overloaded at all its peers while any of them has an excessive backlog for it. */
-    public void enableOverloadAnnouncements() {
-        announcesOverload = true;
-    }
-
     /** Sets the replica of this group to which packets are relayed, or {@link ReplicatedLog#NO_LEADER}. */
     public void setLeaderReplica(int leaderReplica) {
         if (this.leaderReplica != ReplicatedLog.NO_LEADER) {
@@ -132,14 +126,12 @@ public final class ChannelTransport implements Network.Listener {
             return Long.MAX_VALUE;
         }
         pollLoopback(leader);
-        boolean isOverloaded = announcesOverload && isAnyPeerBacklogged();
         advanceRound(nowNs, commitTimeNs);
         long deadlineNs = Long.MAX_VALUE;
         for (int group = 0; group < links.length; group++) {
             if (links[group] != null || (group != localGroup && isInUse(group, leader.state()))) {
                 deadlineNs = Math.min(
-                        deadlineNs,
-                        getOrCreateLink(group, leader).poll(nowNs, paced[group] ? nextRoundNs : nowNs, isOverloaded));
+                        deadlineNs, getOrCreateLink(group, leader).poll(nowNs, paced[group] ? nextRoundNs : nowNs));
             }
         }
         return deadlineNs;
@@ -240,15 +232,6 @@ public final class ChannelTransport implements Network.Listener {
         }
     }
 
-    private boolean isAnyPeerBacklogged() {
-        for (ChannelLink link : links) {
-            if (link != null && link.isPeerBacklogged()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     private boolean isInUse(int group, ChannelState state) {
         return opened[group]
                 || peerLeaders[group] != null
@@ -279,7 +262,7 @@ public final class ChannelTransport implements Network.Listener {
                             segment.getOffset(loopbackPosition),
                             length);
             loopbackPosition += length;
-            leader.input().addAcknowledgement(localGroup, loopbackPosition, PeerStatus.HEALTHY);
+            leader.input().addAcknowledgement(localGroup, loopbackPosition, false);
         }
     }
 }

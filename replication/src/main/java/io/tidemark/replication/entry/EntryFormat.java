@@ -13,7 +13,7 @@ import org.agrona.DirectBuffer;
  * header           uint8 version, uint8 isFirst, int64 leaderTimeNs, int64 wallTimeUs
  * command          uint8 type, uint16 length, payload
  * messages         uint8 type, uint16 length, uint16 source group, int64 position, frames
- * acknowledgement  uint8 type, uint16 peer status, uint16 destination group, int64 position
+ * acknowledgement  uint8 type, uint16 isStalled, uint16 destination group, int64 position
  * </pre>
  *
  * <p>{@code leaderTimeNs} counts from the leader's first entry, because a new leader may append before it has applied
@@ -36,7 +36,7 @@ final class EntryFormat {
     static final byte ACKNOWLEDGEMENT = 3;
 
     static final int PAYLOAD_LENGTH_OFFSET = 1;
-    static final int PEER_STATUS_OFFSET = 1;
+    static final int IS_STALLED_OFFSET = 1;
     static final int COMMAND_HEADER_LENGTH = 3;
     static final int GROUP_OFFSET = 3;
     static final int POSITION_OFFSET = 5;

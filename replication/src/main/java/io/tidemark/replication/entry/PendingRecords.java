@@ -13,17 +13,7 @@ import org.agrona.MutableDirectBuffer;
  */
 public final class PendingRecords implements ChannelInput {
     private final ChannelBuffer records = new ChannelBuffer();
-    private final int maxEntryInputBytes;
     private int commandByteCount;
-
-    public PendingRecords() {
-        this(Integer.MAX_VALUE);
-    }
-
-    /** An entry takes no more than {@code maxEntryInputBytes}, unless that is one record. */
-    public PendingRecords(int maxEntryInputBytes) {
-        this.maxEntryInputBytes = maxEntryInputBytes;
-    }
 
     public boolean isEmpty() {
         return records.getLength() == 0;
@@ -60,9 +50,9 @@ public final class PendingRecords implements ChannelInput {
     }
 
     @Override
-    public void addAcknowledgement(int group, long position, int peerStatus) {
+    public void addAcknowledgement(int group, long position, boolean isStalled) {
         int recordOffset = appendChannelRecord(EntryFormat.ACKNOWLEDGEMENT, group, position, 0);
-        putShort(recordOffset + EntryFormat.PEER_STATUS_OFFSET, peerStatus);
+        putShort(recordOffset + EntryFormat.IS_STALLED_OFFSET, isStalled ? 1 : 0);
     }
 
     /** Writes a header to {@code entry}, moves the oldest records that fit behind it, and returns the entry's length. */
@@ -78,7 +68,7 @@ public final class PendingRecords implements ChannelInput {
         int length = 0;
         while (length < records.getLength()) {
             int recordLength = EntryFormat.getRecordLength(buffer, offset + length);
-            if (length + recordLength > maxLength || (length > 0 && length + recordLength > maxEntryInputBytes)) {
+            if (length + recordLength > maxLength) {
                 break;
             }
             if (buffer.getByte(offset + length) == EntryFormat.COMMAND) {

@@ -226,7 +226,7 @@ public final class ReplicatedState<S extends StateMachine> {
         if (type == EntryFormat.MESSAGES) {
             applyMessages(target, group, position, buffer, offset + EntryFormat.CHANNEL_HEADER_LENGTH, offset + length);
         } else {
-            channels.applyAcknowledgement(group, position, buffer.getByte(offset + EntryFormat.PEER_STATUS_OFFSET));
+            channels.applyAcknowledgement(group, position, buffer.getByte(offset + EntryFormat.IS_STALLED_OFFSET) != 0);
         }
     }
 

@@ -24,7 +24,7 @@ class BacklogTest {
         sendMessages(1);
         assertThat(channels.isFull(0)).isTrue();
 
-        channels.applyAcknowledgement(0, FRAME_LENGTH, PeerStatus.HEALTHY);
+        channels.applyAcknowledgement(0, FRAME_LENGTH, false);
 
         assertThat(channels.isFull(0)).isFalse();
     }
@@ -41,7 +41,7 @@ class BacklogTest {
     @Test
     void snapshotRestoresEverySegment() throws IOException {
         sendMessages(3_000);
-        channels.applyAcknowledgement(0, 1_000L * FRAME_LENGTH, PeerStatus.HEALTHY);
+        channels.applyAcknowledgement(0, 1_000L * FRAME_LENGTH, false);
         var bytes = new ByteArrayOutputStream();
         channels.writeSnapshot(new DataOutputStream(bytes));
 
@@ -70,7 +70,7 @@ class BacklogTest {
                 assertThat(segment.getBuffer().getLong(segment.getOffset(position) + end - Long.BYTES))
                         .isEqualTo(number++);
             }
-            state.applyAcknowledgement(0, position + length, PeerStatus.HEALTHY);
+            state.applyAcknowledgement(0, position + length, false);
         }
         return number;
     }

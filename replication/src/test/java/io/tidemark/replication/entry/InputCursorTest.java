@@ -3,7 +3,6 @@ package io.tidemark.replication.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.HeapBuffer;
-import io.tidemark.replication.channel.PeerStatus;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,11 +13,11 @@ class InputCursorTest {
     @Test
     void visitsCommandsAndMessagesInOrderAndSkipsAcknowledgements() {
         var records = new PendingRecords();
-        records.addAcknowledgement(1, 0, PeerStatus.HEALTHY);
+        records.addAcknowledgement(1, 0, true);
         records.addMessages(7, 0, new HeapBuffer(new byte[] {1, 0, 'a', 2, 0, 'b', 'c'}), 0, 7);
         records.addCommand(new HeapBuffer(new byte[] {'d', 'e'}), 0, 2);
         records.addMessages(0, 0, new HeapBuffer(new byte[] {1, 0, 'f'}), 0, 3);
-        records.addAcknowledgement(2, 0, PeerStatus.HEALTHY);
+        records.addAcknowledgement(2, 0, false);
         var packed = new HeapBuffer(new byte[256]);
         int length = records.getByteCount();
         var entry = new HeapBuffer(new byte[256]);

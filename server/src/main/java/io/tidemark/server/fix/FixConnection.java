@@ -14,8 +14,8 @@ import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.FixInputEncoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.Setting;
+import io.tidemark.server.session.AdmissionControl;
 import io.tidemark.server.session.Authenticator;
-import io.tidemark.server.session.CommandQueue;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.RateLimiter;
 import java.net.ProtocolException;
@@ -54,17 +54,14 @@ public final class FixConnection implements ConnectionListener {
     private @Nullable SessionOutput sessionOutput;
     private final ByteBuffer output;
     private boolean hasSubmittedLogon;
-
-    /** The messages that have been applied since the last {@link #poll}. */
-    private int appliedCount;
-
+    private int unappliedCount;
     private long nextTokenCheckNs;
     private long remainderLength;
     private boolean isClosing;
     private boolean hasWrittenLogout;
     private String senderCompId = "";
 
-    private record User(int member, Principal principal, String token, CommandQueue queue) {
+    private record User(int member, Principal principal, String token, AdmissionControl.Window window) {
         @Override
         public String toString() {
             return principal.name();
@@ -145,22 +142,15 @@ public final class FixConnection implements ConnectionListener {
         return sessionOutput.hasMessage();
     }
 
-    /** Submits waiting messages, and returns the next deadline. */
-    public long poll(long nowNs) {
-        if (user != null && !isClosing) {
-            user.queue().onApplied((long) appliedCount * REQUESTS_PER_MESSAGE, nowNs);
-            appliedCount = 0;
-            if (user.queue().submitWaitingCommands(nowNs)) {
-                return nowNs;
-            }
-        }
+    /** Returns when the rate limit admits the next message. */
+    long getDeadlineNs(long nowNs) {
         return rateLimiter.getDeadlineNs(nowNs);
     }
 
     /** Ends the session, unless the acceptor has. The output stays to be written. */
     public void close() {
         if (user != null && hasSubmittedLogon && !isClosing) {
-            user.queue().close();
+            user.window().addRequests(-(long) unappliedCount * REQUESTS_PER_MESSAGE);
             service.removeFixConnection(id);
         }
         isClosing = true;
@@ -179,7 +169,8 @@ public final class FixConnection implements ConnectionListener {
 
     @Override
     public void onInputApplied() {
-        appliedCount++;
+        unappliedCount--;
+        requireNonNull(user).window().addRequests(-REQUESTS_PER_MESSAGE);
     }
 
     /**
@@ -207,7 +198,7 @@ public final class FixConnection implements ConnectionListener {
      */
     public void onOrderlyClose() {
         if (hasWrittenLogout) {
-            service.getReplica().submit(command, 0, encodeInput(requireNonNull(user), 0));
+            submitInput(requireNonNull(user), 0);
         }
     }
 
@@ -228,35 +219,37 @@ public final class FixConnection implements ConnectionListener {
             throw new ProtocolException("tag " + FIX44Tags.Username + " must be the member to which the token belongs");
         }
         int member = service.getReferenceData().requireMember(principal.name());
-        return new User(member, principal, token, service.openQueue(principal));
+        return new User(member, principal, token, service.getAdmissionControl().getWindow(principal));
     }
 
     /** A deferred command may be the disconnect of the same session, which its next Logon must not overtake. */
     private boolean trySubmitMessage(User sender, long nowNs) {
-        if (service.hasDeferredCommands() || !rateLimiter.isAvailable(nowNs)) {
+        if (service.hasDeferredCommands()
+                || !rateLimiter.isAvailable(nowNs)
+                || !sender.window().requestAdmission(nowNs)) {
             return false;
         }
         parser.getFields().maskSecrets();
-        int length = encodeInput(sender, parser.getFields().getLength());
-        if (!sender.queue().offerCommand(command, 0, length, REQUESTS_PER_MESSAGE, nowNs)) {
+        if (!submitInput(sender, parser.getFields().getLength())) {
             return false;
         }
         if (!hasSubmittedLogon) {
             hasSubmittedLogon = true;
             service.addFixConnection(id, this);
         }
+        unappliedCount++;
+        sender.window().addRequests(REQUESTS_PER_MESSAGE);
         rateLimiter.charge(REQUESTS_PER_MESSAGE, nowNs);
         return true;
     }
 
-    /** Fills {@link #command}, and returns its length. */
-    private int encodeInput(User sender, int fieldsLength) {
+    private boolean submitInput(User sender, int fieldsLength) {
         Messages.wrapEncoder(encoder, command, 0)
                 .connectionId(id)
                 .member(sender.member())
                 .isLogon(Messages.toFlag(!hasSubmittedLogon))
                 .putFields(parser.getFields().getBuffer(), 0, fieldsLength);
-        return Messages.HEADER_LENGTH + encoder.encodedLength();
+        return service.getReplica().submit(command, 0, Messages.HEADER_LENGTH + encoder.encodedLength());
     }
 
     private static String getText(MessageFields message, int tag) throws ProtocolException {

@@ -57,7 +57,6 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
             return NO_DEADLINE;
         }
         try {
-            long deadlineNs = connection.poll(nowNs);
             boolean hasConsumedInput = readInput(nowNs);
             boolean hasMoreOutput = writeOutput(nowNs);
             isSelected = false;
@@ -67,7 +66,7 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
                 return nowNs;
             }
             boolean hasWork = hasConsumedInput || hasMoreOutput || (isReading && transport.hasBufferedInput());
-            return hasWork ? nowNs : Math.min(closeTimeNs, deadlineNs);
+            return hasWork ? nowNs : Math.min(closeTimeNs, connection.getDeadlineNs(nowNs));
         } catch (EOFException endOfStream) {
             if (isOutputComplete) {
                 connection.onOrderlyClose();

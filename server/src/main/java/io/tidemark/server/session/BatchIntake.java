@@ -4,6 +4,7 @@ import static io.tidemark.server.session.ProtocolViolationException.createUnexpe
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
@@ -39,10 +40,11 @@ final class BatchIntake {
     private final RoleService service;
     private final long clientId;
     private final int member;
+    private final Principal sender;
     private final LongSupplier nextRequestIdSource;
     private final RequestChecker checker;
     private final ClientOutput output;
-    private final CommandQueue queue;
+    private final AdmissionControl.Window window;
     private final RateLimiter rateLimiter;
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final RequestBatchEncoder loggedBatch = new RequestBatchEncoder();
@@ -62,8 +64,9 @@ final class BatchIntake {
         this.checker = checker;
         clientId = client.options().clientId();
         member = client.identity().primaryMember();
+        sender = client.identity().getPrimaryPrincipal();
         output = client.output();
-        queue = service.openQueue(client.identity().getPrimaryPrincipal());
+        window = service.getAdmissionControl().getWindow(sender);
         rateLimiter = new RateLimiter(service.getTuning().getLong(Setting.MAX_REQUESTS_PER_SECOND));
         firstUnappliedId = nextRequestIdSource.getAsLong();
         firstUnsubmittedId = firstUnappliedId;
@@ -77,7 +80,7 @@ final class BatchIntake {
     /** Returns false, with nothing submitted, if the frame must be offered again later. */
     boolean offerBatch(UnsafeBuffer buffer, int offset, int length, long nowNs) throws ProtocolViolationException {
         long firstRequestId = checkHeader(buffer, offset, length);
-        if (!rateLimiter.isAvailable(nowNs)) {
+        if (!window.requestAdmission(nowNs) || !rateLimiter.isAvailable(nowNs)) {
             return false;
         }
         int frameEnd = offset + length;
@@ -98,10 +101,10 @@ final class BatchIntake {
             }
         }
         if (firstNewOffset < frameEnd) {
-            if (!submitRequests(
-                    buffer, offset, firstNewOffset, frameEnd, (int) (requestId - firstUnsubmittedId), nowNs)) {
+            if (!submitRequests(buffer, offset, firstNewOffset, frameEnd)) {
                 return false;
             }
+            window.addRequests(requestId - firstUnsubmittedId);
             firstUnsubmittedId = requestId;
         }
         rateLimiter.charge(requestId - firstRequestId, nowNs);
@@ -111,20 +114,20 @@ final class BatchIntake {
         return true;
     }
 
-    /** Accounts for newly applied requests, and returns the next deadline. */
+    /** Accounts for newly applied requests, and returns when the rate limit next admits a batch. */
     long poll(long nowNs) {
         if (firstUnappliedId < firstUnsubmittedId) {
             // An id below firstUnappliedId means that the group has evicted the client and drops its requests.
             long nextRequestId = nextRequestIdSource.getAsLong();
-            long endRequestId =
-                    nextRequestId < firstUnappliedId ? firstUnsubmittedId : Math.min(nextRequestId, firstUnsubmittedId);
-            queue.onApplied(endRequestId - firstUnappliedId, nowNs);
-            firstUnappliedId = endRequestId;
+            releaseWindow(
+                    nextRequestId < firstUnappliedId
+                            ? firstUnsubmittedId
+                            : Math.min(nextRequestId, firstUnsubmittedId));
         }
         while (!unsentResults.isEmpty() && unsentResults.peekLong() < firstUnappliedId && output.canSend()) {
             sendResult(unsentResults.removeLong(), Reason.get((short) unsentResults.removeLong()));
         }
-        return queue.submitWaitingCommands(nowNs) ? nowNs : rateLimiter.getDeadlineNs(nowNs);
+        return rateLimiter.getDeadlineNs(nowNs);
     }
 
     /** Sends the result of a committed request, if it is this client's. */
@@ -135,7 +138,7 @@ final class BatchIntake {
     }
 
     void close() {
-        queue.close();
+        releaseWindow(firstUnsubmittedId);
         service.removeIntake(this);
     }
 
@@ -145,6 +148,11 @@ final class BatchIntake {
 
     private void sendResult(long requestId, Reason reason) {
         output.sendReply(output.beginReply(result).requestId(requestId).reason(reason));
+    }
+
+    private void releaseWindow(long endRequestId) {
+        window.addRequests(firstUnappliedId - endRequestId);
+        firstUnappliedId = endRequestId;
     }
 
     private long checkHeader(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException {
@@ -165,11 +173,10 @@ final class BatchIntake {
     }
 
     /** Submits the requests from {@code firstNewOffset} on, so that retransmissions take no space in the log. */
-    private boolean submitRequests(
-            UnsafeBuffer buffer, int offset, int firstNewOffset, int frameEnd, int requestCount, long nowNs) {
+    private boolean submitRequests(UnsafeBuffer buffer, int offset, int firstNewOffset, int frameEnd) {
         if (firstNewOffset == offset + HEADER_LENGTH) {
             Messages.wrapEncoder(loggedBatch, buffer, offset).member(member);
-            return queue.offerCommand(buffer, offset, frameEnd - offset, requestCount, nowNs);
+            return service.submitBatch(sender, buffer, offset, frameEnd - offset);
         }
         var trimmed = new UnsafeBuffer(new byte[HEADER_LENGTH + frameEnd - firstNewOffset]);
         Messages.wrapEncoder(loggedBatch, trimmed, 0)
@@ -177,6 +184,6 @@ final class BatchIntake {
                 .firstRequestId(firstUnsubmittedId)
                 .member(member);
         trimmed.putBytes(HEADER_LENGTH, buffer, firstNewOffset, frameEnd - firstNewOffset);
-        return queue.offerCommand(trimmed, 0, trimmed.capacity(), requestCount, nowNs);
+        return service.submitBatch(sender, trimmed, 0, trimmed.capacity());
     }
 }

@@ -10,6 +10,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.Replica;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** An engine, whose sessions carry operators' marks. */
@@ -57,10 +58,9 @@ final class EngineService extends RoleService {
     }
 
     @Override
-    CommandQueue.CommandSink getCommandSink(Principal sender) {
+    boolean submitBatch(Principal sender, DirectBuffer buffer, int offset, int length) {
         byte[] actor = Messages.encode(new LoggedActorEncoder(), command -> command.actor(sender.name()));
-        return (buffer, offset, length, isExcess) ->
-                replica.submit(new UnsafeBuffer(actor), 0, actor.length) && replica.submit(buffer, offset, length);
+        return replica.submit(new UnsafeBuffer(actor), 0, actor.length) && replica.submit(buffer, offset, length);
     }
 
     private Reason checkMark(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException {

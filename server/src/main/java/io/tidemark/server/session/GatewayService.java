@@ -8,7 +8,6 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GatewayActivity;
 import io.tidemark.protocol.admin.GroupView;
-import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
 import io.tidemark.protocol.wire.FixDisconnectEncoder;
@@ -37,7 +36,6 @@ public final class GatewayService extends RoleService {
     private final EventRing ring;
     private final EventStream eventStream;
     private final Replica<Gateway> replica;
-    private final GatewayCommandSink commandSink;
     private final EpochMicroClock wallClock;
     private final Long2ObjectHashMap<ConnectionListener> fixConnections = new Long2ObjectHashMap<>();
 
@@ -63,7 +61,6 @@ public final class GatewayService extends RoleService {
         eventStream = new EventStream(ring, archive, archiveWorker);
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
-        commandSink = new GatewayCommandSink(replica);
     }
 
     @Override
@@ -84,15 +81,6 @@ public final class GatewayService extends RoleService {
     @Override
     public boolean isReady() {
         return super.isReady() && getGateway().isReady();
-    }
-
-    @Override
-    public CommandQueue openQueue(Principal sender) {
-        CommandQueue queue = super.openQueue(sender);
-        if (getGateway().hasRecentExcess()) {
-            queue.assumeOverload();
-        }
-        return queue;
     }
 
     public LatencyHistogram getAcceptLatency() {
@@ -122,11 +110,6 @@ public final class GatewayService extends RoleService {
         return result instanceof GatewayActivity activity
                 ? new GatewayActivity(activity.counters(), acceptLatency.listBuckets())
                 : result;
-    }
-
-    @Override
-    CommandQueue.CommandSink getCommandSink(Principal sender) {
-        return commandSink;
     }
 
     ConnectionListener getFixConnection(long connectionId) {

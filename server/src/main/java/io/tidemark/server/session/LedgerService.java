@@ -59,7 +59,6 @@ final class LedgerService extends RoleService {
                 archiveDisk,
                 context.environment());
         replica.setExtension(archiver);
-        replica.enableOverloadAnnouncements();
         archiveReader = new ArchiveReader(
                 archiver,
                 replica::getStateMachine,

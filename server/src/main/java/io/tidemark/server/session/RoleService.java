@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.agrona.DirectBuffer;
 
 /** A node's replica of a gateway, an engine or a ledger shard, as its clients see it. Event-loop thread only. */
 public abstract sealed class RoleService permits GatewayService, EngineService, LedgerService {
@@ -61,17 +62,17 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return role;
     }
 
-    /** Returns the queue through which a new connection of {@code sender} reaches the log. */
-    public CommandQueue openQueue(Principal sender) {
-        return admissionControl.openQueue(sender, getCommandSink(sender));
+    public final AdmissionControl getAdmissionControl() {
+        return admissionControl;
     }
 
     public final Tuning getTuning() {
         return tuning;
     }
 
-    CommandQueue.CommandSink getCommandSink(Principal sender) {
-        return (buffer, offset, length, isExcess) -> getReplica().submit(buffer, offset, length);
+    /** Submits a validated {@code RequestBatch}, and returns false if the log has no room for it. */
+    boolean submitBatch(Principal sender, DirectBuffer buffer, int offset, int length) {
+        return getReplica().submit(buffer, offset, length);
     }
 
     final RecentResults getRecentResults() {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.fix.MessageFields;
-import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.protocol.wire.UserRole;
@@ -72,9 +71,7 @@ class FixConnectionTest {
         List<String> exchangeText(String text) {
             sendText(text);
             servers.runUntil(() -> sendText(""));
-            do {
-                servers.runFor(Duration.ofMillis(10));
-            } while (connection.poll(servers.getTimeNs()) == servers.getTimeNs());
+            servers.runFor(Duration.ofMillis(10));
             StringBuilder received = new StringBuilder();
             for (boolean hasMore = true; hasMore; output.clear()) {
                 hasMore = connection.writeMessages(servers.getTimeNs());
@@ -340,14 +337,13 @@ class FixConnectionTest {
     }
 
     @Test
-    void burstBeyondTheWindowWaitsAndGetsEveryAnswer() {
+    void burstBeyondTheWindowGetsBackPressureAndEveryAnswer() {
         Client client = logOn();
 
-        client.sendText(IntStream.range(2, 1_002).mapToObj(this::formatOrder).collect(Collectors.joining()));
-        servers.runFor(Duration.ofMillis(10));
+        assertThat(client.sendText(
+                        IntStream.range(2, 1_002).mapToObj(this::formatOrder).collect(Collectors.joining())))
+                .isFalse();
 
-        assertThat(client.leader.service().getView().getCounters().getValue(Counters.ORDERS))
-                .isEqualTo(100);
         assertThat(client.exchangeText("")).hasSize(1_000).allMatch(report -> report.contains("|150=0|"));
     }
 

@@ -70,9 +70,7 @@ class BackPressureTest {
         beta.sendOrders(BETA_ACCOUNT, 1);
         Event response = beta.awaitEvents(2).get(1);
 
-        assertThat(monitor.awaitEvents(eventCountAtSend))
-                .as("events before the flood has ended")
-                .hasSizeLessThan(8_000);
+        assertThat(flooders).anyMatch(TestClient::hasUnreadRequests);
         assertThat(monitor.awaitEvents(16_002).indexOf(response) - eventCountAtSend)
                 .isBetween(0, 200);
     }
