@@ -48,7 +48,6 @@ public final class FailoverCommand implements Callable<Integer> {
                 .duration(FaultSchedule.computeDuration(repeatCount))
                 .build());
         var workload = new Workload(DepositProbe.extendExchange(generated.exchange()), generated.tape());
-        options.preferProcessPerReplica(workload.exchange());
         try (LoadRun run = LoadRun.startCluster(workload, options);
                 var deposits = new DepositProbe(run.getCluster());
                 NodeProbe probe = run.getCluster().openProbe()) {

@@ -63,9 +63,6 @@ public final class LoadCommand implements Callable<Integer> {
         long killSecond = Math.round(tape.getTimeUs(tape.getRowCount() - 1)
                 / 2e6
                 / options.schedule.createOptions().speed());
-        if (killedGroup != null) {
-            options.preferProcessPerReplica(workload.exchange());
-        }
         try (LoadRun run = LoadRun.startCluster(workload, options)) {
             ProcessHandle leader = killedGroup == null ? null : run.findLeader(killedGroup);
             LoadResult result = run.playTape((second, answeredCount) -> {

@@ -55,7 +55,6 @@ final class GatewayLossCommand extends ScenarioCommand {
 
     @Override
     LoadRun startCluster(Workload workload) throws IOException, InterruptedException {
-        loadOptions.preferProcessPerReplica(workload.exchange());
         return fault.isPartition()
                 ? LoadRun.startClusterWithProxy(workload, loadOptions, GatewayOutage.GATEWAY)
                 : super.startCluster(workload);

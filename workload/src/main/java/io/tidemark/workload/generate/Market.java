@@ -88,12 +88,6 @@ final class Market {
     void replaceOrder(long timeUs, ModelOrder order, long openLots, long price) {
         tape.addReplace(timeUs, order.account, order.orderId, order.filledLots + openLots, price);
         usage.advanceTime(timeUs);
-        // A gateway rejects a close that grows beyond the unreserved position, and the order stays as it was.
-        if (!order.opening
-                && openLots - order.openLots
-                        > unreservedLots.getLots(order.account, order.contract, order.isLongSide())) {
-            return;
-        }
         getBookSide(order.contract, order.buy).remove(order);
         unreserveLots(order, order.openLots);
         order.openLots = openLots;
