@@ -210,7 +210,8 @@ public final class LocalCluster {
                 liveness.checkProcesses();
                 List<Optional<NodeStatus>> statuses = probe.queryStatusesUntil(
                         STATUS_TIMEOUT,
-                        partial -> listUnready(awaitedNodes, partial).isEmpty());
+                        partial -> listUnready(awaitedNodes, partial).isEmpty()
+                                && hasEverySharedProcessResponded(partial));
                 checkNoReplicaHasFailed(statuses);
                 List<String> unreadyNames = listUnready(awaitedNodes, statuses);
                 if (unreadyNames.isEmpty()) {
@@ -276,6 +277,14 @@ public final class LocalCluster {
             Thread.sleep(POLL_INTERVAL.toMillis());
         }
         return processes.stream().filter(NodeProcess::isRunning).toList();
+    }
+
+    /** A failed replica is recognized only once another replica of its process has responded. */
+    private boolean hasEverySharedProcessResponded(List<Optional<NodeStatus>> statuses) {
+        return cluster.topology().processes().stream()
+                .map(ProcessConfig::listReplicaIds)
+                .allMatch(ids -> ids.size() == 1
+                        || ids.stream().anyMatch(id -> statuses.get(id).isPresent()));
     }
 
     /** Returns the status of any replica in the process of {@code node}. */
