@@ -49,10 +49,13 @@ import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The listeners of real nodes, all with TLS: authentication, bad input, slow clients and planned stops. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class NodeProcessTest {
     private static final int ORDERS_PER_ROUND = 10_000;
 
@@ -152,7 +155,9 @@ class NodeProcessTest {
         }
     }
 
+    /** Runs last, because the leadership returns 10 s later and a {@link RawClient} does not follow it. */
     @Test
+    @org.junit.jupiter.api.Order(Integer.MAX_VALUE)
     void terminatedLeaderHandsOverAndItsClientContinues() throws Exception {
         try (var delta = MemberClient.connect(cluster.createMemberConfig("DELTA"), event -> {})) {
             assertThat(placeOrder(delta, "DELTA", 1).get().sequence()).isEqualTo(1);
