@@ -8,11 +8,10 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>tidemark-benchmarks</artifactId>
-  <description>JMH benchmarks, load runs and the reference systems</description>
+  <description>Load runs and the reference systems</description>
 
   <properties>
     <tool.mainClass>io.tidemark.benchmarks.Benchmarks</tool.mainClass>
-    <jmh.version>1.37</jmh.version>
   </properties>
 
   <dependencies>
@@ -27,27 +26,10 @@
       <artifactId>tidemark-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.openjdk.jmh</groupId>
-      <artifactId>jmh-core</artifactId>
-      <version>${jmh.version}</version>
-    </dependency>
   </dependencies>
 
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-compiler-plugin</artifactId>
-        <configuration>
-          <annotationProcessorPaths combine.children="append">
-            <path>
-              <groupId>org.openjdk.jmh</groupId>
-              <artifactId>jmh-generator-annprocess</artifactId>
-              <version>${jmh.version}</version>
-            </path>
-          </annotationProcessorPaths>
-        </configuration>
-      </plugin>
       <!-- Aeron's archive fails on our Agrona, so the peer's members run on the version that Aeron was built with. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

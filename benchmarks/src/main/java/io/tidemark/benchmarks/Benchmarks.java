@@ -1,8 +1,5 @@
 package io.tidemark.benchmarks;
 
-import io.tidemark.benchmarks.bulk.BulkCommand;
-import io.tidemark.benchmarks.check.CheckCommand;
-import io.tidemark.benchmarks.check.ColdEntriesCommand;
 import io.tidemark.benchmarks.check.StateMachinesCommand;
 import io.tidemark.benchmarks.failover.FailoverCommand;
 import io.tidemark.benchmarks.fix.FixCommand;
@@ -30,11 +27,7 @@ import picocli.CommandLine.ScopeType;
             ScenariosCommand.class,
             FailoverCommand.class,
             FixCommand.class,
-            KillSwitchCommand.class,
-            BulkCommand.class,
             FloorCommand.class,
-            CheckCommand.class,
-            ColdEntriesCommand.class,
             StateMachinesCommand.class,
             PeerCommand.class,
             PoliciesCommand.class,

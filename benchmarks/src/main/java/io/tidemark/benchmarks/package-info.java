@@ -1,2 +1,2 @@
-/** JMH benchmarks, load runs and the reference systems. */
+/** Load runs and the reference systems. */
 package io.tidemark.benchmarks;

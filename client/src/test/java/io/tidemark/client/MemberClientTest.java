@@ -10,9 +10,7 @@ import io.tidemark.client.core.SessionRefusedException;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.protocol.wire.EventBatchEncoder;
 import io.tidemark.protocol.wire.EventType;
-import io.tidemark.protocol.wire.FollowerBatchEncoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -21,7 +19,6 @@ import io.tidemark.protocol.wire.RequestResultEncoder;
 import io.tidemark.protocol.wire.ResumeGapEncoder;
 import io.tidemark.protocol.wire.SessionOpenedEncoder;
 import io.tidemark.protocol.wire.Side;
-import io.tidemark.protocol.wire.SubscribeDecoder;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -139,31 +136,6 @@ class MemberClientTest {
         thirdLeader.sendEvent(
                 FIRST_POSITION + 1, event -> event.requestId(clientId).sequence(1));
         assertThat(response.join().sequence()).isOne();
-    }
-
-    @Test
-    void eachEventIsDeliveredOnceFromTheFirstReplicaThatSendsIt() throws Exception {
-        connectClient(group.createConfig());
-        ScriptedNode follower = group.secondLeader;
-        follower.offerEvents();
-        assertThat(follower.expectMessage(new SubscribeDecoder()).position()).isEqualTo(FIRST_POSITION);
-
-        follower.sendBatch(encodeFollowerBatch(1, 50), 2);
-        follower.sendBatch(encodeFollowerBatch(0, 50), 1, 2);
-        expectSequences(1, 2);
-        leader.sendEvent(45, event -> event.sequence(1));
-        leader.sendBatch(Messages.encode(new EventBatchEncoder(), batch -> batch.nextPosition(55)), 2, 3);
-        expectSequences(3);
-        follower.sendBatch(encodeFollowerBatch(2, 65), 3, 4, 5);
-        expectSequences(4, 5);
-        leader.sendEvent(60, event -> event.sequence(4));
-
-        // The client has the events of this gap, so it only opens a new session behind them.
-        leader.sendMessage(
-                new ResumeGapEncoder(), gap -> gap.firstMissedPosition(60).nextPosition(65));
-        assertThat(leader.expectMessage(new OpenSessionDecoder()).resumePosition())
-                .isEqualTo(65);
-        assertThat(events).isEmpty();
     }
 
     @Test
@@ -288,12 +260,6 @@ class MemberClientTest {
 
         assertThatThrownBy(() -> MemberClient.connect(group.createConfig(), options, events::add))
                 .hasMessageStartingWith("resumePoint belongs to cluster");
-    }
-
-    private static byte[] encodeFollowerBatch(long eventIndex, long nextPosition) {
-        return Messages.encode(
-                new FollowerBatchEncoder(),
-                batch -> batch.eventIndex(eventIndex).nextPosition(nextPosition));
     }
 
     private void expectSequences(long... expectedSequences) throws InterruptedException {

@@ -14,7 +14,6 @@ import io.tidemark.protocol.wire.LogonAcceptedEncoder;
 import io.tidemark.protocol.wire.LogonDecoder;
 import io.tidemark.protocol.wire.NodeStatusEncoder;
 import io.tidemark.protocol.wire.ProtocolErrorEncoder;
-import io.tidemark.protocol.wire.SubscribeDecoder;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,7 +28,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -53,7 +51,6 @@ final class ScriptedNode implements AutoCloseable {
     private final Consumer<DirectoryEncoder> writeDirectory;
     private Socket lastSource;
     private long leaderTerm;
-    private boolean offersEvents;
 
     ScriptedNode(Consumer<DirectoryEncoder> writeDirectory) throws IOException {
         this.writeDirectory = writeDirectory;
@@ -62,11 +59,6 @@ final class ScriptedNode implements AutoCloseable {
 
     Endpoint getEndpoint() {
         return new Endpoint(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
-    }
-
-    /** Makes every status invite a {@code Subscribe} until one arrives. The first may go to a directory probe. */
-    synchronized void offerEvents() {
-        offersEvents = true;
     }
 
     synchronized void becomeLeader(long term) {
@@ -100,13 +92,6 @@ final class ScriptedNode implements AutoCloseable {
                 Messages.encode(new AccountEventEncoder(), writeFields));
     }
 
-    /** Sends {@code batchHeader}, followed by an event for each of {@code sequences}. */
-    void sendBatch(byte[] batchHeader, long... sequences) {
-        Stream<byte[]> events = LongStream.of(sequences)
-                .mapToObj(sequence -> Messages.encode(new AccountEventEncoder(), event -> event.sequence(sequence)));
-        sendFrame(lastSource, Stream.concat(Stream.of(batchHeader), events).toArray(byte[][]::new));
-    }
-
     @Override
     public void close() {
         CloseHelper.close(listener);
@@ -132,10 +117,6 @@ final class ScriptedNode implements AutoCloseable {
             case HeartbeatDecoder.TEMPLATE_ID -> sendStatus(client);
             case DirectoryRequestDecoder.TEMPLATE_ID ->
                 sendFrame(client, Messages.encode(new DirectoryEncoder(), writeDirectory));
-            case SubscribeDecoder.TEMPLATE_ID -> {
-                offersEvents = false;
-                frames.add(new Frame(client, buffer));
-            }
             default -> frames.add(new Frame(client, buffer));
         }
     }
@@ -160,9 +141,7 @@ final class ScriptedNode implements AutoCloseable {
                 client,
                 Messages.encode(
                         new NodeStatusEncoder(),
-                        status -> status.term(leaderTerm)
-                                .isLeader(Messages.toFlag(leaderTerm > 0))
-                                .offersEvents(Messages.toFlag(offersEvents))));
+                        status -> status.term(leaderTerm).isLeader(Messages.toFlag(leaderTerm > 0))));
     }
 
     private synchronized void sendFrame(Socket client, byte[]... messages) {

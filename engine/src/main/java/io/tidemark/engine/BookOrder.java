@@ -1,6 +1,5 @@
 package io.tidemark.engine;
 
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -301,9 +300,7 @@ final class BookOrder {
     }
 
     static BookOrder readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
-        BookOrder order = Snapshots.getVersion(input) >= 2
-                ? orders.insertOrder(input.readInt(), input.readLong(), input.readInt(), input.readLong())
-                : orders.addOrder(input.readInt(), input.readLong());
+        BookOrder order = orders.insertOrder(input.readInt(), input.readLong(), input.readInt(), input.readLong());
         order.setPrice(input.readLong());
         order.setLotMargin(input.readLong());
         order.setDeadlineNs(input.readLong());
@@ -316,8 +313,8 @@ final class BookOrder {
         order.setBuy(input.readBoolean());
         order.setOpening(input.readBoolean());
         order.setImmediateOrCancel(input.readBoolean());
-        order.setGatewayQuantity(Snapshots.getVersion(input) >= 2 ? input.readInt() : order.getQuantity());
-        order.setCancelsOnDisconnect(Snapshots.getVersion(input) >= 2 && input.readBoolean());
+        order.setGatewayQuantity(input.readInt());
+        order.setCancelsOnDisconnect(input.readBoolean());
         order.setUndecided(false);
         return order;
     }

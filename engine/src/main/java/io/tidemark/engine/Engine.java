@@ -334,16 +334,12 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         holder.readSnapshot(input);
         marks.readSnapshot(input);
         reporter.readSnapshot(input);
-        if (Snapshots.getVersion(input) >= 2) {
-            pacer.readSnapshot(input);
-            selected.scan.readSnapshot(input);
-            orders.readSnapshot(input);
-        }
+        pacer.readSnapshot(input);
+        selected.scan.readSnapshot(input);
+        orders.readSnapshot(input);
         matcher.readSnapshot(input);
-        if (Snapshots.getVersion(input) >= 2) {
-            lots.readSnapshot(input, orders);
-            directCancels.readSnapshot(input);
-        }
+        lots.readSnapshot(input, orders);
+        directCancels.readSnapshot(input);
     }
 
     @Override

@@ -131,12 +131,6 @@ final class MarkFeed {
         skippedGroups.clear(group);
     }
 
-    /** Makes every subscriber receive all anchors, because the engine's state came from a snapshot without a feed. */
-    void restartFeed() {
-        IntStream.of(subscribers).forEach(skippedGroups::set);
-        markCount++;
-    }
-
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(markCount);
         Snapshots.writeLongs(output, firstUnsentStamps);

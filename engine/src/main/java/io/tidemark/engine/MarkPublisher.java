@@ -129,16 +129,7 @@ final class MarkPublisher {
     /** Applies a {@code MarkTrade} of another engine. */
     void onRemoteTrade(DirectBuffer buffer, int offset) {
         MarkTradeDecoder trade = Messages.wrapDecoder(tradeDecoder, buffer, offset);
-        calculator.addTrade(
-                trade.contract(),
-                trade.closedDay(),
-                trade.stamp(),
-                trade.price(),
-                trade.quantity(),
-                Math.max(0, trade.openInterest()),
-                trade.impliedPrice() == MarkTradeDecoder.impliedPriceNullValue()
-                        ? trade.price()
-                        : trade.impliedPrice());
+        calculator.addTrade(trade);
         changedProducts.set(calculator.getProduct(trade.contract()));
     }
 
@@ -206,10 +197,6 @@ final class MarkPublisher {
 
     void readSnapshot(DataInput input) throws IOException {
         nextPublicationNs = input.readLong();
-        if (Snapshots.getVersion(input) < 2) {
-            readVersion1Marks(input);
-            return;
-        }
         Snapshots.readLongs(input, marks);
         Snapshots.readBits(input, changedProducts);
         Snapshots.readBits(input, skippedGateways);
@@ -219,26 +206,6 @@ final class MarkPublisher {
         if (Snapshots.getVersion(input) >= 3) {
             Snapshots.readLongs(input, openInterests);
         }
-    }
-
-    /** The last prices of version 1 become anchors, which every gateway and shard receives again. */
-    private void readVersion1Marks(DataInput input) throws IOException {
-        for (int contract = 0; contract < marks.length; contract++) {
-            long price = input.readLong();
-            boolean isMarked = input.readBoolean();
-            input.readBoolean();
-            if (isMarked) {
-                marks[contract] = price;
-                calculator.setAnchor(contract, /* closedDay= */ 0, /* stamp= */ 0, price, 0);
-                changedProducts.set(calculator.getProduct(contract));
-            }
-        }
-        for (int group = 0; group < layout.getGroupCount(); group++) {
-            input.readBoolean();
-            input.readLong();
-        }
-        skippedGateways.set(0, layout.gatewayCount());
-        feed.restartFeed();
     }
 
     private void publishChanges() {

@@ -209,9 +209,7 @@ final class Matcher {
         tradeCount = input.readLong();
         books.readSnapshot(input, orders);
         waitingOrders.readSnapshot(input, orders);
-        if (Snapshots.getVersion(input) >= 2) {
-            heldOrders.readSnapshot(input, orders);
-        }
+        heldOrders.readSnapshot(input, orders);
         if (Snapshots.getVersion(input) >= 3) {
             deferredOrders.readSnapshot(input, orders);
         }

@@ -5,7 +5,6 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -297,14 +296,6 @@ public final class Holder {
         return requestCount;
     }
 
-    /** Ends the changes made while a snapshot of an earlier release was read. The next entry sends their messages. */
-    public void endConversion() {
-        for (Slice slice = dirtySlices.poll(); slice != null; slice = dirtySlices.poll()) {
-            ledger.holdBack(slice);
-            slice.isDirty = false;
-        }
-    }
-
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(epoch);
         output.writeLong(requestCount);
@@ -321,9 +312,7 @@ public final class Holder {
         refillTime.readSnapshot(input);
         slices.readSnapshot(input);
         parkedClaims.readSnapshot(input, this::getSlice);
-        if (Snapshots.getVersion(input) >= 2) {
-            ledger.readSnapshot(input, this::getSlice);
-        }
+        ledger.readSnapshot(input, this::getSlice);
     }
 
     private void onAllocation(AllocationDecoder allocation) {

@@ -262,17 +262,14 @@ final class CloseReserves {
         searches.writeSnapshot(output, accounts);
     }
 
-    /** The closes in a snapshot of version 1 have no reserve until their account's next fill. */
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 2) {
-            Snapshots.readEach(input, () -> {
-                AccountState account = accounts.getAccount(input.readInt());
-                account.closeReserve = input.readLong();
-                account.claimedCloseReserve = input.readLong();
-                account.closeReserveEpoch = input.readInt();
-            });
-            exits.readSnapshot(input, accounts);
-        }
+        Snapshots.readEach(input, () -> {
+            AccountState account = accounts.getAccount(input.readInt());
+            account.closeReserve = input.readLong();
+            account.claimedCloseReserve = input.readLong();
+            account.closeReserveEpoch = input.readInt();
+        });
+        exits.readSnapshot(input, accounts);
         if (Snapshots.getVersion(input) >= 3) {
             searches.readSnapshot(input, accounts);
         }

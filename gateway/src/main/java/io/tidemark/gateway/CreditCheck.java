@@ -141,32 +141,6 @@ final class CreditCheck {
         releaseReserved(request, account);
     }
 
-    /**
-     * Reads the claim of a request of release 0.1.0, which reserved and waited for the member's limit, the group's limit and
-     * the funds in turn. Gives up the lots, and returns the cents that the request claims, or 0.
-     */
-    long convertClaim(DataInput input, AccountState account) throws IOException {
-        long claimedAmount = input.readLong();
-        if (claimedAmount == 0) {
-            return 0;
-        }
-        boolean isFundsClaim = input.readInt() == 2;
-        int product = input.readInt();
-        boolean isLong = input.readBoolean();
-        int epoch = input.readInt();
-        long[] amounts = new long[3];
-        Snapshots.readLongs(input, amounts);
-        holder.releaseCredit(limits.getMemberSlice(account, product, isLong), amounts[0], epoch);
-        if (account.hasGroup()) {
-            holder.releaseCredit(limits.getGroupSlice(account, product, isLong), amounts[1], epoch);
-        }
-        if (!isFundsClaim) {
-            holder.abandonClaim(account.index);
-        }
-        holder.endConversion();
-        return isFundsClaim ? claimedAmount : 0;
-    }
-
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(membersInMarginCall.cardinality());
         for (int member : membersInMarginCall.stream().toArray()) {

@@ -354,7 +354,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         holder.readSnapshot(input);
         deduplicator.readSnapshot(input);
         counters.readSnapshot(input);
-        leases.readSnapshot(input, holder.getEpoch());
+        leases.readSnapshot(input);
         credit.readSnapshot(input);
         contracts.readSnapshot(input);
         accounts.readSnapshot(input);

@@ -84,16 +84,6 @@ public final class GatewayReader implements GroupView.GatewayView {
         return parkedRequests.getRequestCount();
     }
 
-    /** Returns the number of requests that were checked against the slices. */
-    public long getCreditCheckCount() {
-        return counters.sliceHitCount + counters.sliceMissCount;
-    }
-
-    /** Returns the number of credit checks that were decided without the ledger. */
-    public long getSliceHitCount() {
-        return counters.sliceHitCount;
-    }
-
     /** Returns the indexes of the member's accounts on this gateway, in ascending order. */
     public int[] listAccounts(int member) {
         GatewayMember state = accounts.findMember(member);

@@ -5,7 +5,6 @@ import io.tidemark.escrow.Uptime;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.admin.LedgerRequest;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LeaseRequestEncoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
@@ -165,14 +164,14 @@ final class HeldLeases {
         uptime.writeSnapshot(output);
     }
 
-    void readSnapshot(DataInput input, int epoch) throws IOException {
+    void readSnapshot(DataInput input) throws IOException {
         nowNs = input.readLong();
         dropTimeNs = input.readLong();
         for (int shard = 0; shard < expiryNs.length; shard++) {
             expiryNs[shard] = input.readLong();
             renewalNs[shard] = input.readLong();
         }
-        isEpochConfirmed = Snapshots.getVersion(input) >= 2 ? input.readBoolean() : epoch == 0;
+        isEpochConfirmed = input.readBoolean();
         uptime.readSnapshot(input);
     }
 

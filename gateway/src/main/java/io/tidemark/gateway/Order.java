@@ -235,12 +235,11 @@ final class Order implements GatewayLookup.OrderState {
         isImmediateOrCancel = input.readBoolean();
         cancelRequestId = input.readLong();
         cancelReason = input.readShort();
-        boolean hasEngineLots = Snapshots.getVersion(input) >= 2;
-        gatewayQuantity = hasEngineLots ? input.readInt() : quantity;
-        gatewayLots = hasEngineLots ? input.readInt() : (isOpening ? heldLots : 0);
-        isUndecided = hasEngineLots && input.readBoolean();
+        gatewayQuantity = input.readInt();
+        gatewayLots = input.readInt();
+        isUndecided = input.readBoolean();
         requestId = isUndecided ? input.readLong() : 0;
-        securesLoss = Snapshots.getVersion(input) >= 2 && input.readBoolean();
+        securesLoss = input.readBoolean();
         if (filledQuantity > 0) {
             averagePriceFloor = input.readLong();
             averagePriceRemainder = input.readInt();

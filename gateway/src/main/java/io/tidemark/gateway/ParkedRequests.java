@@ -162,16 +162,12 @@ final class ParkedRequests {
             AccountState account = accounts.getAccount(input.readInt());
             Snapshots.readEach(input, () -> {
                 Request request = new Request();
-                request.readSnapshot(input, account, credit);
+                request.readSnapshot(input, account);
                 enqueueRequest(request, account);
             });
             getQueue(account).progressTimeNs = input.readLong();
             if (Snapshots.getVersion(input) >= 3) {
                 Snapshots.readBits(input, getQueue(account).contracts);
-            }
-            if (Snapshots.getVersion(input) < 2 && isWaitingForLease(account)) {
-                // It may have waited for a limit, so the next entry evaluates it again.
-                leaseDeadlineNs = 0;
             }
         });
     }

@@ -108,7 +108,7 @@ final class Request {
         }
     }
 
-    void readSnapshot(DataInput input, AccountState account, CreditCheck credit) throws IOException {
+    void readSnapshot(DataInput input, AccountState account) throws IOException {
         isReplace = input.readBoolean();
         clientId = input.readLong();
         requestId = input.readLong();
@@ -120,7 +120,7 @@ final class Request {
         announcedCents = input.readLong();
         hasWaitedForLedger = input.readBoolean();
         stepDenial = Snapshots.getVersion(input) >= 3 ? Reason.get(input.readShort()) : Reason.NONE;
-        claimedCents = Snapshots.getVersion(input) >= 2 ? input.readLong() : credit.convertClaim(input, account);
+        claimedCents = input.readLong();
         if (!isReplace) {
             contract = input.readInt();
             isBuy = input.readBoolean();

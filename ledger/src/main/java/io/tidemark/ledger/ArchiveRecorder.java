@@ -111,9 +111,6 @@ final class ArchiveRecorder {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) < 2) {
-            return;
-        }
         archive.readSnapshot(input);
         for (LedgerMember member : members.listMembers()) {
             for (int index = 0; index < member.accounts.size(); index++) {

@@ -13,7 +13,6 @@ import io.tidemark.protocol.wire.MarkTradeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -127,11 +126,7 @@ final class EngineFeeds {
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readLongs(input, fillCounts);
         Snapshots.readLongs(input, markCounts);
-        if (Snapshots.getVersion(input) >= 2) {
-            Snapshots.readBits(input, tradedProducts);
-            feedMonitor.readSnapshot(input);
-        } else {
-            Arrays.fill(markCounts, 0);
-        }
+        Snapshots.readBits(input, tradedProducts);
+        feedMonitor.readSnapshot(input);
     }
 }

@@ -259,10 +259,6 @@ final class GrantedLeases {
     void readSnapshot(DataInput input) throws IOException {
         runningTimeNs = input.readLong();
         lastEntryTimeNs = input.readLong();
-        if (Snapshots.getVersion(input) < 2) {
-            // The wall time of the last entry.
-            input.readLong();
-        }
         uptime.readSnapshot(input);
         connectivity.readSnapshot(input);
         for (GatewayState gateway : gateways) {

@@ -54,16 +54,7 @@ final class Marks {
 
     /** Changes no mark before {@link #updatePrice}. */
     void addTrade(MarkTradeDecoder trade) {
-        calculator.addTrade(
-                trade.contract(),
-                trade.closedDay(),
-                trade.stamp(),
-                trade.price(),
-                trade.quantity(),
-                Math.max(0, trade.openInterest()),
-                trade.impliedPrice() == MarkTradeDecoder.impliedPriceNullValue()
-                        ? trade.price()
-                        : trade.impliedPrice());
+        calculator.addTrade(trade);
     }
 
     /** Returns whether the anchor is new. It then starts a version also if the mark stays, because it confirms members' gains. */
@@ -136,14 +127,8 @@ final class Marks {
     void readSnapshot(DataInput input) throws IOException {
         version = input.readLong();
         Snapshots.readLongs(input, prices);
-        if (Snapshots.getVersion(input) >= 2) {
-            calculator.readSnapshot(input, shard.getReferenceData());
-            Snapshots.readLongs(input, anchorVersions);
-            Snapshots.readLongs(input, latestAnchorVersions);
-        } else {
-            for (int contract = 0; contract < prices.length; contract++) {
-                calculator.setAnchor(contract, /* closedDay= */ 0, /* stamp= */ 0, prices[contract], 0);
-            }
-        }
+        calculator.readSnapshot(input, shard.getReferenceData());
+        Snapshots.readLongs(input, anchorVersions);
+        Snapshots.readLongs(input, latestAnchorVersions);
     }
 }

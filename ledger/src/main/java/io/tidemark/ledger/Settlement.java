@@ -150,20 +150,6 @@ final class Settlement {
                                     shard.getReferenceData().requireMember(statement.member()))
                             .addSettlementProfit(statement.profit()));
         }
-        if (Snapshots.getVersion(input) < 2) {
-            members.listMembers().forEach(this::roundLotValues);
-        }
-    }
-
-    /** Release 0.1.0 computed the profit with lot values that were not rounded to cents. */
-    private void roundLotValues(LedgerMember member) {
-        members.addGain(
-                member,
-                contract -> member.valuation.getLotValue(contract)
-                        - shard.getReferenceData()
-                                .getMarginTerms(contract)
-                                .computeUnroundedLotValue(member.valuation.getMark(contract)),
-                member.profit);
     }
 
     private void settleMember(LedgerMember member, Valuation closing) {

@@ -201,7 +201,7 @@ public final class ExchangeSettings {
 
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.checkVersion(input, "exchange settings", VERSION);
-        referenceData = ReferenceDataCodec.read(Snapshots.getVersion(input) >= 2 ? openingData : null, input);
+        referenceData = ReferenceDataCodec.read(openingData, input);
         for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
             IntStream.of(ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT)).forEach(blocked::set);
         }
@@ -209,9 +209,7 @@ public final class ExchangeSettings {
             tokenRegistry.readSnapshot(input);
         }
         Snapshots.readEach(input, () -> tokenHashesByMember.put(input.readInt(), input.readUTF()));
-        if (Snapshots.getVersion(input) >= 2) {
-            Snapshots.readEach(input, () -> pendingUpdates.add(ReferenceUpdate.readFrom(input)));
-        }
+        Snapshots.readEach(input, () -> pendingUpdates.add(ReferenceUpdate.readFrom(input)));
     }
 
     private BitSet getBlocked(PartyType partyType) {

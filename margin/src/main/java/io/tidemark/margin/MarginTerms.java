@@ -51,11 +51,6 @@ public final class MarginTerms {
         return Long.signum(price) * ((computeTruncatedValue(Math.abs(price)) + unit / 2) / unit * unit);
     }
 
-    /** Returns {@code price * multiplier} in units of 10<sup>-4</sup>, which was the lot value in release 0.1.0. */
-    public long computeUnroundedLotValue(long price) {
-        return Long.signum(price) * computeTruncatedValue(Math.abs(price));
-    }
-
     /**
      * Returns {@code max(min_margin, ceil(abs(price) * multiplier * margin_rate))} in cents. {@code price} must be within
      * {@link Bounds#MAX_MARK_FACTOR} of the daily limits, and may lie between ticks.

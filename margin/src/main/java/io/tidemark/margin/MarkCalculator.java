@@ -1,6 +1,7 @@
 package io.tidemark.margin;
 
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.MarkTradeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -122,6 +123,20 @@ public final class MarkCalculator {
         return leads[products[contract]] == contract
                 ? anchorPrices[contract]
                 : computeImpliedPrice(referenceData, contract);
+    }
+
+    /** Adds a trade from an engine's feed. An engine of an earlier release sent no open interest and no implied price. */
+    public void addTrade(MarkTradeDecoder trade) {
+        addTrade(
+                trade.contract(),
+                trade.closedDay(),
+                trade.stamp(),
+                trade.price(),
+                trade.quantity(),
+                Math.max(0, trade.openInterest()),
+                trade.impliedPrice() == MarkTradeDecoder.impliedPriceNullValue()
+                        ? trade.price()
+                        : trade.impliedPrice());
     }
 
     /** Ignores a repetition. {@code openInterest} includes the trade. */

@@ -22,7 +22,6 @@ final class EntryAppender {
 
     private final ReplicatedLog log;
     private final NodeEnvironment environment;
-    private final long minEntryIntervalNs;
     private final long startNs;
     private final PendingRecords records = new PendingRecords();
     private final HeapBuffer entry = new HeapBuffer(new byte[ReplicatedLog.MAX_ENTRY_LENGTH]);
@@ -37,15 +36,10 @@ final class EntryAppender {
     private long lastAppendNs = Long.MIN_VALUE;
     private long timerDeadlineNs = Long.MAX_VALUE;
 
-    EntryAppender(
-            ReplicatedLog log,
-            NodeEnvironment environment,
-            long minEntryIntervalNs,
-            ObjLongConsumer<EntryStage> stageRecorder) {
+    EntryAppender(ReplicatedLog log, NodeEnvironment environment, ObjLongConsumer<EntryStage> stageRecorder) {
         this.stageRecorder = stageRecorder;
         this.log = log;
         this.environment = environment;
-        this.minEntryIntervalNs = minEntryIntervalNs;
         startNs = environment.clock().nanoTime();
     }
 
@@ -136,14 +130,10 @@ final class EntryAppender {
     }
 
     private long getDueTimeNs() {
-        long earliestNs = lastAppendNs + minEntryIntervalNs;
         if (isEntryRequested || !records.isEmpty()) {
-            // Waiting cannot make a full entry larger.
-            return records.getByteCount() >= PendingRecords.getMaxRecordsLength(entry.capacity())
-                    ? lastAppendNs
-                    : earliestNs;
+            return lastAppendNs;
         }
         boolean isTimerInFlight = appendedCount > appliedCount && lastAppendNs >= timerDeadlineNs;
-        return isTimerInFlight ? Long.MAX_VALUE : Math.max(timerDeadlineNs, earliestNs);
+        return isTimerInFlight ? Long.MAX_VALUE : Math.max(timerDeadlineNs, lastAppendNs);
     }
 }

@@ -309,7 +309,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 leaderChangeCount++;
             }
             if (leaderReplica == ReplicaIds.getReplica(config.node())) {
-                appender = new EntryAppender(log, environment, config.minEntryIntervalNs(), stageRecorder);
+                appender = new EntryAppender(log, environment, stageRecorder);
             }
         }
 

@@ -62,20 +62,6 @@ class ReplicaTest {
     }
 
     @Test
-    void minimumEntryIntervalLimitsEntryRate() {
-        cluster = new SequenceCluster(config -> config.withMinEntryIntervalNs(MILLISECONDS.toNanos(20)));
-        long entryCount = cluster.getCounters(0).appliedEntryCount();
-        for (int index = 0; index < 200; index++) {
-            cluster.sendMessages(0, 1, 1, 8);
-            cluster.runForMs(1);
-        }
-        cluster.runForMs(25);
-
-        assertThat(cluster.getMachine(0).sentCounts[1]).isEqualTo(200);
-        assertThat(cluster.getCounters(0).appliedEntryCount() - entryCount).isEqualTo(11);
-    }
-
-    @Test
     void readBarrierFollowsEarlierCommands() {
         Replica<SequenceMachine> leader = cluster.waitForLeader(0).getReplica();
         List<String> reads = new ArrayList<>();

@@ -1,9 +1,7 @@
 package io.tidemark.benchmarks.check;
 
-import io.tidemark.gateway.Gateway;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
@@ -15,7 +13,6 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -36,7 +33,6 @@ final class LockstepExchange {
         final List<SimulatedRequest.OrderRequest> otherRequests = new ArrayList<>();
         final StateMachine machine;
         long nextRequestId = CLIENT_ID;
-        int orderCount;
 
         Group(int group, StateMachineFactory factory) {
             Outbox outbox = new ResponsiveOutbox((destination, buffer, offset, length) ->
@@ -46,7 +42,6 @@ final class LockstepExchange {
 
         void receiveMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
             inputs.addMessage(sourceGroup, buffer, offset, length);
-            orderCount += Messages.getTemplateId(buffer, offset) == PlaceOrderDecoder.TEMPLATE_ID ? 1 : 0;
         }
 
         void submitBatch(int source, List<SimulatedRequest.OrderRequest> requests) {
@@ -65,18 +60,15 @@ final class LockstepExchange {
     }
 
     private final List<Group> groups = new ArrayList<>();
-    private final Group recordedGroup;
-    private boolean recordsAllGroups;
 
-    LockstepExchange(StateMachineFactory factory, int recordedGroup) {
+    LockstepExchange(StateMachineFactory factory) {
         for (int group = 0; group < factory.getLayout().getGroupCount(); group++) {
             groups.add(new Group(group, factory));
         }
-        this.recordedGroup = groups.get(recordedGroup);
     }
 
-    /** After each step, passes the number of new orders that the recorded group has received to {@code stepListener}. */
-    void playWorkload(Workload workload, long stepUs, IntConsumer stepListener) {
+    /** Plays the workload, and returns the entries of each group. */
+    List<InputLog> recordAllGroups(Workload workload, long stepUs) {
         Tape tape = workload.tape();
         ReferenceData referenceData = workload.exchange().referenceData();
         int row = 0;
@@ -88,23 +80,8 @@ final class LockstepExchange {
                 }
             }
             runStep(TimeUnit.MICROSECONDS.toNanos(nowUs));
-            stepListener.accept(recordedGroup.orderCount);
         }
-    }
-
-    /** Plays the workload, and returns the entries of each group. */
-    List<InputLog> recordAllGroups(Workload workload, long stepUs) {
-        recordsAllGroups = true;
-        playWorkload(workload, stepUs, orderCount -> {});
         return groups.stream().map(group -> group.entries).toList();
-    }
-
-    InputLog getRecordedEntries() {
-        return recordedGroup.entries;
-    }
-
-    Gateway getRecordedGateway() {
-        return (Gateway) recordedGroup.machine;
     }
 
     private void addRequest(int gateway, SimulatedRequest.OrderRequest request) {
@@ -115,12 +92,8 @@ final class LockstepExchange {
     /** New orders travel in a batch of their own, so that they can be timed apart. */
     private void runStep(long logTimeNs) {
         for (Group group : groups) {
-            group.orderCount += group.newOrders.size();
             group.submitBatch(InputLog.NEW_ORDERS, group.newOrders);
             group.submitBatch(InputLog.CANCELS_AND_REPLACES, group.otherRequests);
-            if (group != recordedGroup && !recordsAllGroups) {
-                group.entries.clear();
-            }
             if (group.inputs.getLength() > 0 || group.machine.getNextDeadlineNs() <= logTimeNs) {
                 int startOffset = group.entries.getLength();
                 group.entries.addEntry(logTimeNs, group.inputs);

@@ -70,7 +70,7 @@ public final class StateMachinesCommand implements Callable<Integer> {
                         && workload.tape().getTimeUs(row) >= timedStartUs)
                 .count();
         var factory = new StateMachineFactory(workload.exchange());
-        List<InputLog> logs = new LockstepExchange(factory, 0).recordAllGroups(workload, entryIntervalUs);
+        List<InputLog> logs = new LockstepExchange(factory).recordAllGroups(workload, entryIntervalUs);
         for (int round = 0; round < roundCount; round++) {
             for (Role role : Role.values()) {
                 measureRole(factory, role, logs, TimeUnit.MICROSECONDS.toNanos(timedStartUs), orderCount);

@@ -1,2 +1,2 @@
-/** The JMH benchmark of the pre-trade check: one gateway state machine on recorded input. */
+/** Measures the CPU time of each role's state machine on recorded input. */
 package io.tidemark.benchmarks.check;

@@ -105,11 +105,6 @@ public final class ClientCore implements Closeable {
         return getSession(group).getTracker().isUnavailable(leaderTimeout.toNanos());
     }
 
-    /** Returns how many events the followers of {@code gateway} have delivered before its leader. */
-    public long getFollowerEventCount(int gateway) {
-        return getSession(gateway).getFollowerEventCount();
-    }
-
     /** {@code price} is {@code Messages.NO_PRICE} for a market order. */
     public long sendOrder(
             int gateway,

@@ -8,12 +8,10 @@ import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.EventBatchDecoder;
-import io.tidemark.protocol.wire.FollowerBatchDecoder;
 import io.tidemark.protocol.wire.OpenSessionEncoder;
 import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.ResumeGapDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
-import io.tidemark.protocol.wire.SubscribeEncoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -32,7 +30,6 @@ final class GroupSession implements LeaderTracker.Listener {
     }
 
     private final EventBatchDecoder eventBatch = new EventBatchDecoder();
-    private final FollowerBatchDecoder followerBatch = new FollowerBatchDecoder();
     private final AccountEventDecoder event = new AccountEventDecoder();
     private final RequestResultDecoder requestResult = new RequestResultDecoder();
     private final int group;
@@ -45,12 +42,6 @@ final class GroupSession implements LeaderTracker.Listener {
     private final WritePacer pacer = new WritePacer(System.nanoTime());
     private State state = State.NOT_REQUIRED;
     private long eventPosition;
-
-    /** The number of delivered events. All replicas send the same ones in the same order, so it identifies duplicates. */
-    private long eventCount;
-
-    private long leaderEventCount;
-    private long followerEventCount;
 
     /** Becomes {@code eventPosition} after the last snapshot of a gap, so that a failover repeats them all. */
     private long positionAfterGap;
@@ -84,10 +75,6 @@ final class GroupSession implements LeaderTracker.Listener {
 
     boolean isOpen() {
         return state == State.OPEN;
-    }
-
-    long getFollowerEventCount() {
-        return followerEventCount;
     }
 
     RequestQueue getRequests() {
@@ -162,29 +149,6 @@ final class GroupSession implements LeaderTracker.Listener {
         }
     }
 
-    @Override
-    public void onEventsOffered(NodeConnection follower) {
-        if (state == State.OPEN && missingSnapshotCount == 0) {
-            follower.sendNow(Messages.encode(
-                    new SubscribeEncoder(),
-                    request -> request.position(eventPosition).eventIndex(eventCount)));
-        }
-    }
-
-    /**
-     * Drops a batch that overtakes events which its follower left to the leader. It also drops one between two sessions, so
-     * that the next session starts exactly at {@code eventCount}.
-     */
-    @Override
-    public void onFollowerBatch(UnsafeBuffer buffer, int offset, int length) {
-        long eventIndex = Messages.wrapDecoder(followerBatch, buffer, offset).eventIndex();
-        if (state == State.OPEN && eventIndex <= eventCount) {
-            long previousEventCount = eventCount;
-            deliverEvents(eventIndex, followerBatch.nextPosition(), buffer, offset, length);
-            followerEventCount += eventCount - previousEventCount;
-        }
-    }
-
     private byte[] encodeOpenSession() {
         return Messages.encode(
                 new OpenSessionEncoder(),
@@ -199,36 +163,23 @@ final class GroupSession implements LeaderTracker.Listener {
             throw new IOException("the node is a deposed leader that lacks requests which its successor has applied");
         }
         state = State.OPEN;
-        leaderEventCount = eventCount;
         missingSnapshotCount = 0;
         requests.rewindTo(opened.nextRequestId());
         if (isGateway) {
             advancePosition(eventPosition == SessionProtocol.LATEST_POSITION ? opened.nextPosition() : eventPosition);
-            tracker.forEachFollower(NodeConnection::sendHeartbeat);
         }
     }
 
     private void onEventBatch(UnsafeBuffer buffer, int offset, int length) {
         long nextPosition = Messages.wrapDecoder(eventBatch, buffer, offset).nextPosition();
-        leaderEventCount = deliverEvents(leaderEventCount, nextPosition, buffer, offset, length);
-    }
-
-    /** Delivers the events of a batch that no other replica has sent yet, and returns the index after its last. */
-    private long deliverEvents(long firstEventIndex, long nextPosition, UnsafeBuffer buffer, int offset, int length) {
-        long eventIndex = firstEventIndex;
         int eventOffset = offset + Messages.getFixedLength(buffer, offset);
         for (; eventOffset < offset + length; eventOffset += Messages.getFixedLength(buffer, eventOffset)) {
-            if (eventIndex++ == eventCount) {
-                eventCount++;
-                long requestId =
-                        Messages.wrapDecoder(event, buffer, eventOffset).requestId();
-                listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
-            }
+            long requestId = Messages.wrapDecoder(event, buffer, eventOffset).requestId();
+            listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
         }
         if (nextPosition > eventPosition) {
             advancePosition(nextPosition);
         }
-        return eventIndex;
     }
 
     private void onRequestResult(RequestResultDecoder result) {
@@ -253,12 +204,7 @@ final class GroupSession implements LeaderTracker.Listener {
         }
     }
 
-    private void onResumeGap(ResumeGapDecoder gap) throws IOException {
-        if (leaderEventCount < eventCount || gap.nextPosition() < eventPosition) {
-            throw new IOException("the session has a gap in events that a follower has delivered");
-        }
-        // Their subscriptions count the events in the gap, and eventCount does not.
-        tracker.forEachFollower(NodeConnection::close);
+    private void onResumeGap(ResumeGapDecoder gap) {
         positionAfterGap = gap.nextPosition();
         listener.onResumeGap(group, gap.accountCount());
         expectSnapshots(gap.accountCount());

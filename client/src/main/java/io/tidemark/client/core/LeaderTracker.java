@@ -6,14 +6,12 @@ import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.DirectoryDecoder;
 import io.tidemark.protocol.wire.DirectoryRequestEncoder;
 import io.tidemark.protocol.wire.Flag;
-import io.tidemark.protocol.wire.FollowerBatchDecoder;
 import io.tidemark.protocol.wire.NodeStatusDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.Selector;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,17 +22,12 @@ import org.jspecify.annotations.Nullable;
  * failover costs the client neither a timeout nor a TCP or TLS handshake.
  */
 final class LeaderTracker {
-    /** Receives the messages of the current leader, and the events of followers. */
+    /** Receives the messages of the current leader. */
     interface Listener {
         /** The connection to the previous leader is closed, so nothing more arrives from it. */
         void onLeaderLost();
 
         void onLeaderMessage(UnsafeBuffer buffer, int offset, int length) throws IOException;
-
-        /** {@code follower} commits before the leader, and invites a {@code Subscribe}. */
-        void onEventsOffered(NodeConnection follower);
-
-        void onFollowerBatch(UnsafeBuffer buffer, int offset, int length);
     }
 
     private static final long MIN_RECONNECT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -133,14 +126,6 @@ final class LeaderTracker {
         }
     }
 
-    void forEachFollower(Consumer<NodeConnection> action) {
-        for (Replica replica : replicas) {
-            if (replica != leader) {
-                action.accept(replica.connection);
-            }
-        }
-    }
-
     String describeState() {
         return Stream.of(replicas)
                 .map(replica -> replica.connection.describeState())
@@ -223,16 +208,11 @@ final class LeaderTracker {
             if (this == leader) {
                 leaderSilenceNs = 0;
             }
-            if (status.offersEvents() == Flag.TRUE) {
-                listener.onEventsOffered(connection);
-            }
         }
 
         @Override
         public void onMessage(UnsafeBuffer buffer, int offset, int length) throws IOException {
-            if (Messages.getTemplateId(buffer, offset) == FollowerBatchDecoder.TEMPLATE_ID) {
-                listener.onFollowerBatch(buffer, offset, length);
-            } else if (Messages.getTemplateId(buffer, offset) == DirectoryDecoder.TEMPLATE_ID) {
+            if (Messages.getTemplateId(buffer, offset) == DirectoryDecoder.TEMPLATE_ID) {
                 var directory =
                         new Directory(expectedClusterId, Messages.wrapDecoder(new DirectoryDecoder(), buffer, offset));
                 updateAddresses(directory.getReplicas(group));

@@ -26,10 +26,6 @@ public record ChannelConfig(
         return new ChannelConfig(intervalNs, ackDelayNs, probeTimeoutNs, stallTimeoutNs, windowBytes);
     }
 
-    public ChannelConfig withAckDelayNs(long delayNs) {
-        return new ChannelConfig(minFlushIntervalNs, delayNs, probeTimeoutNs, stallTimeoutNs, windowBytes);
-    }
-
     public ChannelConfig withWindowBytes(int byteCount) {
         return new ChannelConfig(minFlushIntervalNs, ackDelayNs, probeTimeoutNs, stallTimeoutNs, byteCount);
     }

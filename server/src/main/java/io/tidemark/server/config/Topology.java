@@ -82,10 +82,6 @@ public record Topology(
                 .count();
     }
 
-    public List<ReplicaDefinition> listNodesOnHost(ReplicaDefinition node) {
-        return nodes.stream().filter(other -> isOnSameHost(other, node)).toList();
-    }
-
     /**
      * Returns the replica of {@code group} that should lead, so that each role's leaders spread evenly over the hosts,
      * then over their processes, and then over those processes' loops.

@@ -119,7 +119,8 @@ final class RandomCluster {
         ChannelConfig channels = ChannelConfig.DEFAULT
                 .withWindowBytes(1 << random.nextInt(10, 21))
                 .withMinFlushIntervalNs(MILLISECONDS.toNanos(random.nextInt(2)));
-        long entryIntervalNs = MILLISECONDS.toNanos(random.nextInt(2));
+        // Without this draw, every recorded seed would select another cluster and other faults.
+        random.nextInt(2);
         long seed = random.nextLong();
         // Small steps let the faults hit operations that are half done.
         int stepSize = STEP_SIZES.get(Math.floorMod(seed, STEP_SIZES.size()));
@@ -128,7 +129,7 @@ final class RandomCluster {
                 .withShardCount(random.nextInt(1, 3))
                 .withRoundTripTime(Duration.ofNanos(drawDurationNs(Duration.ofNanos(50_000), Duration.ofMillis(3))))
                 .withLogFactory(LogFactory.fromConfig(logConfig))
-                .withReplicaTuning(config -> config.withChannels(channels).withMinEntryIntervalNs(entryIntervalNs));
+                .withReplicaTuning(config -> config.withChannels(channels));
     }
 
     private void countOutcomes() {

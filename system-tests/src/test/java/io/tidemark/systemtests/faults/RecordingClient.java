@@ -176,10 +176,6 @@ final class RecordingClient implements CoreListener, AutoCloseable {
         return eventCount;
     }
 
-    synchronized long getFollowerEventCount(int gateway) {
-        return core.getFollowerEventCount(gateway);
-    }
-
     synchronized long getHeldLots(String member) {
         return heldLotsByMember.getOrDefault(member, 0L);
     }

@@ -10,7 +10,6 @@ import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.EventBatchEncoder;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Flag;
-import io.tidemark.protocol.wire.FollowerBatchEncoder;
 import io.tidemark.protocol.wire.LogonAcceptedEncoder;
 import io.tidemark.protocol.wire.LogonDecoder;
 import io.tidemark.protocol.wire.NodeStatusEncoder;
@@ -91,7 +90,7 @@ final class EchoNode implements Closeable {
     private void serveKey(SelectionKey key) {
         try {
             if (key.attachment() instanceof FramedConnection connection) {
-                connection.poll((buffer, offset, length) -> responseFrame(connection, buffer, offset, length));
+                connection.poll((buffer, offset, length) -> respondToFrame(connection, buffer, offset, length));
                 connection.flush();
             } else {
                 FramedConnection accepted = FramedConnection.accept(listener.accept(), null, selector, LIMITS);
@@ -102,9 +101,9 @@ final class EchoNode implements Closeable {
         }
     }
 
-    private boolean responseFrame(FramedConnection client, UnsafeBuffer buffer, int offset, int length) {
+    private boolean respondToFrame(FramedConnection client, UnsafeBuffer buffer, int offset, int length) {
         switch (Messages.getTemplateId(buffer, offset)) {
-            case RequestBatchDecoder.TEMPLATE_ID -> sendEvents(client, encodeEvents(buffer, offset, length));
+            case RequestBatchDecoder.TEMPLATE_ID -> client.send(frame, 0, encodeEvents(buffer, offset, length));
             case LogonDecoder.TEMPLATE_ID -> {
                 sendMessage(client, new LogonAcceptedEncoder(), accepted -> accepted.clusterId(clusterId));
                 sendStatus(client);
@@ -129,23 +128,9 @@ final class EchoNode implements Closeable {
         return true;
     }
 
-    /** Every eighth batch is followed by a duplicate event, as a follower sends them. */
-    private void sendEvents(FramedConnection client, int frameLength) {
-        client.send(frame, 0, frameLength);
-        if (++batchCount % 8 == 0) {
-            Messages.wrapEncoder(new FollowerBatchEncoder(), frame, 0)
-                    .nextPosition(0)
-                    .eventIndex(0);
-            client.send(
-                    frame,
-                    0,
-                    appendEvent(Messages.getFixedLength(frame, 0), CoreListener.NO_REQUEST, EventType.FILLED));
-        }
-    }
-
     private int encodeEvents(UnsafeBuffer buffer, int offset, int length) {
         long requestId = Messages.wrapDecoder(requestBatch, buffer, offset).firstRequestId();
-        Messages.wrapEncoder(eventBatch, frame, 0).nextPosition(batchCount);
+        Messages.wrapEncoder(eventBatch, frame, 0).nextPosition(batchCount++);
         int frameLength = Messages.getFixedLength(frame, 0);
         int position = offset + Messages.getFixedLength(buffer, offset);
         for (; position < offset + length; position += Messages.getFixedLength(buffer, position), requestId++) {
