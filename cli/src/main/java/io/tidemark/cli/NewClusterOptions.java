@@ -46,7 +46,7 @@ public final class NewClusterOptions {
             names = "--nodes",
             paramLabel = "N",
             description = "The number of processes, from 3, among which the replicas are divided. "
-                    + "Default: one for each replica on one machine, and one for each host otherwise")
+                    + "Default: 3 on one machine, and one for each host otherwise")
     @Nullable
     Integer nodeCount;
 
@@ -56,6 +56,13 @@ public final class NewClusterOptions {
             description = "The cores of each host, which determine the number of event loops. Default: this machine's")
     @Nullable
     Integer coreCount;
+
+    /** Selects one process for each replica, unless {@code --nodes} was given. */
+    public void preferProcessPerReplica(Exchange exchange) {
+        if (nodeCount == null) {
+            nodeCount = ClusterDirectory.selectLayout(exchange, shardCount).getGroupCount() * ReplicaIds.REPLICA_COUNT;
+        }
+    }
 
     public ClusterPlan createPlan(Exchange exchange, List<String> hosts, boolean usesTls) {
         GroupLayout layout = ClusterDirectory.selectLayout(exchange, shardCount);
@@ -73,7 +80,7 @@ public final class NewClusterOptions {
     ReplicaPlacement placeReplicas(GroupLayout layout, int hostCount) {
         int replicaCount = layout.getGroupCount() * ReplicaIds.REPLICA_COUNT;
         int processCount = Objects.requireNonNullElse(
-                nodeCount, hostCount == 1 ? replicaCount : Math.min(hostCount, replicaCount));
+                nodeCount, hostCount == 1 ? ReplicaIds.REPLICA_COUNT : Math.min(hostCount, replicaCount));
         int hostCoreCount =
                 Objects.requireNonNullElse(coreCount, Runtime.getRuntime().availableProcessors());
         Bounds.checkRange("--cores", hostCoreCount, 1, ReplicaPlacement.MAX_CORE_COUNT);

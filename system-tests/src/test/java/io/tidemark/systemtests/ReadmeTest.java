@@ -64,6 +64,9 @@ class ReadmeTest {
                 boolean opensPorts = command.contains(" demo") || command.contains(" cluster start");
                 String output = runCommand(
                         home, command + (opensPorts ? " --base-port " + ForkPorts.findFreeRange(SMALL_LAYOUT) : ""));
+                if (command.contains(" cluster start")) {
+                    assertThat(output).contains("Started 3 of 3 nodes");
+                }
                 if (command.contains(" demo") || command.contains(" audit")) {
                     assertThat(output).contains("Audit passed");
                 }

@@ -2,6 +2,7 @@ package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cli.NewClusterOptions;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.NodeReport;
@@ -10,6 +11,7 @@ import io.tidemark.client.core.ClientConfig;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.csv.ExchangeWriter;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.replication.ReplicaIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import picocli.CommandLine;
 
 /** A cluster of real processes on free loopback ports, driven through the command line. Closing it kills them. */
 public final class TestCluster implements AutoCloseable {
@@ -34,7 +37,10 @@ public final class TestCluster implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
-    /** Writes {@code exchange} under {@code workDirectory} and runs {@code cluster start} with {@code startOptions}. */
+    /**
+     * Writes {@code exchange} under {@code workDirectory} and runs {@code cluster start} with {@code startOptions}. Unless
+     * they include {@code --nodes}, each replica gets its own process, so that a test can stop one replica.
+     */
     public static TestCluster start(Path workDirectory, Exchange exchange, String... startOptions) throws IOException {
         Path exchangeDirectory = workDirectory.resolve("exchange");
         Path dataDirectory = workDirectory.resolve("data");
@@ -43,6 +49,13 @@ public final class TestCluster implements AutoCloseable {
         List<Object> arguments = new ArrayList<>(List.of(
                 "cluster", "start", "--exchange", exchangeDirectory, "--data", dataDirectory, "--base-port", basePort));
         arguments.addAll(List.of(startOptions));
+        var options = new CommandLine(new NewClusterOptions())
+                .setUnmatchedArgumentsAllowed(true)
+                .parseArgs(startOptions);
+        if (!options.hasMatchedOption("--nodes")) {
+            var layout = ClusterDirectory.selectLayout(exchange, options.matchedOptionValue("--shards", null));
+            arguments.add("--nodes=" + layout.getGroupCount() * ReplicaIds.REPLICA_COUNT);
+        }
         CommandResult.runCommand(arguments.toArray()).assertSuccess();
         return new TestCluster(ClusterDirectory.open(dataDirectory));
     }

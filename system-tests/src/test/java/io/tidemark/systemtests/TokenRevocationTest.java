@@ -62,6 +62,24 @@ class TokenRevocationTest {
         }
     }
 
+    @Test
+    void startWithARevokedOperatorTokenNamesTheCauseBeforeItsTimeout(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, EXCHANGE, "--shards=1", "--nodes=3")) {
+            String token = cluster.getDirectory().readCredentials().getFirstToken(UserRole.OPERATOR);
+            Path file = cluster.getDirectory().topology().nodeCredentialsFile();
+            String credentials =
+                    Files.readString(file).replace(Tokens.hashToken(token), Tokens.hashToken("replacement"));
+            cluster.runCommand("cluster", "stop").assertSuccess();
+            ClusterFiles.writeSecretFile(file, credentials.getBytes(UTF_8));
+
+            CommandResult result = cluster.runCommand("cluster", "start", "--timeout=60");
+
+            assertThat(result.errorOutput())
+                    .contains("refuses the operator token", ClusterFiles.USER_CREDENTIALS_FILE, "is not valid");
+            assertThat(result.exitCode()).isEqualTo(2);
+        }
+    }
+
     private void waitForStatusCode(TestCluster cluster, int expectedCode) throws Exception {
         for (NodeReport node : cluster.listNodes()) {
             TestCluster.waitUntil(

@@ -49,6 +49,11 @@ public final class LoadOptions {
         return createPlan(exchange, ClusterPlan.LOOPBACK_HOST).layout();
     }
 
+    /** For a fault that must affect one group only. {@code --nodes} takes precedence. */
+    public void preferProcessPerReplica(Exchange exchange) {
+        cluster.preferProcessPerReplica(exchange);
+    }
+
     ClusterPlan createPlan(Exchange exchange, String host) {
         return cluster.createPlan(exchange, List.of(host), usesTls);
     }

@@ -55,6 +55,7 @@ final class GatewayLossCommand extends ScenarioCommand {
 
     @Override
     LoadRun startCluster(Workload workload) throws IOException, InterruptedException {
+        loadOptions.preferProcessPerReplica(workload.exchange());
         return fault.isPartition()
                 ? LoadRun.startClusterWithProxy(workload, loadOptions, GatewayOutage.GATEWAY)
                 : super.startCluster(workload);

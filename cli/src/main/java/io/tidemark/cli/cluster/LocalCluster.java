@@ -6,8 +6,10 @@ import io.tidemark.client.core.NodeStatus;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.Node;
+import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.ReplicaPlacement;
@@ -36,6 +38,9 @@ public final class LocalCluster {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
+
+    /** A node needs up to 3 s to read a new token, and a replica that is catching up may not know it yet. */
+    private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(5);
 
     @FunctionalInterface
     private interface LivenessCheck {
@@ -205,6 +210,7 @@ public final class LocalCluster {
     private void awaitReadiness(Set<NodeProcess> awaitedNodes, Duration timeout, LivenessCheck liveness)
             throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
+        long authenticationDeadlineNs = System.nanoTime() + AUTHENTICATION_TIMEOUT.toNanos();
         try (NodeProbe probe = cluster.openProbe()) {
             while (true) {
                 liveness.checkProcesses();
@@ -217,6 +223,12 @@ public final class LocalCluster {
                 if (unreadyNames.isEmpty()) {
                     return;
                 }
+                Optional<String> authenticationError = findAuthenticationError(probe);
+                if (authenticationError.isEmpty()) {
+                    authenticationDeadlineNs = System.nanoTime() + AUTHENTICATION_TIMEOUT.toNanos();
+                } else if (System.nanoTime() - Math.min(authenticationDeadlineNs, deadlineNs) > 0) {
+                    throw new InvalidInputException(authenticationError.get());
+                }
                 if (System.nanoTime() - deadlineNs > 0) {
                     throw new CommandFailedException(
                             "not ready after " + timeout.toSeconds() + " s: " + String.join(", ", unreadyNames)
@@ -228,6 +240,18 @@ public final class LocalCluster {
                 Thread.sleep(POLL_INTERVAL.toMillis());
             }
         }
+    }
+
+    private Optional<String> findAuthenticationError(NodeProbe probe) {
+        return cluster.topology().nodes().stream()
+                .flatMap(node -> probe
+                        .findRefusal(node.id())
+                        .filter(refusal -> refusal.getErrorCode() == ErrorCode.AUTHENTICATION_FAILED)
+                        .map(refusal -> node.name() + " is running, but refuses the operator token in "
+                                + cluster.path().resolve(ClusterFiles.USER_CREDENTIALS_FILE) + " ("
+                                + refusal.getMessage() + ")")
+                        .stream())
+                .findFirst();
     }
 
     /** Names the groups without a ready leader, and in the other groups the awaited nodes that are not ready. */

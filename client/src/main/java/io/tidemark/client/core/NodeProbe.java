@@ -86,6 +86,13 @@ public final class NodeProbe implements Closeable {
         return listStatuses();
     }
 
+    /** Returns the error with which the node at {@code index} has refused the latest logon, if it has. */
+    public Optional<SessionRefusedException> findRefusal(int index) {
+        return nodes.get(index).connection.getFailure() instanceof SessionRefusedException refusal
+                ? Optional.of(refusal)
+                : Optional.empty();
+    }
+
     /** Asks the node at {@code index} to pass leadership to a follower, and returns whether it no longer leads. */
     public boolean requestHandover(int index, Duration timeout) throws IOException {
         ProbedNode node = nodes.get(index);
