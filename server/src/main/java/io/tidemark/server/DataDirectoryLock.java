@@ -72,7 +72,8 @@ public final class DataDirectoryLock implements AutoCloseable {
         }
     }
 
-    private static String formatRecord(String owner) {
+    /** Returns {@code owner}, one line of text, behind a line with its checksum. */
+    static String formatRecord(String owner) {
         CRC32C checksum = new CRC32C();
         checksum.update(owner.getBytes(ISO_8859_1));
         return FORMAT_PREFIX + HexFormat.of().toHexDigits((int) checksum.getValue()) + "\n" + owner + "\n";

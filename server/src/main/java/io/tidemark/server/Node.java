@@ -53,7 +53,7 @@ public final class Node implements AutoCloseable {
         try {
             for (ReplicaDefinition replica : replicas) {
                 resources.add(lockDataDirectory(topology, replica));
-                SharedLog.checkOwner(config, replica);
+                LogOwnerFile.checkOwner(replica.dataDirectory(), replica.name(), config.name());
                 AdminJson.warmUp(topology.layout().getRole(replica.getGroup()));
             }
             if (tlsContext != null) {
@@ -76,7 +76,7 @@ public final class Node implements AutoCloseable {
                 lockProcessDirectory(topology, process, locks);
                 for (ReplicaDefinition replica : topology.listReplicas(process)) {
                     locks.add(lockDataDirectory(topology, replica));
-                    SharedLog.checkOwner(process, replica);
+                    LogOwnerFile.checkOwner(replica.dataDirectory(), replica.name(), process.name());
                 }
                 SharedLog.releaseReplicas(process, topology.listReplicas(process));
             }

@@ -1,11 +1,8 @@
 package io.tidemark.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.io.Disk;
-import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.wal.WalRecovery;
@@ -16,9 +13,6 @@ import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.loop.Worker;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -33,9 +27,6 @@ import org.slf4j.LoggerFactory;
 
 /** The {@link WriteAheadLog} of a process: its directory, its thread, its recovery and its end. */
 final class SharedLog implements AutoCloseable {
-    /** In a replica's directory: the name of the process whose write-ahead log may hold entries that the directory lacks. */
-    private static final String OWNER_FILE = "write-ahead-log-owner";
-
     private static final long BYTES_PER_REPLICA = 4 << 20;
     private static final long MAX_CAPACITY = 256 << 20;
     private static final long RETRY_DELAY_SECONDS = 10;
@@ -62,21 +53,10 @@ final class SharedLog implements AutoCloseable {
         retirements.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         WalRecovery.emptyLog(disk, replicaDisks);
         for (Disk replicaDisk : replicaDisks.values()) {
-            writeOwner(replicaDisk, process.name());
+            LogOwnerFile.writeOwner(replicaDisk, process.name());
         }
         log = new WriteAheadLog(disk, Math.min(MAX_CAPACITY, BYTES_PER_REPLICA * replicas.size()), new SecureRandom());
         thread.start();
-    }
-
-    /** Refuses a replica that has been moved to another process without the last entries of its log. */
-    static void checkOwner(ProcessConfig process, ReplicaDefinition replica) throws IOException {
-        Path file = replica.dataDirectory().resolve(OWNER_FILE);
-        String owner = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
-        // Any other content is damage, which must not prevent the replica's recovery.
-        if ((ProcessConfig.isValidName(owner) || owner.equals(replica.name())) && !owner.equals(process.name())) {
-            throw new InvalidInputException(replica.name() + " was last run by " + owner
-                    + ", which did not stop cleanly; start and stop " + owner + " with its former topology first");
-        }
     }
 
     /** The log's thread records them without a lock, so a reader may miss the latest. */
@@ -144,7 +124,7 @@ final class SharedLog implements AutoCloseable {
     private static void releaseReplicas(Disk disk, Map<Integer, Disk> replicaDisks) throws IOException {
         WalRecovery.emptyLog(disk, replicaDisks);
         for (Disk replicaDisk : replicaDisks.values()) {
-            replicaDisk.deleteFile(OWNER_FILE);
+            replicaDisk.deleteFile(LogOwnerFile.FILE_NAME);
             replicaDisk.syncDirectory();
         }
     }
@@ -164,15 +144,6 @@ final class SharedLog implements AutoCloseable {
                             error.toString());
             var unused = retirements.schedule(() -> saveFrames(replica), RETRY_DELAY_SECONDS, TimeUnit.SECONDS);
         }
-    }
-
-    private static void writeOwner(Disk replicaDisk, String processName) throws IOException {
-        replicaDisk.deleteFile(OWNER_FILE);
-        try (DiskFile file = replicaDisk.openFile(OWNER_FILE)) {
-            file.write(0, ByteBuffer.wrap(processName.getBytes(UTF_8)));
-            file.sync();
-        }
-        replicaDisk.syncDirectory();
     }
 
     private void writeBatches() {
