@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cancels that an engine makes without the order's gateway. */
@@ -62,6 +63,45 @@ class DirectCancelTest extends ScriptedTest {
         runForMs(1800);
         follower.resumeProcess();
         runForMs(15_000);
+
+        assertThat(describeEvents(quote)).containsExactly("accepted 2");
+    }
+
+    /** A link that heals delivers what TCP has retained, although the sender no longer runs. */
+    @ParameterizedTest
+    @CsvSource({"100, 250", "100, 500", "100, 780", "5000, 250", "5000, 440", "5000, 780"})
+    void packetsThatAHealedLinkDeliversDoNotDelayTheCancel(int cutBeforePauseMs, int cutAfterPauseMs) {
+        placeQuote();
+        int engineLeader = exchange.getCluster()
+                .findLeader(getEngineGroup(0))
+                .orElseThrow()
+                .getId();
+        int gatewayLeader = exchange.getCluster().findLeader(0).orElseThrow().getId();
+        exchange.getCluster().getNetwork().blockLink(gatewayLeader, engineLeader);
+        exchange.sendRequest(createBuy(0, 1, "90"));
+        runForMs(cutBeforePauseMs);
+
+        exchange.getCluster().getGroupNodes(0).forEach(SimulatedNode::pauseProcess);
+        runForMs(cutAfterPauseMs);
+        exchange.getCluster().getNetwork().healPartitions();
+        runForMs(1000 - cutAfterPauseMs);
+
+        assertThat(exchange.getEngine(0).getLiveOrderCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 300})
+    void gatewayBehindSlowLinksIsNotLost(int delayMs) {
+        SimulatedRequest.NewOrder quote = placeQuote();
+
+        for (SimulatedNode<?> gateway : exchange.getCluster().getGroupNodes(0)) {
+            for (SimulatedNode<?> engine : exchange.getCluster().getGroupNodes(getEngineGroup(0))) {
+                exchange.getCluster().getNetwork().setLinkDelay(gateway.getId(), engine.getId(), delayMs * 1_000_000L);
+                runForMs(1000);
+                exchange.getCluster().getNetwork().setLinkDelay(engine.getId(), gateway.getId(), delayMs * 1_000_000L);
+                runForMs(1000);
+            }
+        }
 
         assertThat(describeEvents(quote)).containsExactly("accepted 2");
     }

@@ -17,6 +17,7 @@ final class ChannelLink {
     private final ChannelReceiver receiver;
     private final ChannelRoute route;
     private final SilenceMonitor silence;
+    private final LinkClocks clocks = new LinkClocks();
     private final ForwardedCommands forwardedCommands = new ForwardedCommands();
     private @Nullable PeerLeader peerLeader;
     private boolean isBroadcastDue = true;
@@ -41,7 +42,8 @@ final class ChannelLink {
 
     /** Handles a packet from {@code source}, the latest known leader of the peer group. */
     void onPacket(PeerLeader source, int arrivalRoute, ChannelPacket packet) {
-        silence.recordContact();
+        silence.recordContact(packet.getReceiverTimeNs());
+        clocks.recordPeerTime(source.term(), packet.getSenderTimeNs());
         sender.onAck(packet.getAckPosition());
         boolean isRouteChanged = route.onPacket(arrivalRoute, packet);
         if (isRouteChanged || !source.equals(peerLeader) || packet.hasFlag(ChannelPacket.REWIND)) {
@@ -57,8 +59,8 @@ final class ChannelLink {
         isResponseDue |= packet.hasFlag(ChannelPacket.PROBE);
     }
 
-    void onPresence() {
-        silence.recordContact();
+    void onPresence(ChannelPacket packet) {
+        silence.recordContact(packet.getReceiverTimeNs());
     }
 
     /** Probes a new connection, which reveals whatever the previous one lost in either direction. */
@@ -89,6 +91,7 @@ final class ChannelLink {
     /** Sends what is due and returns the next deadline. Messages behind a packet sent now wait for {@code nextRoundNs}. */
     long poll(long nowNs, long nextRoundNs) {
         sender.setNextRoundNs(nextRoundNs);
+        clocks.advanceTime(nowNs);
         sender.updateResponsiveness(nowNs);
         isResponseDue |= route.updateInboundRoute(nowNs);
         if (route.pollSurveyResponse()) {
@@ -187,6 +190,7 @@ final class ChannelLink {
                 context.term(),
                 receiver.getCommittedPosition(),
                 sender.getNextPosition());
+        clocks.putTimes(packet);
         int length = ChannelPacket.HEADER_LENGTH + payloadLength;
         if (!context.network().send(node, packet.getBuffer(), 0, length)) {
             return false;

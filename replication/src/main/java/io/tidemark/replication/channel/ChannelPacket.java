@@ -14,7 +14,9 @@ import org.agrona.DirectBuffer;
  *  2  int64  the sender's term
  * 10  int64  committed position of the stream in the opposite direction: the acknowledgement
  * 18  int64  position of the payload in the sender's stream
- * 26  payload: zero or more complete frames
+ * 26  int64  the sender's clock
+ * 34  int64  a lower bound for the receiver's clock at the time of sending, or {@link #NO_TIME}
+ * 42  payload: zero or more complete frames
  * </pre>
  */
 final class ChannelPacket {
@@ -24,20 +26,23 @@ final class ChannelPacket {
     static final int REWIND = 2;
     /** Marks a probe that was sent on all routes, and requests a response on all routes. */
     static final int SURVEY = 4;
-    /** Marks a follower's response to a survey. It shows that the group runs, and its other fields mean nothing. */
+    /** Marks a follower's response to a survey. It shows that the group runs, and has only the receiver's time. */
     static final int PRESENCE = 8;
     /** Marks a payload of {@link ForwardedCommands}, which is no part of the stream. */
     static final int COMMANDS = 16;
 
-    static final int HEADER_LENGTH = 26;
+    static final int HEADER_LENGTH = 42;
     static final int MAX_PAYLOAD_LENGTH = 0xFFFF;
+    static final long NO_TIME = Long.MIN_VALUE;
 
-    private static final byte VERSION = 1;
+    private static final byte VERSION = 2;
     private static final int FLAGS_OFFSET = 1;
     private static final int ROUTE_SHIFT = 6;
     private static final int TERM_OFFSET = 2;
     private static final int ACK_POSITION_OFFSET = 10;
     private static final int POSITION_OFFSET = 18;
+    private static final int SENDER_TIME_OFFSET = 26;
+    private static final int RECEIVER_TIME_OFFSET = 34;
 
     private final HeapBuffer buffer = new HeapBuffer(new byte[0]);
 
@@ -63,6 +68,11 @@ final class ChannelPacket {
         buffer.putLong(TERM_OFFSET, term, LITTLE_ENDIAN);
         buffer.putLong(ACK_POSITION_OFFSET, ackPosition, LITTLE_ENDIAN);
         buffer.putLong(POSITION_OFFSET, position, LITTLE_ENDIAN);
+    }
+
+    void putTimes(long senderTimeNs, long receiverTimeNs) {
+        buffer.putLong(SENDER_TIME_OFFSET, senderTimeNs, LITTLE_ENDIAN);
+        buffer.putLong(RECEIVER_TIME_OFFSET, receiverTimeNs, LITTLE_ENDIAN);
     }
 
     void putPayload(DirectBuffer source, int offset, int length) {
@@ -91,6 +101,14 @@ final class ChannelPacket {
 
     long getPosition() {
         return buffer.getLong(POSITION_OFFSET, LITTLE_ENDIAN);
+    }
+
+    long getSenderTimeNs() {
+        return buffer.getLong(SENDER_TIME_OFFSET, LITTLE_ENDIAN);
+    }
+
+    long getReceiverTimeNs() {
+        return buffer.getLong(RECEIVER_TIME_OFFSET, LITTLE_ENDIAN);
     }
 
     /** Returns the payload length of a received packet. */

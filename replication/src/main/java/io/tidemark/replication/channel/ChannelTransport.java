@@ -169,7 +169,7 @@ public final class ChannelTransport implements Network.Listener {
         if (receivedPacket.hasFlag(ChannelPacket.PRESENCE)) {
             ChannelLink link = links[ReplicaIds.getGroup(sourceNode)];
             if (link != null) {
-                link.onPresence();
+                link.onPresence(receivedPacket);
             }
             return;
         }
@@ -186,6 +186,7 @@ public final class ChannelTransport implements Network.Listener {
             counters.relayedPacketCount += relayEnvelope.sendPacket(network, leaderNode, node, receivedPacket) ? 1 : 0;
         }
         if (receivedPacket.hasFlag(ChannelPacket.SURVEY) && (hasLeader || clock.nanoTime() < presenceEndNs)) {
+            presencePacket.putTimes(ChannelPacket.NO_TIME, receivedPacket.getSenderTimeNs());
             network.send(node, presencePacket.getBuffer(), 0, ChannelPacket.HEADER_LENGTH);
         }
     }

@@ -3,6 +3,8 @@ package io.tidemark.replication.channel;
 /**
  * Probes a peer group from which nothing arrives, so that an idle link finds a working route before it is needed. It counts
  * checks and not elapsed time, so a pause of this process counts as one check.
+ *
+ * <p>A silence starts when the last packet was sent. A link that heals delivers old packets, whose sender may have stopped since.
  */
 final class SilenceMonitor {
     enum Action {
@@ -17,23 +19,28 @@ final class SilenceMonitor {
     private static final int SURVEY_COUNT = 4;
 
     private final ChannelConfig config;
-    private boolean hasContact = true;
+    private boolean hasContact;
+    private long latestSendNs = ChannelPacket.NO_TIME;
     private int checkCount;
-    private long nextCheckNs;
+    private long nextCheckNs = ChannelPacket.NO_TIME;
 
     SilenceMonitor(ChannelConfig config) {
         this.config = config;
     }
 
-    void recordContact() {
+    /** {@code sendNs} is a lower bound on this leader's clock. */
+    void recordContact(long sendNs) {
         hasContact = true;
+        latestSendNs = Math.max(latestSendNs, sendNs);
     }
 
     Action pollAction(long nowNs) {
-        if (hasContact) {
-            hasContact = false;
+        if (nextCheckNs == ChannelPacket.NO_TIME) {
             restart(nowNs);
+        } else if (hasContact) {
+            revertChecks(nowNs);
         }
+        hasContact = false;
         if (nowNs < nextCheckNs) {
             return Action.NONE;
         }
@@ -47,6 +54,21 @@ final class SilenceMonitor {
 
     long getDeadlineNs() {
         return nextCheckNs;
+    }
+
+    /** Reverts the checks that the latest packet has answered, and at least the last survey, so a slow peer is not lost. */
+    private void revertChecks(long nowNs) {
+        checkCount = Math.min(checkCount, SURVEY_COUNT);
+        if (latestSendNs == ChannelPacket.NO_TIME) {
+            return;
+        }
+        long intervalNs = config.getRouteTimeoutNs();
+        // A packet with a delay of less than half an interval counts from its arrival.
+        long probeNs = Math.min(nowNs, latestSendNs + intervalNs / 2) + config.probeTimeoutNs();
+        if (probeNs > nextCheckNs - checkCount * intervalNs) {
+            checkCount = Math.toIntExact(Math.min(checkCount, Math.max(0, (nowNs - probeNs) / intervalNs)));
+            nextCheckNs = probeNs + checkCount * intervalNs;
+        }
     }
 
     private void restart(long nowNs) {
