@@ -20,7 +20,9 @@ final class LogOwnerFile {
     static void writeOwner(Disk replicaDisk, String processName) throws IOException {
         replicaDisk.deleteFile(FILE_NAME);
         try (DiskFile file = replicaDisk.openFile(FILE_NAME)) {
-            file.write(0, ByteBuffer.wrap(DataDirectoryLock.formatRecord(processName).getBytes(ISO_8859_1)));
+            file.write(
+                    0,
+                    ByteBuffer.wrap(DataDirectoryLock.formatRecord(processName).getBytes(ISO_8859_1)));
             file.sync();
         }
         replicaDisk.syncDirectory();
@@ -35,7 +37,8 @@ final class LogOwnerFile {
         String content = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
         // Release 0.2.0 wrote the name of a shared process without a checksum.
         boolean isBareName = ProcessConfig.isValidName(content);
-        String owner = isBareName ? content : content.lines().skip(1).findFirst().orElse("");
+        String owner =
+                isBareName ? content : content.lines().skip(1).findFirst().orElse("");
         if ((isBareName || content.equals(DataDirectoryLock.formatRecord(owner))) && !owner.equals(processName)) {
             throw new InvalidInputException(replicaName + " was last run by " + owner
                     + ", which did not stop cleanly; start and stop " + owner + " with its former topology first");

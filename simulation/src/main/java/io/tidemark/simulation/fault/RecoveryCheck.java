@@ -9,6 +9,7 @@ import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.LedgerFunds;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
@@ -64,6 +65,7 @@ final class RecoveryCheck {
             verifyWithdrawal(member, Math.max(0, funds.withdrawableEquity() - funds.requirement()));
         }
         confirmMarks();
+        coverDeficits();
         for (int member = 0; member < exchange.getReferenceData().getMemberCount(); member++) {
             verifyWithdrawal(member, exchange.getAvailableFunds(member));
         }
@@ -174,6 +176,49 @@ final class RecoveryCheck {
             checkEqual("response to " + request, exchange.executeRequest(request), Reason.NONE);
         }
         exchange.waitUntilQuiescent();
+    }
+
+    /** Checks that only settlement gains are held, up to the sum of all negative cash, and releases them by deposits. */
+    private void coverDeficits() {
+        List<LedgerFunds> members = IntStream.range(
+                        0, exchange.getReferenceData().getMemberCount())
+                .mapToObj(exchange::getLedgerFunds)
+                .toList();
+        long deficitSum =
+                members.stream().mapToLong(funds -> Math.max(0, -funds.cash())).sum();
+        for (LedgerFunds funds : members) {
+            long equity = Math.max(0, Math.min(funds.cash(), funds.markedEquity()));
+            long heldGains = equity - funds.withdrawableEquity();
+            long maxHeldGains = Math.min(deficitSum, sumSettlementGains(funds));
+            Invariant.check(
+                    heldGains >= 0 && heldGains <= maxHeldGains,
+                    funds.member() + " has at most " + maxHeldGains + " of held gains, but has " + heldGains);
+        }
+        for (LedgerFunds funds : members) {
+            if (funds.cash() < 0) {
+                checkEqual(
+                        "answer to the deposit of a deficit",
+                        transferFunds(TransferType.DEPOSIT, funds.memberIndex(), -funds.cash()),
+                        Reason.NONE);
+            }
+        }
+        exchange.runFor(Duration.ofSeconds(1));
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if the shard no longer has the statements of all days. */
+    private long sumSettlementGains(LedgerFunds funds) {
+        Ledger ledger = exchange.getLedger(exchange.getLayout().getOwnerShard(funds.memberIndex()));
+        long gains = 0;
+        for (int day = 1; day < ledger.getTradingDay(); day++) {
+            if (!ledger.hasStatements(day)) {
+                return Long.MAX_VALUE;
+            }
+            gains += Math.max(
+                    0,
+                    ledger.getStatement(new LedgerRequest.GetStatement(funds.member(), day))
+                            .profit());
+        }
+        return gains;
     }
 
     /** With ample funds, only a rule can reject an order. No lease, slice or channel may still be blocked. */
