@@ -107,5 +107,6 @@
     <validValue name="KILL_SWITCH">27</validValue>
     <validValue name="DISCONNECTED">28</validValue>
     <validValue name="EXPIRED">29</validValue>
+    <validValue name="HALTED" description="A session opened with schema version 2 or below receives KILL_SWITCH instead">30</validValue>
   </enum>
 </types>

@@ -407,6 +407,49 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /products/{product}/halt:
+    put:
+      operationId: setProductHalt
+      summary: Halt or resume a product. Resting orders stay, and can be cancelled
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/Halt' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /market/halt:
+    put:
+      operationId: setMarketHalt
+      summary: Halt or resume the whole market. The halts of single products stay as they are
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/Halt' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /price-limits:
+    post:
+      operationId: setPriceLimits
+      summary: Replace today's price limits of all of the contracts, or of none
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/PriceLimits' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /limits:
     get:
       operationId: listLimits
@@ -614,8 +657,9 @@ components:
     Product:
       type: object
       additionalProperties: false
-      required: [product, margin_rate, calendar_charge, member_limit, group_limit, max_order_quantity]
+      required: [product, margin_rate, calendar_charge, member_limit, group_limit, max_order_quantity, halted]
       properties:
+        halted: { type: boolean, description: Whether the product has a halt of its own }
         product: { $ref: '#/components/schemas/Name' }
         margin_rate: { $ref: '#/components/schemas/Decimal' }
         calendar_charge: { $ref: '#/components/schemas/Money' }
@@ -625,8 +669,9 @@ components:
     Contract:
       type: object
       additionalProperties: false
-      required: [contract, product, engine, multiplier, tick_size, settlement_price, lower_limit, upper_limit, mark, min_margin, weight]
+      required: [contract, product, engine, multiplier, tick_size, settlement_price, lower_limit, upper_limit, mark, min_margin, weight, status]
       properties:
+        status: { type: string, enum: [open, halted] }
         contract: { $ref: '#/components/schemas/Name' }
         product: { $ref: '#/components/schemas/Name' }
         engine: { type: integer, format: int64 }
@@ -641,8 +686,9 @@ components:
     Exchange:
       type: object
       additionalProperties: false
-      required: [trading_day, products, contracts]
+      required: [trading_day, products, contracts, market_halted]
       properties:
+        market_halted: { type: boolean }
         trading_day: { type: integer, format: int64 }
         products: { type: array, items: { $ref: '#/components/schemas/Product' } }
         contracts: { type: array, items: { $ref: '#/components/schemas/Contract' } }
@@ -1019,6 +1065,27 @@ components:
         prices: { type: array, maxItems: 30000, items: { $ref: '#/components/schemas/ContractPrices' } }
         allow_outside_limits: { type: boolean, default: false, description: Accept prices outside the limits of the day that ends }
         allow_missing_prices: { type: boolean, default: false, description: Settle open positions without a price at their marks }
+    Halt:
+      type: object
+      additionalProperties: false
+      required: [halted]
+      properties:
+        halted: { type: boolean }
+    PriceLimits:
+      type: object
+      additionalProperties: false
+      required: [limits]
+      properties:
+        limits:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [contract, lower_limit, upper_limit]
+            properties:
+              contract: { $ref: '#/components/schemas/Name' }
+              lower_limit: { $ref: '#/components/schemas/Decimal' }
+              upper_limit: { $ref: '#/components/schemas/Decimal' }
     ChangePage:
       type: object
       additionalProperties: false

@@ -394,6 +394,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 if (updates.stream().anyMatch(ReferenceUpdate.SetMarginRate.class::isInstance)) {
                     cancels.anticipateTopUps();
                 }
+                marks.onReferenceChange(updates);
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {
                 OrderSelection selection = settings.applyKillSwitch(buffer, offset);
@@ -472,6 +473,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         BookOrder order = orders.findOrder(gateway, message.orderKey());
         if (order != null && !matcher.cancelIfSelected(order)) {
             boolean isFromFirstRelease = message.gatewayQuantity() == AmendOrderDecoder.gatewayQuantityNullValue();
+            Reason haltReason = getReferenceData().getRefusal(order.getContract());
             limitCheck.submitVersion(
                     order,
                     orders.takeSequence(),
@@ -479,7 +481,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                     isFromFirstRelease ? message.quantity() : message.gatewayQuantity(),
                     message.price(),
                     message.lotMargin(),
-                    isFromFirstRelease ? Reason.NONE : message.refusal());
+                    haltReason != Reason.NONE || isFromFirstRelease ? haltReason : message.refusal());
         }
     }
 

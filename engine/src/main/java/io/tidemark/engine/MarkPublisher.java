@@ -4,6 +4,7 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
@@ -20,6 +21,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -150,6 +152,15 @@ final class MarkPublisher {
     void onCarriedLots(DirectBuffer buffer, int offset) {
         CarriedLotsDecoder carried = Messages.wrapDecoder(new CarriedLotsDecoder(), buffer, offset);
         openInterests[carried.contract()] += carried.longLots();
+    }
+
+    /** The daily limits bound the implied prices, so new limits can move a mark. */
+    void onReferenceChange(List<ReferenceUpdate> updates) {
+        for (ReferenceUpdate update : updates) {
+            if (update instanceof ReferenceUpdate.SetPriceLimits limits) {
+                changedProducts.set(calculator.getProduct(referenceData.get().requireContract(limits.contract())));
+            }
+        }
     }
 
     void onProbe(int shardGroup) {

@@ -264,6 +264,8 @@ final class Matcher {
         Reason endReason = selected.findReason(taker);
         if (endReason != Reason.NONE) {
             return endReason;
+        } else if (referenceData.getRefusal(taker.getContract()) != Reason.NONE) {
+            return referenceData.getRefusal(taker.getContract());
         } else if (heldOrders.hasEarlierOrder(taker)) {
             return HELD;
         }
@@ -276,6 +278,11 @@ final class Matcher {
             }
             pacer.spendOrder(maker.getGateway());
             if (cancelIfSelected(maker)) {
+                continue;
+            }
+            if (!referenceData.getContract(maker.getContract()).isWithinDailyLimits(maker.getPrice())) {
+                // An operator has narrowed the limits since the order was accepted.
+                cancelOrder(maker, Reason.PRICE_LIMIT);
                 continue;
             }
             if (!reporter.canReportFill(referenceData, taker)) {

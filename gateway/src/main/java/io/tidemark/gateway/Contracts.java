@@ -105,8 +105,11 @@ final class Contracts {
                 maxLoss);
     }
 
-    /** Checks the price, which is {@link Messages#NO_PRICE} for a market order, and the range of the quantity. */
+    /** Checks that the contract trades, the price, which is {@link Messages#NO_PRICE} for a market order, and the quantity. */
     Reason validateTerms(int contract, long price, long quantity) {
+        if (terms.getRefusal(contract) != Reason.NONE) {
+            return terms.getRefusal(contract);
+        }
         if (price != Messages.NO_PRICE) {
             if (!getContract(contract).isWithinDailyLimits(price)) {
                 return Reason.PRICE_LIMIT;

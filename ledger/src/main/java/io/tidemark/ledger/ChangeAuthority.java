@@ -177,7 +177,7 @@ final class ChangeAuthority {
     private @Nullable ChangePlan planOrReject(String key, Supplier<ChangePlan> planSupplier) {
         try {
             ChangePlan plan = planSupplier.get();
-            checkConflicts(plan.kind());
+            checkConflicts(plan);
             return plan;
         } catch (InvalidInputException error) {
             changeLog.finishCommand(key, Change.Status.REJECTED, String.valueOf(error.getMessage()));
@@ -222,12 +222,14 @@ final class ChangeAuthority {
         }
     }
 
-    private void checkConflicts(ChangePlan.Kind kind) {
+    private void checkConflicts(ChangePlan plan) {
+        ChangePlan.Kind kind = plan.kind();
         boolean isSettling = probedSettlement != null || countRollouts(ChangePlan.Kind.SETTLEMENT) > 0;
         if (isSettling
                 && (kind == ChangePlan.Kind.SETTLEMENT
                         || kind == ChangePlan.Kind.MARK
-                        || kind == ChangePlan.Kind.GAIN_RELEASE)) {
+                        || kind == ChangePlan.Kind.GAIN_RELEASE
+                        || ChangeSubjects.listSubjects(plan).contains(ChangeSubjects.CONTRACTS))) {
             throw new InvalidInputException("a settlement is in progress");
         }
         if (countRollouts(kind) == MAX_ROLLOUT_COUNT) {

@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -109,6 +110,12 @@ final class ChangeReceiver {
     private void onReferenceUpdate(ReferenceUpdate update) {
         if (update instanceof ReferenceUpdate.SetMarginRate || update instanceof ReferenceUpdate.SetMinMargin) {
             corrector.onMarginRateChange();
+        } else if (update instanceof ReferenceUpdate.SetPriceLimits priceLimits) {
+            // The daily limits bound the implied prices.
+            ReferenceData referenceData = shard.getReferenceData();
+            corrector.onTrades(referenceData
+                    .getContract(referenceData.requireContract(priceLimits.contract()))
+                    .product());
         } else if (update instanceof ReferenceUpdate.SetDefaultLimit defaultLimit) {
             changedResources.addAll(limits.applyDefault(defaultLimit));
         } else if (update instanceof ReferenceUpdate.SetLimitOverride override) {

@@ -6,6 +6,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -21,6 +22,9 @@ final class ChangeSubjects {
     /** The validity of a margin rate depends on the daily prices. */
     private static final String MARGIN_TERMS = "margin terms";
 
+    /** A settlement replaces the price limits of all contracts. */
+    static final String CONTRACTS = "contracts";
+
     private ChangeSubjects() {}
 
     static Set<String> listSubjects(ChangePlan plan) {
@@ -29,7 +33,8 @@ final class ChangeSubjects {
             var buffer = new UnsafeBuffer(message);
             int templateId = Messages.getTemplateId(buffer, 0);
             if (templateId == ReferenceChangeDecoder.TEMPLATE_ID) {
-                ExchangeSettings.decodeReferenceChange(buffer, 0).forEach(update -> subjects.add(getSubject(update)));
+                ExchangeSettings.decodeReferenceChange(buffer, 0)
+                        .forEach(update -> subjects.addAll(listSubjects(update)));
             } else if (templateId == MemberTokenDecoder.TEMPLATE_ID) {
                 subjects.add("token of member "
                         + Messages.wrapDecoder(new MemberTokenDecoder(), buffer, 0)
@@ -39,14 +44,22 @@ final class ChangeSubjects {
         return subjects;
     }
 
-    private static String getSubject(ReferenceUpdate update) {
+    private static List<String> listSubjects(ReferenceUpdate update) {
         if (update instanceof ReferenceUpdate.SetMaxOrderQuantity) {
-            return "order size";
+            return List.of("order size");
+        } else if (update instanceof ReferenceUpdate.SetMarketHalt) {
+            return List.of("halt of the market");
+        } else if (update instanceof ReferenceUpdate.SetProductHalt halt) {
+            return List.of("halt of product " + halt.product());
+        } else if (update instanceof ReferenceUpdate.SetPriceLimits) {
+            return List.of(CONTRACTS);
+        } else if (update instanceof ReferenceUpdate.SetDailyPrices) {
+            return List.of(CONTRACTS, MARGIN_TERMS);
         }
         boolean affectsParties = update instanceof ReferenceUpdate.AddMember
                 || update instanceof ReferenceUpdate.AddAccount
                 || update instanceof ReferenceUpdate.SetDefaultLimit
                 || update instanceof ReferenceUpdate.SetLimitOverride;
-        return affectsParties ? PARTIES : MARGIN_TERMS;
+        return List.of(affectsParties ? PARTIES : MARGIN_TERMS);
     }
 }

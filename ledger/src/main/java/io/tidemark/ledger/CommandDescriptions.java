@@ -9,11 +9,13 @@ import io.tidemark.protocol.admin.Command;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Describes commands for the change log. A rejected command is described too, so names may be any text. */
 final class CommandDescriptions {
     private static final int MAX_LISTED_ACCOUNTS = 3;
+    private static final int MAX_LISTED_ROWS = 40;
     private static final String ALLOWS_OUTSIDE_LIMITS = ", allowing prices outside the limits";
 
     /** Keeps a description within a string of a snapshot. It has room for about 1,000 prices. */
@@ -42,6 +44,15 @@ final class CommandDescriptions {
             return "Set the " + subject + " in " + formatName(limit.product()) + " to " + limit.limit();
         } else if (command instanceof Command.SetMaxOrderQuantity size) {
             return "Set the maximum order quantity of " + formatName(size.product()) + " to " + size.quantity();
+        } else if (command instanceof Command.SetHalt halt) {
+            return (halt.halted() ? "Halt " : "Resume ")
+                    + (halt.product() == null ? "the whole market" : "product " + formatName(halt.product()));
+        } else if (command instanceof Command.SetPriceLimits limits) {
+            return "Set the price limits of "
+                    + describeRows(
+                            limits.limits(),
+                            row -> formatName(row.contract()) + " from " + Prices.format(row.lowerLimit()) + " to "
+                                    + Prices.format(row.upperLimit()));
         } else if (command instanceof Command.AddMember addition) {
             return "Add member " + formatName(addition.member());
         } else if (command instanceof Command.SetMemberToken token) {
@@ -76,6 +87,11 @@ final class CommandDescriptions {
 
     static String describeUnlisted(int count) {
         return count > 0 ? " and " + count + " more" : "";
+    }
+
+    private static <T> String describeRows(List<T> rows, Function<T, String> describer) {
+        return rows.stream().limit(MAX_LISTED_ROWS).map(describer).collect(Collectors.joining(", "))
+                + describeUnlisted(rows.size() - MAX_LISTED_ROWS);
     }
 
     private static String describeAccounts(List<Command.NewAccount> accounts) {

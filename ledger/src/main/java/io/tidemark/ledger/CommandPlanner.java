@@ -57,6 +57,10 @@ final class CommandPlanner {
                             : new ReferenceUpdate.SetLimitOverride(scope, limit.id(), limit.product(), limit.limit())));
         } else if (command instanceof Command.SetMaxOrderQuantity size) {
             return planUpdates(List.of(new ReferenceUpdate.SetMaxOrderQuantity(size.product(), size.quantity())));
+        } else if (command instanceof Command.SetHalt halt) {
+            return planUpdates(ListingUpdates.createHalt(halt));
+        } else if (command instanceof Command.SetPriceLimits limits) {
+            return planUpdates(ListingUpdates.createPriceLimits(limits, shard.getReferenceData()));
         } else if (command instanceof Command.AddMember addition) {
             byte[] token = encodeToken(shard.getReferenceData().getMemberCount(), addition.tokenHash());
             return planUpdates(List.of(new ReferenceUpdate.AddMember(addition.member(), 0)), token);

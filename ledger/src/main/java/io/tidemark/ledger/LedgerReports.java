@@ -95,12 +95,13 @@ final class LedgerReports {
         ReferenceData referenceData = shard.getReferenceData();
         return new ExchangeInfo(
                 tradingDay,
-                referenceData.getProducts().stream()
-                        .map(LedgerReports::describeProduct)
+                IntStream.range(0, referenceData.getProductCount())
+                        .mapToObj(this::describeProduct)
                         .toList(),
                 IntStream.range(0, referenceData.getContractCount())
                         .mapToObj(this::describeContract)
-                        .toList());
+                        .toList(),
+                referenceData.isMarketHalted());
     }
 
     List<ExchangeInfo.KillSwitchInfo> listKillSwitches() {
@@ -171,7 +172,8 @@ final class LedgerReports {
                 contract.upperLimit(),
                 contract.minMarginCents(),
                 contract.weight(),
-                marks.getPrice(index));
+                marks.getPrice(index),
+                shard.getReferenceData().getStatus(index));
     }
 
     private String getPartyName(Scope scope, int party) {
@@ -199,14 +201,16 @@ final class LedgerReports {
         return index -> index == selected;
     }
 
-    private static ExchangeInfo.ProductInfo describeProduct(Product product) {
+    private ExchangeInfo.ProductInfo describeProduct(int index) {
+        Product product = shard.getReferenceData().getProduct(index);
         return new ExchangeInfo.ProductInfo(
                 product.name(),
                 product.marginRate(),
                 product.calendarChargeCents(),
                 product.memberLimit(),
                 product.groupLimit(),
-                product.maxOrderQuantity());
+                product.maxOrderQuantity(),
+                shard.getReferenceData().isProductHalted(index));
     }
 
     private static long sumAmounts(List<Pool> pools, ToLongFunction<Pool> amountOf) {

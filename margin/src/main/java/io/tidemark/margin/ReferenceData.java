@@ -1,5 +1,7 @@
 package io.tidemark.margin;
 
+import io.tidemark.protocol.admin.ContractStatus;
+import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -26,6 +28,7 @@ public final class ReferenceData {
     final NameTable memberNames;
     final AccountTable accounts;
     final PortfolioTerms portfolioTerms;
+    final TradingStatus tradingStatus;
     private final List<Product> products;
     private final List<Contract> contracts;
     private final List<Member> members;
@@ -33,6 +36,7 @@ public final class ReferenceData {
     private final List<LimitOverride> limitOverrides;
     private final Long2LongHashMap limitsByKey = new Long2LongHashMap(NO_OVERRIDE);
     private final MarginTerms[] marginTerms;
+    private final Reason[] refusals;
     private final int gatewayCount;
     private final int engineCount;
 
@@ -49,6 +53,8 @@ public final class ReferenceData {
         builder.limitOverrides.forEach((key, override) -> limitsByKey.put((long) key, override.limit()));
         marginTerms = contracts.stream().map(this::createMarginTerms).toArray(MarginTerms[]::new);
         portfolioTerms = new PortfolioTerms(products, contracts, spreads);
+        tradingStatus = builder.tradingStatus.copy();
+        refusals = tradingStatus.listRefusals(contracts);
         gatewayCount = builder.gatewayCount;
         engineCount = builder.engineCount;
     }
@@ -116,6 +122,24 @@ public final class ReferenceData {
 
     public int requireContract(CharSequence name) {
         return contractNames.requireIndex(name);
+    }
+
+    /** Returns why the contract takes no order now, or {@code NONE}. */
+    public Reason getRefusal(int contract) {
+        return refusals[contract];
+    }
+
+    public ContractStatus getStatus(int contract) {
+        return refusals[contract] == Reason.NONE ? ContractStatus.OPEN : ContractStatus.HALTED;
+    }
+
+    public boolean isMarketHalted() {
+        return tradingStatus.isMarketHalted;
+    }
+
+    /** Returns whether the product has a halt of its own. */
+    public boolean isProductHalted(int product) {
+        return tradingStatus.haltedProducts.get(product);
     }
 
     public int getMemberCount() {

@@ -24,6 +24,7 @@ public final class ReferenceDataBuilder {
     final List<Member> members = new ArrayList<>();
     final List<Spread> spreads = new ArrayList<>();
     final Map<Long, LimitOverride> limitOverrides = new LinkedHashMap<>();
+    final TradingStatus tradingStatus;
     AccountTable accounts;
     int gatewayCount;
     int engineCount;
@@ -36,6 +37,7 @@ public final class ReferenceDataBuilder {
         contractNames = new NameTable("contract", Bounds.MAX_CONTRACT_COUNT);
         memberNames = new NameTable("member", Bounds.MAX_MEMBER_COUNT);
         accounts = new AccountTable();
+        tradingStatus = new TradingStatus();
     }
 
     ReferenceDataBuilder(ReferenceData source) {
@@ -44,6 +46,7 @@ public final class ReferenceDataBuilder {
         memberNames = source.memberNames.copy();
         accounts = source.accounts;
         accountsShared = true;
+        tradingStatus = source.tradingStatus.copy();
         products.addAll(source.getProducts());
         contracts.addAll(source.getContracts());
         members.addAll(source.getMembers());

@@ -12,7 +12,7 @@ final class ReferenceDataCodec {
 
     private ReferenceDataCodec() {}
 
-    /** If {@code opening} is not null, its accounts are left out, and {@link #read} needs it too. */
+    /** A snapshot passes {@code opening}, which {@link #read} needs too. It omits those accounts, and has the trading status. */
     static void write(ReferenceData data, @Nullable ReferenceData opening, DataOutput output) throws IOException {
         output.writeByte(VERSION);
         output.writeInt(data.getProductCount());
@@ -49,6 +49,9 @@ final class ReferenceDataCodec {
             output.writeInt(spread.ratioB());
             output.writeLong(spread.creditRate());
         }
+        if (opening != null) {
+            data.tradingStatus.writeTo(output);
+        }
     }
 
     static ReferenceData read(@Nullable ReferenceData opening, DataInput input) throws IOException {
@@ -71,6 +74,9 @@ final class ReferenceDataCodec {
                 input,
                 () -> builder.addSpread(new Spread(
                         input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readLong())));
+        if (opening != null && Snapshots.getVersion(input) >= 3) {
+            builder.tradingStatus.restoreFrom(input);
+        }
         return builder.build();
     }
 

@@ -82,6 +82,32 @@ public sealed interface ReferenceUpdate {
         }
     }
 
+    /** Halts or resumes one product. */
+    record SetProductHalt(String product, boolean isHalted) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.tradingStatus.haltedProducts.set(builder.productNames.requireIndex(product), isHalted);
+        }
+    }
+
+    /** Halts or resumes the whole market. The halts of single products stay as they are. */
+    record SetMarketHalt(boolean isHalted) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.tradingStatus.isMarketHalted = isHalted;
+        }
+    }
+
+    /** Sets a contract's price limits for the rest of the day. */
+    record SetPriceLimits(String contract, long lowerLimit, long upperLimit) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            Contract current = builder.contracts.get(builder.contractNames.requireIndex(contract));
+            new SetDailyPrices(List.of(new DailyPrices(contract, current.settlementPrice(), lowerLimit, upperLimit)))
+                    .applyTo(builder);
+        }
+    }
+
     /** Sets the next day's prices of the listed contracts. The other contracts keep theirs. */
     record SetDailyPrices(List<DailyPrices> prices) implements ReferenceUpdate {
         public SetDailyPrices {

@@ -7,8 +7,11 @@ import io.tidemark.margin.ReferenceUpdate.SetDailyPrices;
 import io.tidemark.margin.ReferenceUpdate.SetDefaultLimit;
 import io.tidemark.margin.ReferenceUpdate.SetLimitOverride;
 import io.tidemark.margin.ReferenceUpdate.SetMarginRate;
+import io.tidemark.margin.ReferenceUpdate.SetMarketHalt;
 import io.tidemark.margin.ReferenceUpdate.SetMaxOrderQuantity;
 import io.tidemark.margin.ReferenceUpdate.SetMinMargin;
+import io.tidemark.margin.ReferenceUpdate.SetPriceLimits;
+import io.tidemark.margin.ReferenceUpdate.SetProductHalt;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -28,6 +31,9 @@ final class ReferenceUpdateCodec {
     private static final int SET_MAX_ORDER_QUANTITY = 6;
     private static final int SET_DAILY_PRICES = 7;
     private static final int SET_MIN_MARGIN = 8;
+    private static final int SET_PRODUCT_HALT = 9;
+    private static final int SET_MARKET_HALT = 10;
+    private static final int SET_PRICE_LIMITS = 11;
 
     private ReferenceUpdateCodec() {}
 
@@ -66,6 +72,17 @@ final class ReferenceUpdateCodec {
             output.writeByte(SET_MIN_MARGIN);
             output.writeUTF(update.contract());
             output.writeLong(update.cents());
+        } else if (source instanceof SetProductHalt update) {
+            output.writeByte(SET_PRODUCT_HALT);
+            output.writeUTF(update.product());
+            output.writeBoolean(update.isHalted());
+        } else if (source instanceof SetMarketHalt update) {
+            output.writeByte(SET_MARKET_HALT);
+            output.writeBoolean(update.isHalted());
+        } else if (source instanceof SetPriceLimits update) {
+            output.writeByte(SET_PRICE_LIMITS);
+            output.writeUTF(update.contract());
+            Snapshots.writeLongs(output, update.lowerLimit(), update.upperLimit());
         } else {
             output.writeByte(SET_DAILY_PRICES);
             writePrices(((SetDailyPrices) source).prices(), output);
@@ -86,6 +103,9 @@ final class ReferenceUpdateCodec {
                         ReferenceDataCodec.readScope(input), input.readUTF(), input.readUTF(), input.readLong());
             case SET_MAX_ORDER_QUANTITY -> new SetMaxOrderQuantity(input.readUTF(), input.readLong());
             case SET_MIN_MARGIN -> new SetMinMargin(input.readUTF(), input.readLong());
+            case SET_PRODUCT_HALT -> new SetProductHalt(input.readUTF(), input.readBoolean());
+            case SET_MARKET_HALT -> new SetMarketHalt(input.readBoolean());
+            case SET_PRICE_LIMITS -> new SetPriceLimits(input.readUTF(), input.readLong(), input.readLong());
             case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
             default -> throw new IOException("unknown reference update type " + type);
         };

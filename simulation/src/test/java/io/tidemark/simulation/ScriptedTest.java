@@ -129,6 +129,15 @@ abstract class ScriptedTest {
         assertThat(exchange.executeRequest(request)).as("answer to %s", request).isEqualTo(expected);
     }
 
+    /** Checks that {@code command} is rejected with an error that starts with {@code expectedError}, and changes no reference data. */
+    void assertRejected(Command command, String expectedError) {
+        ReferenceData expectedData = exchange.getReferenceData();
+        String key = "change-" + ++lastId;
+        assertResponse(new SimulatedRequest.OperatorCommand(key, command), Reason.INVALID_FIELD);
+        assertThat(exchange.getLedger(0).getChange(key).detail()).startsWith(expectedError);
+        assertThat(exchange.getReferenceData()).isSameAs(expectedData);
+    }
+
     void assertFunds(String frozen, String collected) {
         assertThat(exchange.getFrozenFunds(MEMBER)).as("frozen").isEqualTo(Money.parse(frozen));
         assertThat(exchange.getLedgerFunds(MEMBER).collected()).as("collected").isEqualTo(Money.parse(collected));

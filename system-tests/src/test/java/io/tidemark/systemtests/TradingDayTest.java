@@ -59,6 +59,7 @@ class TradingDayTest {
         fundMembersAndTrade();
         moveToTheLowerLimit();
         coverTheMarginCall();
+        haltAndWidenTheLimits();
         tightenControls();
         useTheKillSwitchAcrossAFailover();
         addMemberAndAccount();
@@ -112,6 +113,21 @@ class TradingDayTest {
         waitForDeposit();
         assertThat(readFigures("margin_call")).containsOnly("0.00");
         buyLots(1, 93, "150=0");
+    }
+
+    private void haltAndWidenTheLimits() throws Exception {
+        runDesk("halt", "X");
+        buyLots(1, 93, "150=8|103=2|58=halted");
+        sellLots(1, 105, EventType.REJECTED, Reason.HALTED);
+        runDesk("price-limits", "X1", 87, 113);
+        assertThat(runDesk("contracts")).containsPattern("X1 +X +93 +100 +87 +113 +1 +halted");
+        runDesk(
+                "price-limits",
+                "--file",
+                Files.writeString(directory.resolve("limits.csv"), "contract,lower_limit,upper_limit\nX1,80,120\n"));
+        runDesk("resume", "X");
+        assertThat(runDesk("contracts")).containsPattern("X1 +X +93 +100 +80 +120 +1 +open");
+        assertThat(cluster.runCommand("desk", "halt", "Y").errorOutput()).contains("unknown product 'Y'");
     }
 
     private void tightenControls() throws Exception {

@@ -25,7 +25,12 @@ final class RejectReview {
 
     /** These reasons follow an operator's decision, which a history does not show. */
     private static final Set<Reason> OPERATOR_REASONS = EnumSet.of(
-            Reason.KILL_SWITCH, Reason.EXPIRED, Reason.MAX_ORDER_SIZE, Reason.DISCONNECTED, Reason.NOT_AUTHORIZED);
+            Reason.KILL_SWITCH,
+            Reason.HALTED,
+            Reason.EXPIRED,
+            Reason.MAX_ORDER_SIZE,
+            Reason.DISCONNECTED,
+            Reason.NOT_AUTHORIZED);
 
     private record Need(Headroom headroom, long amount, long watchStart) {}
 

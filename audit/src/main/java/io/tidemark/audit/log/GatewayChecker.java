@@ -4,6 +4,7 @@ import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.TrackedOrder;
+import io.tidemark.audit.promise.Violation;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
 import io.tidemark.gateway.LiveOrder;
@@ -13,6 +14,7 @@ import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
+import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
@@ -118,6 +120,11 @@ final class GatewayChecker extends GroupChecker {
         }
         if (Messages.getTemplateId(buffer, offset) == PlaceOrderDecoder.TEMPLATE_ID) {
             lastSentPrice = Messages.wrapDecoder(placeDecoder, buffer, offset).price();
+            if (observedReferenceData.getStatus(placeDecoder.contract()) != ContractStatus.OPEN) {
+                throw new Violation(
+                        Promise.MARGIN_WITHIN_EQUITY,
+                        "order " + placeDecoder.orderKey() + " is sent for a contract that is not open");
+            }
         }
         LotCoverage.CoveredOrder placedOrder = credit.lots.observeMessage(group, buffer, offset);
         if (placedOrder != null) {

@@ -3,7 +3,9 @@ package io.tidemark.audit.log;
 import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.engine.Engine;
+import io.tidemark.margin.Contract;
 import io.tidemark.margin.OrderSelection;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
@@ -17,7 +19,7 @@ import java.util.Set;
 import org.agrona.DirectBuffer;
 
 /**
- * Checks that a kill switch, a fence or a settlement stops trades from the entry that carries it, although its cancels may take
+ * Checks that a halt, new price limits, a kill switch, a fence or a settlement stops trades from the entry that carries it, although its cancels may take
  * many entries, and that a barrier or the day's end follows the last cancel.
  */
 final class TradingHalts {
@@ -79,6 +81,15 @@ final class TradingHalts {
         }
         if (report.epoch() < firstUnfencedEpochs[engine.getReferenceData().getAccountGateway(report.account())]) {
             throw createViolation("trade " + report.tradeId() + " follows the fence of epoch " + report.epoch());
+        }
+        ReferenceData referenceData = engine.getReferenceData();
+        Contract contract = referenceData.getContract(report.contract());
+        if (referenceData.isMarketHalted() || referenceData.isProductHalted(contract.product())) {
+            throw createViolation("trade " + report.tradeId() + " follows the halt of contract " + contract.name());
+        }
+        if (!contract.isWithinDailyLimits(report.price())) {
+            throw createViolation(
+                    "trade " + report.tradeId() + " is outside the limits of contract " + contract.name());
         }
         for (OrderSelection selection : killSwitches) {
             if (selection.includesAccount(engine.getReferenceData(), report.account())) {

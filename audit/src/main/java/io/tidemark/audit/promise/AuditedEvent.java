@@ -76,7 +76,9 @@ public record AuditedEvent(
 
     /** Hashes the fields that a history must reproduce. A rejection's other fields only repeat the request. */
     int computeDigest() {
-        long digest = mixDigest(mixDigest(type.name().hashCode(), orderId), reason.value());
+        // A client of release 0.2.0 receives KILL_SWITCH for a halt.
+        Reason portableReason = reason == Reason.HALTED ? Reason.KILL_SWITCH : reason;
+        long digest = mixDigest(mixDigest(type.name().hashCode(), orderId), portableReason.value());
         switch (type) {
             case ACCEPTED, REPLACED, FILLED, CANCELLED -> {
                 digest = mixDigest(mixDigest(mixDigest(digest, contract), side.value()), effect.value());

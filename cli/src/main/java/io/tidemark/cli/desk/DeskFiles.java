@@ -29,6 +29,16 @@ final class DeskFiles {
                                 : csv.getColumn("min_margin").getMoney()));
     }
 
+    static List<Command.PriceLimits> readPriceLimits(Path file) {
+        return readRows(
+                file,
+                List.of("contract", "lower_limit", "upper_limit"),
+                csv -> new Command.PriceLimits(
+                        csv.getColumn("contract").getString(),
+                        csv.getColumn("lower_limit").getPrice(),
+                        csv.getColumn("upper_limit").getPrice()));
+    }
+
     static List<Command.NewAccount> readAccounts(Path file) {
         return readRows(
                 file,

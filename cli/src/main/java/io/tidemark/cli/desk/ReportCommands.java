@@ -167,7 +167,8 @@ final class ReportCommands {
                     client.readJson("/exchange").get("products"),
                     new Table()
                             .addText("product")
-                            .addNumbers("margin_rate", "member_limit", "group_limit", "max_order_quantity"));
+                            .addNumbers("margin_rate", "member_limit", "group_limit", "max_order_quantity")
+                            .addText("halted"));
         }
     }
 
@@ -176,13 +177,17 @@ final class ReportCommands {
         @Override
         void runCommand(ApiClient client) throws IOException {
             JsonNode exchange = client.readJson("/exchange");
-            printResult(exchange, "Trading day " + exchange.get("trading_day"));
+            printResult(
+                    exchange,
+                    "Trading day " + exchange.get("trading_day")
+                            + (exchange.get("market_halted").asBoolean() ? ", market halted" : ""));
             if (!printsJson) {
                 printRows(
                         exchange.get("contracts"),
                         new Table()
                                 .addText("contract", "product")
-                                .addNumbers("mark", "settlement_price", "lower_limit", "upper_limit", "tick_size"));
+                                .addNumbers("mark", "settlement_price", "lower_limit", "upper_limit", "tick_size")
+                                .addText("status"));
             }
         }
     }

@@ -46,7 +46,9 @@ class DecimalAccessorTest {
         Object[] values = IntStream.range(0, components.length)
                 .mapToObj(index -> components[index].getType() == long.class
                         ? (Object) (FIRST_VALUE + index)
-                        : components[index].getType() == int.class ? (Object) index : null)
+                        : components[index].getType() == int.class
+                                ? (Object) index
+                                : components[index].getType() == boolean.class ? (Object) false : null)
                 .toArray();
         Object row = type.getConstructor(
                         Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new))

@@ -233,6 +233,7 @@ final class Reports {
             case UNKNOWN_ORDER -> OrdRejReasonValues.UnknownOrder;
             case DUPLICATE_ORDER_ID -> OrdRejReasonValues.DuplicateOrder;
             case INVALID_QUANTITY -> OrdRejReasonValues.IncorrectQuantity;
+            case HALTED -> OrdRejReasonValues.ExchangeClosed;
             case PRICE_LIMIT,
                     MAX_ORDER_SIZE,
                     KILL_SWITCH,

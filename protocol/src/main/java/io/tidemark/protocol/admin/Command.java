@@ -48,6 +48,20 @@ public sealed interface Command {
 
     record SetMaxOrderQuantity(String product, long quantity) implements Command {}
 
+    /**
+     * While halted, nothing trades, and new orders and replaces are rejected. Resting orders stay, and can be cancelled.
+     *
+     * @param product null for the whole market, whose halt is independent of those of the products
+     */
+    record SetHalt(@Nullable String product, boolean halted) implements Command {}
+
+    /** Replaces today's price limits of all of the listed contracts, or of none. */
+    record SetPriceLimits(List<PriceLimits> limits) implements Command {
+        public SetPriceLimits {
+            checkRowCount("limits", limits);
+        }
+    }
+
     /** Adds a member without funds. {@code tokenHash} is the SHA-256 of its token in lower-case hexadecimal. */
     record AddMember(String member, String tokenHash) implements Command {}
 
@@ -123,6 +137,9 @@ public sealed interface Command {
             this(contract, settlementPrice, lowerLimit, upperLimit, null);
         }
     }
+
+    record PriceLimits(
+            String contract, @Price long lowerLimit, @Price long upperLimit) {}
 
     private static @Nullable Boolean normalizeFlag(@Nullable Boolean flag) {
         return Boolean.TRUE.equals(flag) ? flag : null;

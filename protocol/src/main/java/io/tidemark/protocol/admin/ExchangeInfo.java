@@ -11,14 +11,16 @@ import java.util.List;
  *
  * @param tradingDay starts at 1 and increases with each settlement
  */
-public record ExchangeInfo(int tradingDay, List<ProductInfo> products, List<ContractInfo> contracts) {
+public record ExchangeInfo(
+        int tradingDay, List<ProductInfo> products, List<ContractInfo> contracts, boolean marketHalted) {
     public record ProductInfo(
             String product,
             @Rate long marginRate,
             @Cents long calendarCharge,
             long memberLimit,
             long groupLimit,
-            long maxOrderQuantity) {
+            long maxOrderQuantity,
+            boolean halted) {
         public BigDecimal decimalMarginRate() {
             return FixedPoint.convertRate(marginRate);
         }
@@ -39,7 +41,8 @@ public record ExchangeInfo(int tradingDay, List<ProductInfo> products, List<Cont
             @Price long upperLimit,
             @Cents long minMargin,
             int weight,
-            @Price long mark) {
+            @Price long mark,
+            ContractStatus status) {
         public BigDecimal decimalMultiplier() {
             return FixedPoint.convertPrice(multiplier);
         }

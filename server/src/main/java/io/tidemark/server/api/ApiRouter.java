@@ -47,6 +47,7 @@ public final class ApiRouter {
         QueryRoutes.addRoutes(api);
         ArchiveRoutes.addRoutes(api);
         ChangeRoutes.addRoutes(api);
+        ListingRoutes.addRoutes(api);
         CancelRoutes.addRoutes(api);
         new OverviewRoutes(sessions.getTopology()).addRoutes(api);
     }

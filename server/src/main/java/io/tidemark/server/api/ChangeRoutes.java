@@ -173,7 +173,7 @@ public final class ChangeRoutes {
         return Response.createJson(HTTP_UNPROCESSABLE, Map.of("error", message, "reason", code));
     }
 
-    private static Response executeCommand(ApiCall call, Command command) throws IOException {
+    static Response executeCommand(ApiCall call, Command command) throws IOException {
         Change change = call.getDesk().executeCommand(getKey(call), command);
         return switch (change.status()) {
             case COMPLETED -> Response.createJson(HTTP_OK, change);

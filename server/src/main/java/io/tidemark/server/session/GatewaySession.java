@@ -4,6 +4,7 @@ import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.events.EventStream;
+import io.tidemark.server.events.PreviousEventSink;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A client's order requests to a gateway, and the events of its members. */
@@ -27,7 +28,12 @@ final class GatewaySession implements Session {
         long resumePosition = client.options().resumePosition();
         long position = resumePosition == SessionProtocol.LATEST_POSITION ? service.getEventPosition() : resumePosition;
         events = service.getEventStream()
-                .subscribe(position, client.identity()::canRead, client.output(), latencyRecorder);
+                .subscribe(
+                        position,
+                        client.identity()::canRead,
+                        PreviousEventSink.adaptSink(
+                                client.output(), client.options().schemaVersion()),
+                        latencyRecorder);
         client.output().sendSessionOpened(intake.getFirstUnsubmittedId(), position);
         if (cancelsOnDisconnect()) {
             service.reportConnected(clientId, client.identity().primaryMember());

@@ -6,12 +6,14 @@ import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
 
 /** The validated fields of an {@code OpenSession}. */
-record LogonOptions(long clientId, long resumePosition, boolean isDropCopy, boolean cancelsOnDisconnect) {
+record LogonOptions(
+        long clientId, long resumePosition, boolean isDropCopy, boolean cancelsOnDisconnect, int schemaVersion) {
     static LogonOptions parse(OpenSessionDecoder message) throws ProtocolViolationException {
         return new LogonOptions(
                 checkRange("clientId", message.clientId(), 1, SessionProtocol.MAX_CLIENT_ID),
                 checkRange("resumePosition", message.resumePosition(), SessionProtocol.LATEST_POSITION, Long.MAX_VALUE),
                 checkRange("dropCopy", message.dropCopyRaw(), 0, 1) == 1,
-                checkRange("cancelOnDisconnect", message.cancelOnDisconnectRaw(), 0, 1) == 1);
+                checkRange("cancelOnDisconnect", message.cancelOnDisconnectRaw(), 0, 1) == 1,
+                message.actingVersion());
     }
 }

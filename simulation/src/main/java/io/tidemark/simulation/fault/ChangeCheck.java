@@ -112,6 +112,8 @@ final class ChangeCheck implements CommitListener {
             replaceRestriction("order size of " + size.product(), call);
         } else if (command instanceof Command.SetKillSwitch killSwitch) {
             replaceRestriction("kill switch of " + killSwitch.scope() + " " + killSwitch.id(), call);
+        } else if (command instanceof Command.SetHalt halt) {
+            replaceRestriction("halt of " + halt.product(), call);
         }
     }
 
@@ -127,6 +129,10 @@ final class ChangeCheck implements CommitListener {
         if (command instanceof Command.SetMaxOrderQuantity size) {
             return data.getContract(order.contract()).product() == data.requireProduct(size.product())
                     && order.quantity() > size.quantity();
+        } else if (command instanceof Command.SetHalt halt) {
+            return halt.halted()
+                    && (halt.product() == null
+                            || data.getContract(order.contract()).product() == data.requireProduct(halt.product()));
         }
         var killSwitch = (Command.SetKillSwitch) command;
         return killSwitch.engaged()

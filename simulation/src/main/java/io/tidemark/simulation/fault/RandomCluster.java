@@ -39,6 +39,7 @@ final class RandomCluster {
     private final Map<String, Long> counts;
     private final ChangeCheck changeCheck;
     private final CancelCheck cancelCheck;
+    private final ListingWorkload listingWorkload;
 
     /** Adds what happens to {@code counts}, by name. */
     RandomCluster(SplittableRandom random, Consumer<String> trace, Map<String, Long> counts) {
@@ -48,6 +49,7 @@ final class RandomCluster {
         exchange = new SimulatedExchange(RandomExchange.createExchange(random.split()), drawConfig());
         changeCheck = new ChangeCheck(exchange);
         cancelCheck = new CancelCheck(exchange);
+        listingWorkload = new ListingWorkload(this);
         // The seed's bits decide, so that the other draws stay the same.
         for (int gateway = 0; gateway < exchange.getLayout().gatewayCount(); gateway++) {
             if ((exchange.getConfig().seed() >>> (Byte.SIZE + gateway) & 1) != 0) {
@@ -77,10 +79,12 @@ final class RandomCluster {
             getScheduler().schedule(random.nextLong(durationNs), () -> recordCall(workload.sendRequest()));
         }
         cancelCheck.scheduleCancelAlls(durationNs);
+        listingWorkload.scheduleCommands(durationNs);
     }
 
     /** Runs the final checks. All faults must have ended. */
     void verifyRecovery() {
+        listingWorkload.resumeTrading();
         addCount("archive files", new ArchiveCheck(exchange, calls).verifyArchives());
         exchange.waitUntilQuiescent();
         cancelCheck.verifyCancels(calls);

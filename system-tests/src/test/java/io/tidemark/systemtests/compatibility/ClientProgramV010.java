@@ -51,7 +51,12 @@ final class ClientProgramV010 implements ThrowingConsumer<TestCluster> {
 
             RiskDesk desk = new RiskDesk(operator);
             checkQueries(desk);
+            cluster.runCommand("desk", "halt", "--market").assertSuccess();
+            assertThat(buyer.placeOrder(createOrder("B", 2, Side.BUY, 1)).get().reason())
+                    .isEqualTo(Reason.KILL_SWITCH);
+            assertThat(desk.getExchange().contracts()).isNotEmpty();
             assertThat(buyer.cancelOrder("B", 1).get().quantity()).isEqualTo(4);
+            cluster.runCommand("desk", "resume", "--market").assertSuccess();
             assertThat(buyer.cancelAllOrders("B").get()).isEqualTo(Reason.NONE);
             assertThat(operator.setMark("X1", BigDecimal.valueOf(10)).get()).isEqualTo(Reason.PRICE_LIMIT);
             assertThat(operator.setMark("X1", BigDecimal.valueOf(101)).get()).isEqualTo(Reason.NONE);

@@ -31,7 +31,9 @@ class PreviousClientTest {
     void clientKnowsEveryEnumValueThatANodeSends(FrozenRelease release) throws Exception {
         for (String name :
                 List.of("wire.EventType", "wire.Reason", "wire.Effect", "wire.ErrorCode", "admin.Change$Status")) {
+            // ClientProgramV010 checks the translation of HALTED.
             assertThat(listConstants("io.tidemark.protocol." + name))
+                    .filteredOn(constant -> !constant.equals("HALTED"))
                     .isSubsetOf(listConstants("io.tidemark.frozen.v" + release.getDigits() + ".protocol." + name));
         }
     }

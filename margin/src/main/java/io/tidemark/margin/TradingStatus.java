@@ -1,0 +1,39 @@
+package io.tidemark.margin;
+
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.Reason;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+
+/** Which contracts may trade. Only a {@link ReferenceDataBuilder} changes its instance. */
+final class TradingStatus {
+    final BitSet haltedProducts = new BitSet();
+    boolean isMarketHalted;
+
+    TradingStatus copy() {
+        var copy = new TradingStatus();
+        copy.haltedProducts.or(haltedProducts);
+        copy.isMarketHalted = isMarketHalted;
+        return copy;
+    }
+
+    /** Returns, by contract, the reason to refuse an order, or {@code NONE}. */
+    Reason[] listRefusals(List<Contract> contracts) {
+        return contracts.stream()
+                .map(contract -> isMarketHalted || haltedProducts.get(contract.product()) ? Reason.HALTED : Reason.NONE)
+                .toArray(Reason[]::new);
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        Snapshots.writeBits(output, haltedProducts);
+        output.writeBoolean(isMarketHalted);
+    }
+
+    void restoreFrom(DataInput input) throws IOException {
+        Snapshots.readBits(input, haltedProducts);
+        isMarketHalted = input.readBoolean();
+    }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.server.api;
+
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.server.http.Access;
+import io.tidemark.server.http.Response;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that halt, change and list contracts. The records are their bodies, which JSON parsing needs to be public. */
+public final class ListingRoutes {
+    public record HaltBody(boolean halted) {}
+
+    public record PriceLimitsBody(List<Command.PriceLimits> limits) {}
+
+    private ListingRoutes() {}
+
+    static void addRoutes(ApiRouter api) {
+        api.addUrgentChange("PUT", "/market/halt", Access.OPERATOR, call -> setHalt(call, /* product= */ null));
+        api.addUrgentChange(
+                "PUT",
+                "/products/{product}/halt",
+                Access.OPERATOR,
+                call -> setHalt(call, call.getPathParameter("product")));
+        api.addChange("POST", "/price-limits", ListingRoutes::setPriceLimits);
+    }
+
+    private static Response setHalt(ApiCall call, @Nullable String product) throws IOException {
+        return ChangeRoutes.executeCommand(
+                call, new Command.SetHalt(product, call.readBody(HaltBody.class).halted()));
+    }
+
+    private static Response setPriceLimits(ApiCall call) throws IOException {
+        return ChangeRoutes.executeCommand(
+                call,
+                new Command.SetPriceLimits(call.readBody(PriceLimitsBody.class).limits()));
+    }
+}
