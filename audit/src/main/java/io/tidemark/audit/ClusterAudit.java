@@ -1,5 +1,6 @@
 package io.tidemark.audit;
 
+import io.tidemark.workload.history.History;
 import io.tidemark.audit.archive.ArchiveCoverage;
 import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
@@ -54,6 +55,12 @@ public final class ClusterAudit {
     /** Audits the nodes of {@code topology}, whose directories must be readable here, or throws a {@link Violation}. */
     public static AuditReport run(Topology topology, @Nullable Path historyFile)
             throws IOException, InterruptedException {
+        return runWithHistory(topology, openHistory(historyFile));
+    }
+
+    /** Like {@link #run(Topology, Path)}, for a history that need not be in a file. */
+    public static AuditReport runWithHistory(Topology topology, @Nullable History history)
+            throws IOException, InterruptedException {
         Thread.sleep(COMMIT_VISIBILITY_DELAY_MS);
         IntFunction<Optional<Disk>> disks =
                 node -> openDisk(topology.nodes().get(node).dataDirectory());
@@ -63,7 +70,7 @@ public final class ClusterAudit {
                         Exchange.readBinaryFile(topology.exchangeFile()),
                         topology.layout(),
                         topology.tuning().createAllocationPolicy())
-                .checkAll(topology.createPreviousReleases()::createFactory, disks, archiveDisks, historyFile);
+                .checkAll(topology.createPreviousReleases()::createFactory, disks, archiveDisks, history);
     }
 
     /** Like {@link #run(Topology, Path)}, for disks of any kind. {@code disks} is indexed by node id. */
@@ -74,17 +81,17 @@ public final class ClusterAudit {
             IntFunction<Optional<Disk>> disks,
             @Nullable Path historyFile) {
         return new ClusterAudit(exchange, layout, policy)
-                .checkAll(group -> PredecessorFactory.NONE, disks, disks, historyFile);
+                .checkAll(group -> PredecessorFactory.NONE, disks, disks, openHistory(historyFile));
     }
 
     private AuditReport checkAll(
             IntFunction<PredecessorFactory> predecessors,
             IntFunction<Optional<Disk>> disks,
             IntFunction<Optional<Disk>> archiveDisks,
-            @Nullable Path historyFile) {
-        CompletableFuture<Void> historyTask = historyFile == null
+            @Nullable History clientHistory) {
+        CompletableFuture<Void> historyTask = clientHistory == null
                 ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.runAsync(() -> readHistory(historyFile));
+                : CompletableFuture.runAsync(() -> readHistory(clientHistory));
         LogAudit.Coverage coverage = LogAudit.run(logs, predecessors, disks);
         notes.addAll(coverage.notes());
         if (!coverage.isMajorityProven()) {
@@ -101,7 +108,7 @@ public final class ClusterAudit {
         Optional<ArchiveCoverage> archive = checkArchives(archiveDisks);
         Tasks.awaitResult(historyTask);
         Optional<FalseRejectReport> falseRejectReport =
-                historyFile == null ? Optional.empty() : compareHistoryWithLogs();
+                clientHistory == null ? Optional.empty() : compareHistoryWithLogs();
         var report = new AuditReport(
                 logs.getLayout().getGroupCount(),
                 coverage.entryCount(),
@@ -135,13 +142,12 @@ public final class ClusterAudit {
         return shards.stream().reduce(ArchiveCoverage::mergeWith);
     }
 
-    private void readHistory(Path file) {
+    private void readHistory(History clientHistory) {
         try {
-            HistoryPipeline.readFile(
-                    file, List.of(history::addBatch, batch -> countFalseRejects(() -> falseRejects.addBatch(batch))));
+            HistoryPipeline.readHistory(clientHistory, List.of(history::addBatch, batch -> countFalseRejects(() -> falseRejects.addBatch(batch))));
             countFalseRejects(falseRejects::awaitBatches);
         } catch (Violation violation) {
-            throw violation.withLocation(file.toString());
+            throw violation.withLocation(clientHistory.toString());
         }
     }
 
@@ -176,6 +182,10 @@ public final class ClusterAudit {
             uncheckedPromises.remove(Promise.DEPOSIT_USABLE);
         }
         return report;
+    }
+
+    private static @Nullable History openHistory(@Nullable Path file) {
+        return file == null ? null : History.fromFile(file);
     }
 
     private static Optional<Disk> openDisk(Path directory) {

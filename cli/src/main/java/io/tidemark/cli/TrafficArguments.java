@@ -71,6 +71,9 @@ public class TrafficArguments {
     @Nullable
     Long firstOrderId;
 
+    @Option(names = "--no-spreads", description = "Omit the spread rows. The tape stays the same.")
+    boolean omitsSpreads;
+
     public boolean hasUtilization() {
         return utilizationPercent != null;
     }
@@ -88,6 +91,6 @@ public class TrafficArguments {
         Optional.ofNullable(limitRoomOrders).ifPresent(builder::limitRoomOrders);
         Optional.ofNullable(quoteLifetimeMs).map(Duration::ofMillis).ifPresent(builder::quoteLifetime);
         Optional.ofNullable(firstOrderId).ifPresent(builder::firstOrderId);
-        return builder;
+        return builder.hasSpreads(!omitsSpreads);
     }
 }

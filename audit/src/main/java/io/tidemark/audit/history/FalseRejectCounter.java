@@ -1,6 +1,5 @@
 package io.tidemark.audit.history;
 
-import io.tidemark.audit.history.IdealExchange.Order;
 import io.tidemark.audit.promise.Tasks;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
@@ -69,7 +68,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
 
     /** An accepted order as of the latest received row. The ideal exchange lags behind it. */
     private static final class ReceivedOrder {
-        final Order order;
+        final IdealOrder order;
 
         /** The step of an ioc order's request, which waits until it is known how many lots were cancelled. */
         final @Nullable Step iocStep;
@@ -78,7 +77,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         long quantity;
         long filledLots;
 
-        ReceivedOrder(Order order, @Nullable Step iocStep, HistoryRow acceptance) {
+        ReceivedOrder(IdealOrder order, @Nullable Step iocStep, HistoryRow acceptance) {
             this.order = order;
             this.iocStep = iocStep;
             this.acceptance = acceptance;
@@ -89,9 +88,6 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     private static final class AccountOrders {
         final UnansweredRequests<Step> requests = new UnansweredRequests<>(step -> step.row);
         final Long2ObjectHashMap<ReceivedOrder> liveOrders = new Long2ObjectHashMap<>();
-        /** The highest id that was accepted, among the orders that the ideal exchange has reached in the order sent. */
-        long lastOrderId;
-
         long lastSequence;
         long orderCount;
 
@@ -261,7 +257,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         AccountOrders orders = accounts[account];
         int contract = referenceData.findContract(request.row.contract());
         boolean closing = (response.effect() == Effect.NULL_VAL ? request.row : response).effect() == Effect.CLOSE;
-        Order order = new Order(account, contract, request.row.side() == Side.BUY, !closing);
+        IdealOrder order = new IdealOrder(account, contract, request.row.side() == Side.BUY, !closing);
         if (response.type() == HistoryType.REJECTED) {
             return reviewRejection(order, request, response);
         }
@@ -269,16 +265,16 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         boolean isIoc = request.row.timeInForce() == TimeInForce.IOC || request.row.price() == HistoryRow.ABSENT;
 
         orders.liveOrders.put(response.orderId(), new ReceivedOrder(order, isIoc ? request : null, response));
-        request.effect = isIoc ? null : () -> applyVersion(order, response);
+        request.effect = isIoc ? null : createVersionEffect(order, response);
         return NO_EFFECT;
     }
 
     private Runnable resolveOrderChange(ReceivedOrder received, @Nullable Step request, HistoryRow row) {
-        Order order = received.order;
+        IdealOrder order = received.order;
         switch (row.type()) {
             case REPLACED -> {
                 received.quantity = row.quantity();
-                return backdateEffect(request, () -> applyVersion(order, row));
+                return backdateEffect(request, createVersionEffect(order, row));
             }
             case REPLACE_REJECTED -> {
                 return request != null && request.row.quantity() > received.filledLots
@@ -295,9 +291,8 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
             case CANCELLED -> {
                 endOrder(received, row.orderId());
                 accounts[order.account].falseCancelCount += row.reason() == Reason.CREDIT_UNAVAILABLE ? 1 : 0;
-                return received.iocStep != null
-                        ? NO_EFFECT
-                        : backdateEffect(request, () -> ideal.removeLots(order, row.quantity()));
+                long lots = row.quantity();
+                return received.iocStep != null ? NO_EFFECT : backdateEffect(request, () -> ideal.removeLots(order, lots));
             }
             default -> {
                 return NO_EFFECT;
@@ -305,19 +300,14 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         }
     }
 
-    /**
-     * Applies an {@code accepted} or a {@code replaced} row. Its amount is exactly the freeze of a new opening order. Otherwise it
-     * may also cover a close reserve or replaces in flight.
-     */
-    private void applyVersion(Order order, HistoryRow version) {
-        accounts[order.account].lastOrderId = Math.max(accounts[order.account].lastOrderId, version.orderId());
-        long openLots = Math.max(1, version.quantity() - order.removedLots);
-        long lotFreezeCents = Math.max(0, version.amount()) / openLots;
-        if (lotFreezeCents > 0 && !(order.opening && version.type() == HistoryType.ACCEPTED)) {
-            lotFreezeCents = Math.min(
-                    lotFreezeCents, ideal.computeLotFreeze(order, openLots, version.price(), version.freezePrice()));
-        }
-        ideal.updateOrder(order, version.quantity(), order.removedLots, lotFreezeCents);
+    /** Copies the fields of an {@code accepted} or a {@code replaced} row, so that the serial stage does not load the row. */
+    private Runnable createVersionEffect(IdealOrder order, HistoryRow version) {
+        long orderId = version.orderId();
+        long quantity = version.quantity();
+        long amount = version.amount();
+        long price = version.price();
+        long freezePrice = version.freezePrice();
+        return () -> ideal.applyVersion(order, orderId, quantity, amount, price, freezePrice);
     }
 
     /** On the ideal exchange an ioc order holds, beyond the instant of its arrival, only the lots that fill. */
@@ -325,18 +315,18 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         accounts[received.order.account].liveOrders.remove(orderId);
         if (received.iocStep != null) {
             received.iocStep.effect = () -> {
-                applyVersion(received.order, received.acceptance);
+                createVersionEffect(received.order, received.acceptance).run();
                 ideal.removeLots(received.order, received.quantity - received.filledLots);
             };
         }
     }
 
-    private Runnable reviewRejection(Order order, Step request, HistoryRow rejection) {
+    private Runnable reviewRejection(IdealOrder order, Step request, HistoryRow rejection) {
         if (!RejectReview.isReviewable(referenceData, order.contract, request.row, rejection)) {
             return NO_EFFECT;
         }
         RejectReview review = new RejectReview(ideal, order, request.row, rejection);
-        request.effect = () -> review.start(referenceData, accounts[order.account].lastOrderId);
+        request.effect = () -> review.start(referenceData);
         return () -> {
             switch (review.classifyReject()) {
                 case FALSE -> getCounters(order.account).falseRejectCount++;

@@ -1,16 +1,27 @@
 package io.tidemark.audit.history;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
-/** The unused amount of one resource, and its minimum over any period during which it is watched. */
+/** The unused amount of one resource, and the watched amounts that it has covered without interruption. */
 final class Headroom {
-    private long value;
-    private long changeCount;
-    private int watchCount;
+    private static final Comparator<Watch> BY_AMOUNT =
+            Comparator.comparingLong(Watch::amount).thenComparingLong(Watch::number);
 
-    /** Values by change number, without those that a later value undercuts. They therefore increase. */
-    private final NavigableMap<Long, Long> suffixMinima = new TreeMap<>();
+    private final NavigableSet<Watch> watches = new TreeSet<>(BY_AMOUNT);
+    private long value;
+    private long maxWatchedAmount = Long.MIN_VALUE;
+    private long watchCount;
+
+    record Watch(Headroom headroom, long amount, long number) {
+        /** Ends the watch, and returns whether the headroom has covered {@code amount} since its start. */
+        boolean end() {
+            boolean isCovered = headroom.watches.remove(this);
+            headroom.removeUncoveredWatches();
+            return isCovered;
+        }
+    }
 
     Headroom(long value) {
         this.value = value;
@@ -20,33 +31,29 @@ final class Headroom {
         return value;
     }
 
-    boolean isWatched() {
-        return watchCount > 0;
+    /** Returns the largest watched amount that is still covered, or {@link Long#MIN_VALUE}. */
+    long getMaxWatchedAmount() {
+        return maxWatchedAmount;
     }
 
     void add(long amount) {
         value += amount;
-        if (isWatched()) {
-            while (!suffixMinima.isEmpty() && suffixMinima.lastEntry().getValue() >= value) {
-                suffixMinima.pollLastEntry();
-            }
-            suffixMinima.put(++changeCount, value);
+        if (value < maxWatchedAmount) {
+            removeUncoveredWatches();
         }
     }
 
-    /** Starts a period, and returns the argument for the {@link #endWatch} that ends it. */
-    long startWatch() {
-        watchCount++;
-        add(0);
-        return changeCount;
+    Watch startWatch(long amount) {
+        var watch = new Watch(this, amount, ++watchCount);
+        watches.add(watch);
+        removeUncoveredWatches();
+        return watch;
     }
 
-    /** Returns the lowest value of the period. */
-    long endWatch(long start) {
-        long minimum = suffixMinima.ceilingEntry(start).getValue();
-        if (--watchCount == 0) {
-            suffixMinima.clear();
+    private void removeUncoveredWatches() {
+        while (!watches.isEmpty() && watches.last().amount() > value) {
+            watches.pollLast();
         }
-        return minimum;
+        maxWatchedAmount = watches.isEmpty() ? Long.MIN_VALUE : watches.last().amount();
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.audit.history;
 
+import io.tidemark.workload.history.History;
 import io.tidemark.audit.promise.Tasks;
 import io.tidemark.workload.history.HistoryReader;
 import java.nio.file.Path;
@@ -9,7 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
-/** Reads a history file once, and passes its rows in order to several consumers, each on its own thread. */
+/** Reads a history once, and passes its rows in order to several consumers, each on its own thread. */
 public final class HistoryPipeline {
     private final List<Consumer<HistoryBatch>> consumers;
     private final ExecutorService executor;
@@ -21,10 +22,10 @@ public final class HistoryPipeline {
     }
 
     /** If several consumers throw for one batch of rows, this throws the exception of the first in the list. */
-    public static void readFile(Path file, List<Consumer<HistoryBatch>> consumers) {
+    public static void readHistory(History history, List<Consumer<HistoryBatch>> consumers) {
         HistoryPipeline pipeline = new HistoryPipeline(consumers);
         try {
-            HistoryReader.readBatches(file, HistoryBatch::new, pipeline::dispatchBatch);
+            history.readBatches(HistoryBatch::new, pipeline::dispatchBatch);
             pipeline.runningTasks.forEach(Tasks::awaitResult);
         } finally {
             pipeline.executor.shutdownNow();

@@ -2,6 +2,8 @@ package io.tidemark.audit.history;
 
 import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.margin.PortfolioCalculator;
@@ -23,36 +25,15 @@ final class IdealExchange {
     private final PositionStore positions;
     private final IdealCloses closes;
     private final IdealFunds[] funds;
+    private final IdealFunds.Account[] accounts;
     private final Long2ObjectHashMap<Headroom> limits = new Long2ObjectHashMap<>();
-    private final Long2ObjectHashMap<Headroom> closableLots = new Long2ObjectHashMap<>();
+
+    /** By account, the highest id that was accepted. */
+    private final long[] lastOrderIds;
+
     private long markVersion;
     private long lastMarkChangeUs = Long.MIN_VALUE;
     private long nowUs;
-
-    /** An order and what it holds. */
-    static final class Order {
-        final int account;
-        final int contract;
-        final boolean buy;
-        final boolean opening;
-        long quantity;
-
-        /** The lots that are filled or cancelled. */
-        long removedLots;
-
-        long lotMarginCents;
-
-        Order(int account, int contract, boolean buy, boolean opening) {
-            this.account = account;
-            this.contract = contract;
-            this.buy = buy;
-            this.opening = opening;
-        }
-
-        long getOpenLots() {
-            return Math.max(0, quantity - removedLots);
-        }
-    }
 
     /** Receives an amount of one resource. */
     @FunctionalInterface
@@ -67,14 +48,16 @@ final class IdealExchange {
         positions = exchange.createPositionStore(account -> true);
         closes = new IdealCloses(referenceData, calculator, positions);
         funds = referenceData.getMembers().stream()
-                .map(member -> new IdealFunds(member.equityCents()))
+                .map(member -> new IdealFunds(member.equityCents(), calculator, positions, closes))
                 .toArray(IdealFunds[]::new);
-        for (int account = 0; account < referenceData.getAccountCount(); account++) {
-            getFunds(account).invalidateAccount(account);
+        accounts = new IdealFunds.Account[referenceData.getAccountCount()];
+        lastOrderIds = new long[accounts.length];
+        for (int account = 0; account < accounts.length; account++) {
+            accounts[account] = getFunds(account).new Account(account);
             for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
                 int contract = positions.getEntryContract(account, entry);
-                visitLimits(account, contract, true, -positions.getEntryLongLots(account, entry), Headroom::add);
-                visitLimits(account, contract, false, -positions.getEntryShortLots(account, entry), Headroom::add);
+                addHeldLots(account, contract, true, positions.getEntryLongLots(account, entry));
+                addHeldLots(account, contract, false, positions.getEntryShortLots(account, entry));
             }
         }
     }
@@ -93,14 +76,18 @@ final class IdealExchange {
     }
 
     void addCash(int member, long cents) {
-        funds[member].addCash(cents);
-        funds[member].recordChange(nowUs, Math.max(0, cents));
+        funds[member].addCash(cents, nowUs);
         refreshIfWatched(funds[member]);
     }
 
-    /** Makes the available funds of the account's member current. */
-    void refreshFunds(int account) {
-        getFunds(account).refreshAvailable(calculator, positions, closes, markVersion, nowUs);
+    long getLastOrderId(int account) {
+        return lastOrderIds[account];
+    }
+
+    /** Returns the current funds of the account's member. Their value is exact if it is below {@code neededCents}. */
+    Headroom refreshFunds(int account, long neededCents) {
+        getFunds(account).refreshAvailable(neededCents, markVersion, nowUs);
+        return getFunds(account).available;
     }
 
     /**
@@ -109,13 +96,13 @@ final class IdealExchange {
      */
     boolean needsOverdueDeposit(int account, long cents, long sentUs) {
         IdealFunds memberFunds = getFunds(account);
-        return cents > memberFunds.available.get() - memberFunds.lastDepositCents
-                && sentUs >= memberFunds.lastChangeUs + DEPOSIT_DEADLINE_US
-                && sentUs >= lastMarkChangeUs + CORRECTION_CYCLE_US;
+        return sentUs >= memberFunds.lastChangeUs + DEPOSIT_DEADLINE_US
+                && sentUs >= lastMarkChangeUs + CORRECTION_CYCLE_US
+                && cents > refreshFunds(account, Long.MAX_VALUE).get() - memberFunds.lastDepositCents;
     }
 
     /** Returns the cents that each of {@code openLots} freezes. {@code freezePrice} matters only if the order opens. */
-    long computeLotFreeze(Order order, long openLots, long rowPrice, long freezePrice) {
+    long computeLotFreeze(IdealOrder order, long openLots, long rowPrice, long freezePrice) {
         long price = rowPrice == HistoryRow.ABSENT ? Messages.NO_PRICE : rowPrice;
         if (!order.opening) {
             return closes.computeSecuredLoss(order, openLots, price);
@@ -128,40 +115,36 @@ final class IdealExchange {
     }
 
     /** Returns what {@code extraLots} more lots of the order add to the close reserve of its account. */
-    long computeAddedReserve(Order order, long extraLots) {
+    long computeAddedReserve(IdealOrder order, long extraLots) {
         return order.opening ? 0 : closes.computeAddedReserve(order, extraLots);
     }
 
-    /** Gives an order new terms, and takes or releases the difference. */
-    void updateOrder(Order order, long quantity, long removedLots, long lotMarginCents) {
-        long previousLots = order.getOpenLots();
-        long previousCents = previousLots * order.lotMarginCents;
-        getFunds(order.account).recordChange(nowUs, 0);
-        order.quantity = quantity;
-        order.removedLots = removedLots;
-        order.lotMarginCents = lotMarginCents;
-        visitResources(
-                order,
-                previousLots - order.getOpenLots(),
-                previousCents - order.getOpenLots() * lotMarginCents,
-                Headroom::add);
-        if (!order.opening) {
-            closes.addLots(order.account, order.contract, !order.buy, order.getOpenLots() - previousLots);
-            getFunds(order.account).invalidateAccount(order.account);
-            refreshIfWatched(getFunds(order.account));
+    /**
+     * Applies the fields of an {@code accepted} or a {@code replaced} row. Its {@code amount} is exactly the freeze of a new
+     * opening order. Otherwise it may also cover a close reserve or replaces in flight.
+     */
+    void applyVersion(IdealOrder order, long orderId, long quantity, long amount, long price, long freezePrice) {
+        boolean isNew = order.quantity == 0;
+        if (isNew) {
+            lastOrderIds[order.account] = Math.max(lastOrderIds[order.account], orderId);
         }
+        long openLots = Math.max(1, quantity - order.removedLots);
+        long lotFreezeCents = Math.max(0, amount) / openLots;
+        if (lotFreezeCents > 0 && !(order.opening && isNew)) {
+            lotFreezeCents = Math.min(lotFreezeCents, computeLotFreeze(order, openLots, price, freezePrice));
+        }
+        updateOrder(order, quantity, order.removedLots, lotFreezeCents);
     }
 
-    void removeLots(Order order, long lots) {
+    void removeLots(IdealOrder order, long lots) {
         updateOrder(order, order.quantity, order.removedLots + lots, order.lotMarginCents);
     }
 
-    void applyFill(Order order, long tradeId, long lots, long price) {
+    void applyFill(IdealOrder order, long tradeId, long lots, long price) {
         boolean longSide = order.buy == order.opening;
         long addedLots = order.opening ? lots : -lots;
         removeLots(order, lots);
-        visitLimits(order.account, order.contract, longSide, -addedLots, Headroom::add);
-        getClosableLots(order.account, order.contract, longSide).add(addedLots);
+        addHeldLots(order.account, order.contract, longSide, addedLots);
         positions.applyFill(
                 order.account,
                 order.contract,
@@ -169,29 +152,51 @@ final class IdealExchange {
                 order.opening,
                 lots,
                 referenceData.computeLotValue(order.contract, price));
-        closes.addLots(order.account, order.contract, longSide, 0);
+        closes.addHeldLots(order.account, order.contract, longSide, addedLots);
         marks.addFill(tradeId, order.account, order.contract, order.opening, price, lots);
-        getFunds(order.account).invalidateAccount(order.account);
+        accounts[order.account].invalidatePortfolio();
         refreshIfWatched(getFunds(order.account));
     }
 
-    /** Passes each resource that {@code order} uses to {@code visitor}, with its share of {@code lots} or {@code cents}. */
-    void visitResources(Order order, long lots, long cents, ResourceVisitor visitor) {
-        visitor.visit(getFunds(order.account).available, cents);
-        if (order.opening) {
-            visitLimits(order.account, order.contract, order.buy, lots, visitor);
-        } else {
-            visitor.visit(getClosableLots(order.account, order.contract, !order.buy), lots);
+    /** Passes the limits or the position that {@code order} uses to {@code visitor}, each with its share of {@code lots}. */
+    void visitLotResources(IdealOrder order, long lots, ResourceVisitor visitor) {
+        if (!order.opening) {
+            visitor.visit(closes.getPosition(order).closableLots, lots);
+            return;
+        }
+        Contract contract = referenceData.getContract(order.contract);
+        if (order.memberLimit == null) {
+            int member = referenceData.getAccountMember(order.account);
+            order.memberLimit = getLimit(ResourceIds.getMemberLimit(member, contract.product(), order.buy));
+        }
+        visitor.visit(order.memberLimit, lots * contract.weight());
+        int group = referenceData.getAccountGroup(order.account);
+        if (group != ReferenceData.NO_GROUP) {
+            visitor.visit(getLimit(ResourceIds.getGroupLimit(group, contract.product(), order.buy)), lots * contract.weight());
         }
     }
 
-    private void visitLimits(int account, int contract, boolean longSide, long lots, ResourceVisitor visitor) {
+    /** Gives an order new terms, and takes or releases the difference. */
+    private void updateOrder(IdealOrder order, long quantity, long removedLots, long lotMarginCents) {
+        long previousLots = order.getOpenLots();
+        long previousCents = previousLots * order.lotMarginCents;
+        order.quantity = quantity;
+        order.removedLots = removedLots;
+        order.lotMarginCents = lotMarginCents;
+        IdealFunds memberFunds = getFunds(order.account);
+        memberFunds.addFrozenCents(order.getOpenLots() * lotMarginCents - previousCents, nowUs);
+        if (order.opening) {
+            visitLotResources(order, previousLots - order.getOpenLots(), Headroom::add);
+        } else {
+            closes.addClosingLots(order, order.getOpenLots() - previousLots);
+            accounts[order.account].invalidateReserve();
+        }
+        refreshIfWatched(memberFunds);
+    }
+
+    private void addHeldLots(int account, int contract, boolean longSide, long lots) {
         PositionResources.visitLimits(
-                referenceData,
-                account,
-                contract,
-                longSide,
-                (resource, weight) -> visitor.visit(getLimit(resource), lots * weight));
+                referenceData, account, contract, longSide, (resource, weight) -> getLimit(resource).add(-lots * weight));
     }
 
     private Headroom getLimit(long resource) {
@@ -199,19 +204,13 @@ final class IdealExchange {
                 resource, (long key) -> new Headroom(OpeningAllocation.getPositionLimit(referenceData, key)));
     }
 
-    private Headroom getClosableLots(int account, int contract, boolean longSide) {
-        long positionKey = ((long) account * referenceData.getContractCount() + contract) * 2 + (longSide ? 1 : 0);
-        return closableLots.computeIfAbsent(
-                positionKey, (long key) -> new Headroom(positions.getLots(account, contract, longSide)));
-    }
-
     private IdealFunds getFunds(int account) {
         return funds[referenceData.getAccountMember(account)];
     }
 
     private void refreshIfWatched(IdealFunds memberFunds) {
-        if (memberFunds.available.isWatched()) {
-            memberFunds.refreshAvailable(calculator, positions, closes, markVersion, nowUs);
+        if (memberFunds.available.getMaxWatchedAmount() > 0) {
+            memberFunds.refreshAvailable(/* neededCents= */ 0, markVersion, nowUs);
         }
     }
 

@@ -32,18 +32,15 @@ final class RejectReview {
             Reason.DISCONNECTED,
             Reason.NOT_AUTHORIZED);
 
-    private record Need(Headroom headroom, long amount, long watchStart) {}
-
     private final IdealExchange exchange;
-    private final IdealExchange.Order order;
+    private final IdealOrder order;
     private final HistoryRow request;
     private final HistoryRow rejection;
-    private final List<Need> needs = new ArrayList<>();
-    private boolean fittedAtStart = true;
-    private boolean hasValidId;
+    private final List<Headroom.Watch> watches = new ArrayList<>();
+    private boolean fittedAtStart;
     private long addedCents;
 
-    RejectReview(IdealExchange exchange, IdealExchange.Order order, HistoryRow request, HistoryRow rejection) {
+    RejectReview(IdealExchange exchange, IdealOrder order, HistoryRow request, HistoryRow rejection) {
         this.exchange = exchange;
         this.order = order;
         this.request = request;
@@ -66,9 +63,14 @@ final class RejectReview {
     }
 
     /** Called when the ideal exchange has reached the time at which the request was sent. */
-    void start(ReferenceData referenceData, long lastAcceptedOrderId) {
-        hasValidId = request.type() != HistoryType.NEW || request.orderId() > lastAcceptedOrderId;
+    void start(ReferenceData referenceData) {
+        fittedAtStart = request.type() != HistoryType.NEW || request.orderId() > exchange.getLastOrderId(order.account);
         long openLots = Math.max(0, request.quantity() - order.removedLots);
+        exchange.visitLotResources(order, openLots - order.getOpenLots(), this::watchNeed);
+        // Valuing the funds is expensive, and cannot change the verdict on a request that lacks the lots.
+        if (!fittedAtStart) {
+            return;
+        }
         long cents = MarginMath.multiplySaturated(
                 openLots,
                 exchange.computeLotFreeze(order, openLots, request.price(), selectFreezePrice(referenceData)));
@@ -77,34 +79,36 @@ final class RejectReview {
             addedCents = Math.min(Math.max(0, addedCents), Money.MAX_CENTS)
                     + Math.min(exchange.computeAddedReserve(order, openLots - order.getOpenLots()), Money.MAX_CENTS);
         }
-        exchange.refreshFunds(order.account);
-        exchange.visitResources(order, openLots - order.getOpenLots(), addedCents, this::addNeed);
+        if (addedCents > 0) {
+            watchNeed(exchange.refreshFunds(order.account, addedCents), addedCents);
+        }
     }
 
     /** Called when the ideal exchange has reached the time at which the rejection was received. */
     Verdict classifyReject() {
-        exchange.refreshFunds(order.account);
-        boolean fittedThroughout = true;
-        for (Need need : needs) {
-            fittedThroughout &= need.headroom().endWatch(need.watchStart()) >= need.amount();
+        if (fittedAtStart && addedCents > 0) {
+            exchange.refreshFunds(order.account, addedCents);
         }
-        if (!hasValidId) {
+        boolean fittedThroughout = true;
+        for (Headroom.Watch watch : watches) {
+            fittedThroughout &= watch.end();
+        }
+        if (!fittedAtStart) {
             return Verdict.JUSTIFIED;
         }
-        if (fittedThroughout) {
-            boolean deniesFunds =
-                    rejection.reason() == Reason.INSUFFICIENT_FUNDS || rejection.reason() == Reason.MARGIN_CALL;
-            return deniesFunds && exchange.needsOverdueDeposit(order.account, addedCents, request.timeUs())
-                    ? Verdict.DEPOSIT_UNUSABLE
-                    : Verdict.FALSE;
+        if (!fittedThroughout) {
+            return Verdict.CONTENDED;
         }
-        return fittedAtStart ? Verdict.CONTENDED : Verdict.JUSTIFIED;
+        boolean deniesFunds = rejection.reason() == Reason.INSUFFICIENT_FUNDS || rejection.reason() == Reason.MARGIN_CALL;
+        return deniesFunds && exchange.needsOverdueDeposit(order.account, addedCents, request.timeUs())
+                ? Verdict.DEPOSIT_UNUSABLE
+                : Verdict.FALSE;
     }
 
-    private void addNeed(Headroom headroom, long amount) {
+    private void watchNeed(Headroom headroom, long amount) {
         if (amount > 0) {
             fittedAtStart &= headroom.get() >= amount;
-            needs.add(new Need(headroom, amount, headroom.startWatch()));
+            watches.add(headroom.startWatch(amount));
         }
     }
 

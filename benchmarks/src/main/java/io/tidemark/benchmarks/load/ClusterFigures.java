@@ -6,6 +6,7 @@ import java.time.Duration;
  * What the nodes did during a tape.
  *
  * @param coreCount the mean CPU use of the nodes that ran from its start to its end
+ * @param driverCoreCount the mean CPU use of this process, which played the tape
  * @param stolenCoreCount the mean CPU time that the hypervisor withheld from this machine meanwhile
  * @param stageTimes of the leaders, as {@link StageTimes#formatLine} gives them
  * @param maxResidentBytes the largest peak RSS of a node
@@ -15,6 +16,7 @@ import java.time.Duration;
  */
 public record ClusterFigures(
         double coreCount,
+        double driverCoreCount,
         double stolenCoreCount,
         String stageTimes,
         long maxResidentBytes,

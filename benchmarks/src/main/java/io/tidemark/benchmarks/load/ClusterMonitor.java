@@ -37,6 +37,8 @@ final class ClusterMonitor implements AutoCloseable {
     private final Map<ProcessHandle, Duration> initialCpuTimes = new HashMap<>();
     private final LongAccumulator longestCorrectionUs = new LongAccumulator(Math::max, 0);
     private Duration cpuTime = Duration.ZERO;
+    private Duration driverCpuTime = Duration.ZERO;
+    private Duration initialDriverCpuTime = Duration.ZERO;
     private long channelBacklogBytes;
     private double initialStolenSeconds;
     private double stolenSeconds;
@@ -61,8 +63,10 @@ final class ClusterMonitor implements AutoCloseable {
         sampleCorrections();
         if (second == 0) {
             initialStolenSeconds = readStolenSeconds();
+            initialDriverCpuTime = readCpuTime(ProcessHandle.current()).orElseThrow();
             processes.forEach(process -> readCpuTime(process).ifPresent(time -> initialCpuTimes.put(process, time)));
         } else if (second == endSecond) {
+            driverCpuTime = readCpuTime(ProcessHandle.current()).orElseThrow().minus(initialDriverCpuTime);
             stolenSeconds = readStolenSeconds() - initialStolenSeconds;
             initialCpuTimes.forEach((process, initialTime) -> cpuTime =
                     cpuTime.plus(readCpuTime(process).orElse(initialTime).minus(initialTime)));
@@ -93,6 +97,7 @@ final class ClusterMonitor implements AutoCloseable {
         }
         return new ClusterFigures(
                 cpuTime.toMillis() / 1e3 / Math.max(1, endSecond),
+                driverCpuTime.toMillis() / 1e3 / Math.max(1, endSecond),
                 stolenSeconds / Math.max(1, endSecond),
                 stageTimes.formatLine(),
                 maxResidentBytes,

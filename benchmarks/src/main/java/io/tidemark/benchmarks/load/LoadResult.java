@@ -1,5 +1,9 @@
 package io.tidemark.benchmarks.load;
 
+import io.tidemark.workload.generate.Workload;
+import java.util.stream.LongStream;
+import java.util.stream.Collectors;
+import java.util.Map;
 import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.audit.history.RejectCounts;
@@ -19,6 +23,7 @@ import java.util.OptionalLong;
 /** The outcome of a {@link LoadRun}. It counts if it was audited and {@link #listFailures} is empty. */
 public record LoadResult(
         Duration startDuration,
+        Duration auditDuration,
         ReplayReport report,
         ClusterFigures figures,
         OptionalLong offBookP99Us,
@@ -51,32 +56,80 @@ public record LoadResult(
 
     /** Returns {@code key=value} pairs, with latencies in milliseconds, and the verdict. */
     public String formatLine() {
+        return String.join(" ", formatLatencies(), formatCredit(), formatCost(), formatVerdict());
+    }
+
+    private String formatLatencies() {
         LatencyDistribution accept = report.getLatency(LatencyKind.ACCEPT);
-        return String.format(
+        LatencyDistribution cancel = report.getLatency(LatencyKind.CANCEL);
+        String line = String.format(
                 Locale.ROOT,
-                "rate=%.0f p50=%.2f p99=%.2f p999=%.1f worst_second=%.1f max=%.0f off_book_p99=%s cancel_p99=%.1f send_p99=%.2f"
-                        + " slice_hits=%.3f%% rejects=%d false_rejects=%s elections=%d correction=%d cores=%.1f stolen=%.2f rss_mb=%d start_s=%d %s",
+                "rate=%.0f p50=%.2f p99=%.2f p999=%.1f worst_second=%.1f first_second=%.1f later_p99=%.2f max=%.0f"
+                        + " cancel_p50=%.2f cancel_p99=%.1f cancel_p999=%.1f off_book_p99=%s send_p99=%.2f",
                 report.getOrdersPerSecond(),
                 accept.getPercentileUs(50) / 1e3,
                 accept.getPercentileUs(99) / 1e3,
                 accept.getPercentileUs(99.9) / 1e3,
                 accept.getWorstSecondP99Us() / 1e3,
+                accept.getPercentileUs(99, 0, 1) / 1e3,
+                accept.getPercentileUs(99, 1, accept.getSecondCount()) / 1e3,
                 accept.getPercentileUs(100) / 1e3,
+                cancel.getPercentileUs(50) / 1e3,
+                cancel.getPercentileUs(99) / 1e3,
+                cancel.getPercentileUs(99.9) / 1e3,
                 offBookP99Us.isPresent() ? String.format(Locale.ROOT, "%.1f", offBookP99Us.getAsLong() / 1e3) : "?",
-                report.getLatency(LatencyKind.CANCEL).getPercentileUs(99) / 1e3,
-                report.getLatency(LatencyKind.SEND).getPercentileUs(99) / 1e3,
+                report.getLatency(LatencyKind.SEND).getPercentileUs(99) / 1e3);
+        long minuteCount = (accept.getSecondCount() + 59) / 60;
+        return minuteCount < 2
+                ? line
+                : LongStream.range(0, minuteCount)
+                        .mapToObj(minute -> String.format(
+                                Locale.ROOT, "%.2f", accept.getPercentileUs(99, 60 * minute, 60 * minute + 60) / 1e3))
+                        .collect(Collectors.joining(",", line + " p99_by_minute=", ""));
+    }
+
+    private String formatCredit() {
+        return String.format(
+                Locale.ROOT,
+                "slice_hits=%.3f%% ledger_requests_per_1000=%.1f rejects=%d %s",
                 100 * report.getSliceHitRatio(),
+                report.getLedgerRequestsPerThousandOrders(),
                 report.getLatency(LatencyKind.REJECT).getCount(),
                 audit.flatMap(AuditReport::falseRejects)
-                        .map(rejects -> Long.toString(rejects.getTotal().falseRejectCount()))
-                        .orElse("?"),
+                        .map(LoadResult::formatFalseRejects)
+                        .orElse("false_rejects=?"));
+    }
+
+    private static String formatFalseRejects(FalseRejectReport rejects) {
+        RejectCounts total = rejects.getTotal();
+        Map.Entry<String, RejectCounts> worst = rejects.countsByMember().entrySet().stream()
+                .filter(member -> member.getKey().startsWith(Workload.MARKET_MAKER_PREFIX))
+                .max(Comparator.comparingDouble(member -> member.getValue().getFalseRejectRatio()))
+                .orElse(Map.entry("none", new RejectCounts(0, 0, 0)));
+        return String.format(
+                Locale.ROOT,
+                "false_rejects=%d false_per_100000=%.2f worst_maker_per_100000=%s:%.2f contended=%d",
+                total.falseRejectCount(),
+                1e5 * total.getFalseRejectRatio(),
+                worst.getKey(),
+                1e5 * worst.getValue().getFalseRejectRatio(),
+                total.contendedRejectCount());
+    }
+
+    private String formatCost() {
+        double microsecondsPerCore = 1e6 / Math.max(1, report.getOrdersPerSecond());
+        return String.format(
+                Locale.ROOT,
+                "elections=%d correction=%d cores=%.1f cpu_us_per_order=%.1f driver_cores=%.1f stolen=%.2f rss_mb=%d start_s=%d audit_s=%d",
                 figures.changedLeaderCount(),
                 figures.longestCorrection().toMillis(),
                 figures.coreCount(),
+                figures.coreCount() * microsecondsPerCore,
+                figures.driverCoreCount(),
                 figures.stolenCoreCount(),
                 figures.maxResidentBytes() / 1_000_000,
                 startDuration.toSeconds(),
-                formatVerdict());
+                auditDuration.toSeconds());
     }
 
     private String formatVerdict() {

@@ -1,5 +1,11 @@
 package io.tidemark.benchmarks.load;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import io.tidemark.workload.replay.HistoryCapture;
+import io.tidemark.workload.replay.ClusterReplay;
+import io.tidemark.workload.history.HistoryWriter;
+import io.tidemark.workload.history.History;
 import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.ClusterAudit;
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -37,6 +43,7 @@ public final class LoadRun implements AutoCloseable {
     private final Thread shutdownHook;
     private Duration startDuration = Duration.ZERO;
     private @Nullable PartitionProxy proxy;
+    private @Nullable HistoryCapture history;
 
     private LoadRun(Workload workload, LoadOptions options, String host) throws IOException {
         this.workload = workload;
@@ -94,9 +101,9 @@ public final class LoadRun implements AutoCloseable {
         return nodes;
     }
 
-    /** Returns the file that {@link #playTape} writes unless the audit is skipped. */
-    public Path getHistoryFile() {
-        return cluster.path().resolve("history.csv");
+    /** Returns what {@link #playTape} has recorded. */
+    public History getHistory() {
+        return Objects.requireNonNull(history, "no tape was played, or the audit was skipped");
     }
 
     /** Returns the process that leads {@code groupName}, such as {@code gateway-0}. */
@@ -120,28 +127,42 @@ public final class LoadRun implements AutoCloseable {
         ReplayOptions replayOptions = options.createReplayOptions();
         Tape tape = workload.tape();
         long endSecond = Math.round(tape.getTimeUs(tape.getRowCount() - 1) / 1e6 / replayOptions.speed());
-        Path historyFile = options.skipsAudit ? null : getHistoryFile();
+        ClusterReplay replay = cluster.connectReplay();
+        history = options.skipsAudit ? null : replay.createHistory(cluster.path());
         ReplayReport report;
         ClusterFigures figures;
         try (var monitor = new ClusterMonitor(cluster, endSecond)) {
-            report = cluster.connectReplay().playTape(tape, replayOptions, historyFile, (second, answeredCount) -> {
+            report = replay.recordTape(tape, replayOptions, history, (second, answeredCount) -> {
                 listener.onProgress(second, answeredCount);
                 monitor.takeSample(second);
             });
             figures = monitor.collectFigures();
         }
-        Optional<AuditReport> audit =
-                historyFile == null ? Optional.empty() : Optional.of(ClusterAudit.run(cluster.topology(), historyFile));
-        OptionalLong offBookP99Us = historyFile == null
-                ? OptionalLong.empty()
-                : OffBookLatency.measureP99Us(cluster.topology(), historyFile);
-        return new LoadResult(startDuration, report, figures, offBookP99Us, audit);
+        if (history == null) {
+            return new LoadResult(startDuration, Duration.ZERO, report, figures, OptionalLong.empty(), Optional.empty());
+        }
+        if (options.keepsFiles) {
+            try (var writer = new HistoryWriter(cluster.path().resolve("history.csv"))) {
+                history.writeTo(writer);
+            }
+        }
+        long auditStartNs = System.nanoTime();
+        var offBookP99Us = new FutureTask<>(() -> OffBookLatency.measureP99Us(cluster.topology(), getHistory()));
+        new Thread(offBookP99Us, "off-book-latency").start();
+        AuditReport audit = ClusterAudit.runWithHistory(cluster.topology(), history);
+        try {
+            OptionalLong p99Us = offBookP99Us.get();
+            Duration auditDuration = Duration.ofNanos(System.nanoTime() - auditStartNs);
+            return new LoadResult(startDuration, auditDuration, report, figures, p99Us, Optional.of(audit));
+        } catch (ExecutionException error) {
+            throw new IOException("the off-book latency cannot be read from the logs: " + error.getCause(), error);
+        }
     }
 
     @Override
     public void close() throws IOException {
         nodes.killNodes();
-        CloseHelper.close(proxy);
+        CloseHelper.closeAll(proxy, history);
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
         if (!options.keepsFiles) {
             IoUtil.delete(cluster.path().toFile(), /* ignoreFailures= */ false);

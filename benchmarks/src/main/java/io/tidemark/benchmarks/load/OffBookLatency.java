@@ -1,5 +1,11 @@
 package io.tidemark.benchmarks.load;
 
+import io.tidemark.audit.promise.Tasks;
+import java.io.UncheckedIOException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongArrayList;
+import io.tidemark.workload.history.History;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
@@ -33,12 +39,17 @@ final class OffBookLatency {
     private static final int MAX_SAMPLED_GATEWAY_COUNT = 4;
     private static final int SIGNIFICANT_DIGITS = 3;
 
-    private record OrderKey(String account, long orderId) {}
+    private static final long NOT_REMOVED = Long.MIN_VALUE;
+
+    private record OrderKey(int account, long orderId) {}
 
     private final Topology topology;
     private final Exchange exchange;
     private final OpeningAllocation opening;
-    private final Map<OrderKey, Long> removalTimesUs = new HashMap<>();
+
+    /** By account name and order id. */
+    private final Map<String, Long2LongHashMap> removalTimesUs = new ConcurrentHashMap<>();
+
     private final Histogram latenciesUs = new Histogram(SIGNIFICANT_DIGITS);
 
     private OffBookLatency(Topology topology) throws IOException {
@@ -48,14 +59,18 @@ final class OffBookLatency {
     }
 
     /** Returns nothing if the retained logs of the first gateways hold no confirmed cancel of the history. */
-    static OptionalLong measureP99Us(Topology topology, Path historyFile) throws IOException {
+    static OptionalLong measureP99Us(Topology topology, History history) throws IOException {
         var latency = new OffBookLatency(topology);
-        for (int gateway = 0;
-                gateway < Math.min(topology.layout().gatewayCount(), MAX_SAMPLED_GATEWAY_COUNT);
-                gateway++) {
-            latency.readRemovalTimes(gateway);
-        }
-        HistoryReader.readBatches(historyFile, rows -> rows.forEach(latency::recordRow));
+        Tasks.mapInParallel(Math.min(topology.layout().gatewayCount(), MAX_SAMPLED_GATEWAY_COUNT), gateway -> {
+            try {
+                latency.readRemovalTimes(gateway);
+                return gateway;
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+        });
+        history.readBatches(
+                latency::computeLatenciesUs, batch -> batch.forEachOrderedLong(latency.latenciesUs::recordValue));
         return latency.latenciesUs.getTotalCount() == 0
                 ? OptionalLong.empty()
                 : OptionalLong.of(latency.latenciesUs.getValueAtPercentile(99));
@@ -67,7 +82,7 @@ final class OffBookLatency {
         GatewayListener listener = (position, member, buffer, offset, length) -> {
             if (Messages.wrapDecoder(event, buffer, offset).eventType() == EventType.CANCELLED) {
                 removedOrders.add(
-                        new OrderKey(exchange.referenceData().getAccountName(event.account()), event.orderId()));
+                        new OrderKey(event.account(), event.orderId()));
             }
         };
         var replayer = new LogReplayer<>(
@@ -84,18 +99,26 @@ final class OffBookLatency {
                         listener),
                 (group, buffer, offset, length) -> {});
         while (replayer.applyNextEntry()) {
-            removedOrders.forEach(order ->
-                    removalTimesUs.put(order, replayer.getStateMachine().getWallTimeUs()));
+            removedOrders.forEach(order -> removalTimesUs
+                    .computeIfAbsent(
+                            exchange.referenceData().getAccountName(order.account()),
+                            name -> new Long2LongHashMap(NOT_REMOVED))
+                    .put(order.orderId(), replayer.getStateMachine().getWallTimeUs()));
             removedOrders.clear();
         }
     }
 
-    private void recordRow(HistoryRow row) {
-        if (row.type() == HistoryType.CANCELLED && row.scheduledUs() != HistoryRow.ABSENT) {
-            Long removalTimeUs = removalTimesUs.get(new OrderKey(row.account(), row.orderId()));
-            if (removalTimeUs != null) {
-                latenciesUs.recordValue(Math.max(0, removalTimeUs - row.scheduledUs()));
+    private LongArrayList computeLatenciesUs(List<HistoryRow> rows) {
+        var latencies = new LongArrayList();
+        for (HistoryRow row : rows) {
+            if (row.type() == HistoryType.CANCELLED && row.scheduledUs() != HistoryRow.ABSENT) {
+                Long2LongHashMap timesUs = removalTimesUs.get(row.account());
+                long removalTimeUs = timesUs == null ? NOT_REMOVED : timesUs.get(row.orderId());
+                if (removalTimeUs != NOT_REMOVED) {
+                    latencies.addLong(Math.max(0, removalTimeUs - row.scheduledUs()));
+                }
             }
         }
+        return latencies;
     }
 }

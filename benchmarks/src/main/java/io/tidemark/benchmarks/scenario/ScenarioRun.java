@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.scenario;
 
+import io.tidemark.workload.history.History;
 import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
@@ -55,7 +56,6 @@ final class ScenarioRun implements AutoCloseable {
     private final FigureTable table;
     private final @Nullable LoadRun localRun;
     private final ClusterDirectory cluster;
-    private final Path historyFile;
     private final OperatorClient operator;
 
     @FunctionalInterface
@@ -66,9 +66,7 @@ final class ScenarioRun implements AutoCloseable {
     /** {@code falseRejects} is empty if the history does not explain the cluster's state. */
     record Outcome(ReplayReport report, Optional<FalseRejectReport> falseRejects) {
         double getRequestsPerThousandOrders() {
-            return 1e3
-                    * report.getCount(ReplayReport.Count.LEDGER_REQUESTS)
-                    / report.getCount(ReplayReport.Count.ORDERS);
+            return report.getLedgerRequestsPerThousandOrders();
         }
 
         FalseRejectReport requireFalseRejects() {
@@ -93,11 +91,9 @@ final class ScenarioRun implements AutoCloseable {
         if (clusterDirectory == null) {
             localRun = starter.startCluster(workload);
             cluster = localRun.getCluster();
-            historyFile = localRun.getHistoryFile();
         } else {
             localRun = null;
             cluster = ClusterDirectory.open(clusterDirectory);
-            historyFile = cluster.path().resolve("history.csv");
             if (!cluster.hasExchange(workload.exchange())) {
                 throw new InvalidInputException(
                         clusterDirectory + " was not created from the --write-exchange output of these options");
@@ -131,7 +127,7 @@ final class ScenarioRun implements AutoCloseable {
         Outcome outcome;
         if (localRun == null) {
             ReplayReport report = cluster.connectReplay()
-                    .playTape(workload.tape(), options.createReplayOptions(), historyFile, listener);
+                    .playTape(workload.tape(), options.createReplayOptions(), getHistoryFile(), listener);
             outcome = new Outcome(report, auditHistory());
             table.addHeading("the history passed the audit");
         } else {
@@ -156,7 +152,7 @@ final class ScenarioRun implements AutoCloseable {
     }
 
     void readHistory(Consumer<HistoryRow> consumer) {
-        HistoryReader.readBatches(historyFile, rows -> rows.forEach(consumer));
+        getHistory().readRows(consumer);
     }
 
     /** Passes each {@code accepted} row with the time on the tape, in microseconds, of the order that it answers. */
@@ -230,10 +226,18 @@ final class ScenarioRun implements AutoCloseable {
         CloseHelper.closeAll(operator, localRun);
     }
 
+    private Path getHistoryFile() {
+        return cluster.path().resolve("history.csv");
+    }
+
+    private History getHistory() {
+        return localRun == null ? History.fromFile(getHistoryFile()) : localRun.getHistory();
+    }
+
     private Optional<FalseRejectReport> auditHistory() {
         var checker = new HistoryChecker(getReferenceData());
         var counter = new FalseRejectCounter(workload.exchange());
-        HistoryPipeline.readFile(historyFile, List.of(checker::addBatch, counter::addBatch));
+        HistoryPipeline.readHistory(getHistory(), List.of(checker::addBatch, counter::addBatch));
         return counter.createReport();
     }
 }

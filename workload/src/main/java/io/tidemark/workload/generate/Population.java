@@ -184,7 +184,7 @@ final class Population {
 
     private String getMemberName(int member) {
         if (isMarketMaker(member)) {
-            return member == MARKET_MAKER ? "MAKER" : "MAKER" + (member + 1);
+            return Workload.MARKET_MAKER_PREFIX + (member == MARKET_MAKER ? "" : Integer.toString(member + 1));
         }
         return "M" + (member - marketMakerCount + 1);
     }

@@ -65,9 +65,15 @@ final class ProductCatalog {
                         MIN_MARGIN_CENTS_PER_WEIGHT * weight,
                         weight));
             }
-            if (product >= TEMPLATES.size()) {
-                builder.addSpread(getName(product - TEMPLATES.size()), 1, getName(product), 1, "0.7");
-            }
+        }
+        if (options.hasSpreads()) {
+            addSpreads(builder, options);
+        }
+    }
+
+    private static void addSpreads(ReferenceDataBuilder builder, WorkloadOptions options) {
+        for (int product = TEMPLATES.size(); product < options.productCount(); product++) {
+            builder.addSpread(getName(product - TEMPLATES.size()), 1, getName(product), 1, "0.7");
         }
         for (int product = 1; product < options.productCount(); product += options.hedgesMarketMakers() ? 1 : 2) {
             builder.addSpread(getName(product - 1), 3, getName(product), 2, "0.35");

@@ -11,6 +11,9 @@ import java.nio.file.Path;
 public record Workload(Exchange exchange, Tape tape) {
     public static final String TAPE_FILE_NAME = "tape.csv";
 
+    /** The names of the market makers, and of no other generated member, start with this. */
+    public static final String MARKET_MAKER_PREFIX = "MAKER";
+
     /** Writes the exchange files and {@value #TAPE_FILE_NAME} into {@code directory}. */
     public void writeTo(Path directory) throws IOException {
         ExchangeWriter.write(exchange, directory);

@@ -13,6 +13,7 @@ import java.util.OptionalInt;
  *     many of the largest orders per gateway
  * @param quoteLifetime the mean time from a market maker's order to its cancel
  * @param firstOrderId the first order id of each account and the first transfer id
+ * @param hasSpreads if false, the exchange has no spread rows. The tape is the same, and equities follow the higher requirements
  */
 public record WorkloadOptions(
         Scenario scenario,
@@ -28,7 +29,8 @@ public record WorkloadOptions(
         OptionalInt limitRoomOrders,
         Duration quoteLifetime,
         long firstOrderId,
-        boolean hedgesMarketMakers) {
+        boolean hedgesMarketMakers,
+        boolean hasSpreads) {
     private static final long MAX_ORDER_COUNT = 500_000_000;
 
     public WorkloadOptions {
@@ -80,6 +82,7 @@ public record WorkloadOptions(
         private OptionalInt limitRoomOrders = OptionalInt.empty();
         private Duration quoteLifetime;
         private boolean hedgesMarketMakers = true;
+        private boolean hasSpreads = true;
         private long firstOrderId = 1;
 
         private Builder(Preset preset, Scenario scenario) {
@@ -149,13 +152,18 @@ public record WorkloadOptions(
             return this;
         }
 
-        /** Returns the options, or throws an {@code InvalidInputException} that names a value out of range. */
         /** If false, market makers start without positions and only open, and spread rows link pairs of products. */
         public Builder hedgesMarketMakers(boolean value) {
             hedgesMarketMakers = value;
             return this;
         }
 
+        public Builder hasSpreads(boolean value) {
+            hasSpreads = value;
+            return this;
+        }
+
+        /** Returns the options, or throws an {@code InvalidInputException} that names a value out of range. */
         public WorkloadOptions build() {
             return new WorkloadOptions(
                     scenario,
@@ -171,7 +179,8 @@ public record WorkloadOptions(
                     limitRoomOrders,
                     quoteLifetime,
                     firstOrderId,
-                    hedgesMarketMakers);
+                    hedgesMarketMakers,
+ hasSpreads);
         }
     }
 }

@@ -21,7 +21,7 @@ public final class HistoryMerge {
 
     /** The rows of one history. */
     @FunctionalInterface
-    public interface Source {
+    private interface Source {
         /** Returns null after the last row. */
         @Nullable
         HistoryRow readRow() throws IOException;
@@ -31,7 +31,7 @@ public final class HistoryMerge {
 
     private HistoryMerge() {}
 
-    public static void mergeSources(List<Source> sources, HistoryWriter writer) throws IOException {
+    private static void mergeSources(List<Source> sources, HistoryWriter writer) throws IOException {
         Queue<NextRow> nextRows =
                 new PriorityQueue<>(Comparator.comparingLong(next -> next.row().timeUs()));
         for (Source source : sources) {

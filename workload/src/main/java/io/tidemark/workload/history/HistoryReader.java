@@ -42,13 +42,7 @@ public final class HistoryReader {
         });
     }
 
-    /** Like {@link #read}, but parses on several threads. {@code consumer} runs on the calling thread, in file order. */
-    public static void readBatches(Path file, Consumer<List<HistoryRow>> consumer) {
-        readBatches(file, Function.identity(), consumer);
-    }
-
-    /** Like {@link #readBatches(Path, Consumer)}, and applies {@code mapper} to each batch on the thread that parsed it. */
-    public static <T> void readBatches(Path file, Function<List<HistoryRow>, T> mapper, Consumer<T> consumer) {
+    static <T> void readBatches(Path file, Function<List<HistoryRow>, T> mapper, Consumer<T> consumer) {
         ParallelCsvReader.read(file, HistoryWriter.COLUMNS, mapper.compose(HistoryReader::readRows), consumer);
     }
 

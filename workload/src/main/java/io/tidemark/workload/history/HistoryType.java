@@ -54,7 +54,14 @@ public enum HistoryType {
     }
 
     public static HistoryType fromAction(Action action) {
-        return valueOf(action.name());
+        return switch (action) {
+            case NEW -> NEW;
+            case CANCEL -> CANCEL;
+            case REPLACE -> REPLACE;
+            case DEPOSIT -> DEPOSIT;
+            case WITHDRAW -> WITHDRAW;
+            case MARK -> MARK;
+        };
     }
 
     public static HistoryType fromResponse(Action action, boolean isRejected) {

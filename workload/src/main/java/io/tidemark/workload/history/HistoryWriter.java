@@ -40,9 +40,20 @@ public final class HistoryWriter implements Closeable {
         }
     }
 
+    /** Appends {@code block}, which must not change afterwards. */
+    public void writeBlock(List<HistoryRow> block) throws IOException {
+        if (!rows.isEmpty()) {
+            submitBlock();
+        }
+        addBlock(block);
+    }
+
     private void submitBlock() throws IOException {
-        List<HistoryRow> block = rows;
+        addBlock(rows);
         rows = new ArrayList<>(BLOCK_ROW_COUNT);
+    }
+
+    private void addBlock(List<HistoryRow> block) throws IOException {
         output.addBlock(csv -> {
             for (HistoryRow row : block) {
                 formatRow(csv, row);

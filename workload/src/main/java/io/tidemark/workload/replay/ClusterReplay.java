@@ -59,23 +59,39 @@ public final class ClusterReplay {
     public ReplayReport playTape(
             Tape tape, ReplayOptions options, @Nullable Path historyFile, Replay.ProgressListener progress)
             throws IOException, InterruptedException {
-        var target = new ClusterTarget(
-                tape, tape.getRowCount(), directory, operatorConfig, memberTokens, /* awaitsFills= */ true);
         // The file is opened first, so that a bad path is reported before anything is sent.
         try (HistoryWriter writer = historyFile == null ? null : new HistoryWriter(historyFile);
-                HistoryCapture history = createHistory(historyFile);
-                OperatorClient operator = OperatorClient.connect(operatorConfig)) {
+                HistoryCapture history = historyFile == null
+                        ? null
+                        : createHistory(historyFile.toAbsolutePath().resolveSibling(""))) {
+            ReplayReport report = recordTape(tape, options, history, progress);
+            if (history != null && writer != null) {
+                history.writeTo(writer);
+            }
+            return report;
+        }
+    }
+
+    /** Returns an empty history for {@link #recordTape}. What exceeds a third of the heap goes to {@code spillDirectory}. */
+    public HistoryCapture createHistory(Path spillDirectory) {
+        return new HistoryCapture(directory, spillDirectory);
+    }
+
+    /** Like {@link #playTape}, but leaves the history in memory. */
+    public ReplayReport recordTape(
+            Tape tape, ReplayOptions options, @Nullable HistoryCapture history, Replay.ProgressListener progress)
+            throws IOException, InterruptedException {
+        var target = new ClusterTarget(
+                tape, tape.getRowCount(), directory, operatorConfig, memberTokens, /* awaitsFills= */ true);
+        try (OperatorClient operator = OperatorClient.connect(operatorConfig)) {
             Map<Integer, Counters> initialCounters = queryCounters(operator, options);
-            warmUp(tape, options, historyFile);
+            warmUp(tape, options, history == null ? null : history.getSpillDirectory());
             ReplayReport report = new Replay(tape, target, options, history).run(progress);
             queryCounters(operator, options).forEach((group, current) -> {
                 Counters initial = initialCounters.getOrDefault(group, current);
                 COUNTER_NAMES.forEach(
                         (count, name) -> report.addCount(count, current.getValue(name) - initial.getValue(name)));
             });
-            if (history != null && writer != null) {
-                history.writeTo(writer);
-            }
             return report;
         }
     }
@@ -85,13 +101,13 @@ public final class ClusterReplay {
      * records a history as a replay does, and discards it. The cluster receives nothing.
      */
     public ReplayReport playAgainstEcho(Tape tape, ReplayOptions options) throws IOException, InterruptedException {
-        Path historyFile = Path.of(SystemUtil.tmpDirName(), "history");
-        warmUp(tape, options, historyFile);
-        return playEchoedRows(tape, tape.getRowCount(), options, historyFile);
+        Path spillDirectory = Path.of(SystemUtil.tmpDirName());
+        warmUp(tape, options, spillDirectory);
+        return playEchoedRows(tape, tape.getRowCount(), options, spillDirectory);
     }
 
     /** Plays the start of the tape against an {@link EchoNode}. The cluster receives nothing, and stays cold. */
-    private void warmUp(Tape tape, ReplayOptions options, @Nullable Path historyFile)
+    private void warmUp(Tape tape, ReplayOptions options, @Nullable Path spillDirectory)
             throws IOException, InterruptedException {
         int rowCount = Math.min(tape.getRowCount(), WARM_UP_ROW_COUNT * options.partitionCount());
         if (rowCount == 0) {
@@ -111,14 +127,14 @@ public final class ClusterReplay {
                 options.partitionIndex(),
                 options.partitionCount());
         for (int run = 0; run < WARM_UP_RUN_COUNT; run++) {
-            playEchoedRows(tape, rowCount, echoOptions, historyFile);
+            playEchoedRows(tape, rowCount, echoOptions, spillDirectory);
         }
     }
 
-    private ReplayReport playEchoedRows(Tape tape, int rowCount, ReplayOptions options, @Nullable Path historyFile)
+    private ReplayReport playEchoedRows(Tape tape, int rowCount, ReplayOptions options, @Nullable Path spillDirectory)
             throws IOException, InterruptedException {
         List<EchoNode> echoes = new ArrayList<>();
-        try (HistoryCapture history = createHistory(historyFile)) {
+        try (HistoryCapture history = spillDirectory == null ? null : createHistory(spillDirectory)) {
             while (echoes.size() < Math.max(1, options.threadCount())) {
                 echoes.add(new EchoNode(directory.getClusterId()));
             }
@@ -137,12 +153,6 @@ public final class ClusterReplay {
         } finally {
             CloseHelper.closeAll(echoes);
         }
-    }
-
-    private @Nullable HistoryCapture createHistory(@Nullable Path file) {
-        return file == null
-                ? null
-                : new HistoryCapture(directory, file.toAbsolutePath().resolveSibling(""));
     }
 
     /** Returns the counters of the partition's gateways and engines, without those that are unavailable. */

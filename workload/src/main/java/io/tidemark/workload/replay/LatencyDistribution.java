@@ -48,11 +48,16 @@ public final class LatencyDistribution {
                 .orElse(0);
     }
 
+    /** Returns the number of seconds up to the last in which a request was scheduled. */
+    public long getSecondCount() {
+        return histogramsBySecond.isEmpty() ? 0 : Collections.max(histogramsBySecond.keySet()) + 1;
+    }
+
     /** Returns the median of the requests scheduled in the last second, which shows a backlog, or 0 if there are none. */
     public long getLastSecondMedianUs() {
         return histogramsBySecond.isEmpty()
                 ? 0
-                : getSecond(Collections.max(histogramsBySecond.keySet())).getValueAtPercentile(50);
+                : getSecond(getSecondCount() - 1).getValueAtPercentile(50);
     }
 
     /** Both times count from the start of the replay. A request belongs to the second in which it was scheduled. */

@@ -17,7 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * A sequence of longs that one thread appends and later reads once. Values are zigzag varints in a ring of
+ * A sequence of longs that one thread appends and any thread reads afterwards. Values are zigzag varints in a ring of
  * preallocated chunks. Only when the ring is three quarters full does a background thread spill the oldest chunks to a
  * temporary file, because on one machine those writes would compete with the flushes that are being measured.
  */
@@ -34,10 +34,6 @@ final class LongSpool implements Closeable {
     private long writeChunkNumber;
     private byte[] writeChunk;
     private int writeOffset;
-    private long readChunkNumber = -1;
-    private byte[] readChunk;
-    private int readOffset;
-    private long unreadValueCount;
 
     LongSpool(Path spillDirectory, long memoryBytes, int chunkLength) throws IOException {
         int chunkCount = Math.toIntExact(Math.max(MIN_CHUNK_COUNT, memoryBytes / chunkLength));
@@ -45,8 +41,6 @@ final class LongSpool implements Closeable {
         chunks = new byte[chunkCount][chunkLength];
         spills = new CompletableFuture<?>[chunkCount];
         writeChunk = chunks[0];
-        readChunk = new byte[chunkLength];
-        readOffset = chunkLength;
         Path file = Files.createTempFile(spillDirectory, "history", ".spool");
         spillFile = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
     }
@@ -57,26 +51,11 @@ final class LongSpool implements Closeable {
             appendByte((byte) (bits | 0x80));
         }
         appendByte((byte) bits);
-        unreadValueCount++;
     }
 
-    boolean hasRemaining() {
-        return unreadValueCount > 0;
-    }
-
-    /** Returns the next value. Nothing may be appended after the first call. */
-    long readLong() throws IOException {
-        long bits = 0;
-        byte next = -1;
-        for (int shift = 0; next < 0; shift += 7) {
-            if (readOffset == chunkLength) {
-                loadNextChunk();
-            }
-            next = readChunk[readOffset++];
-            bits |= (next & 0x7FL) << shift;
-        }
-        unreadValueCount--;
-        return (bits >>> 1) ^ -(bits & 1);
+    /** Nothing may be appended afterwards. */
+    Reader openReader() {
+        return new Reader();
     }
 
     @Override
@@ -116,21 +95,49 @@ final class LongSpool implements Closeable {
         }
     }
 
-    private void loadNextChunk() throws IOException {
-        readOffset = 0;
-        if (++readChunkNumber >= spilledChunkCount) {
-            readChunk = chunks[getChunkIndex(readChunkNumber)];
-            return;
-        }
-        spills[getChunkIndex(readChunkNumber)].join();
-        for (ByteBuffer buffer = ByteBuffer.wrap(readChunk); buffer.hasRemaining(); ) {
-            if (spillFile.read(buffer, readChunkNumber * chunkLength + buffer.position()) < 0) {
-                throw new EOFException("the history spool ends inside chunk " + readChunkNumber);
-            }
-        }
-    }
-
     private int getChunkIndex(long chunkNumber) {
         return (int) (chunkNumber % chunks.length);
+    }
+
+    /** One pass over the values. */
+    final class Reader {
+        private long chunkNumber = -1;
+        private byte[] chunk = new byte[chunkLength];
+        private int offset = chunkLength;
+
+        boolean hasRemaining() {
+            return chunkNumber * chunkLength + offset < writeChunkNumber * chunkLength + writeOffset;
+        }
+
+        long readLong() {
+            long bits = 0;
+            byte next = -1;
+            for (int shift = 0; next < 0; shift += 7) {
+                if (offset == chunkLength) {
+                    loadNextChunk();
+                }
+                next = chunk[offset++];
+                bits |= (next & 0x7FL) << shift;
+            }
+            return (bits >>> 1) ^ -(bits & 1);
+        }
+
+        private void loadNextChunk() {
+            offset = 0;
+            if (++chunkNumber >= spilledChunkCount) {
+                chunk = chunks[getChunkIndex(chunkNumber)];
+                return;
+            }
+            spills[getChunkIndex(chunkNumber)].join();
+            try {
+                for (ByteBuffer buffer = ByteBuffer.wrap(chunk); buffer.hasRemaining(); ) {
+                    if (spillFile.read(buffer, chunkNumber * chunkLength + buffer.position()) < 0) {
+                        throw new EOFException("the history spool ends inside chunk " + chunkNumber);
+                    }
+                }
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+        }
     }
 }

@@ -91,6 +91,10 @@ public final class ReplayReport {
         return answeredCount * 1e6 / Math.max(1, durationUs);
     }
 
+    public double getLedgerRequestsPerThousandOrders() {
+        return 1e3 * getCount(Count.LEDGER_REQUESTS) / Math.max(1, getCount(Count.ORDERS));
+    }
+
     /** Returns the fraction of credit checks that did not wait for the ledger, or 1 if there were none. */
     public double getSliceHitRatio() {
         long checkCount = getCount(Count.SLICE_HITS) + getCount(Count.SLICE_MISSES);

@@ -23,8 +23,8 @@ class LongSpoolTest {
 
         try (var spool = new LongSpool(directory, memoryBytes, 100)) {
             LongStream.of(values).forEach(spool::appendLong);
-            while (spool.hasRemaining()) {
-                readValues.add(spool.readLong());
+            for (LongSpool.Reader reader = spool.openReader(); reader.hasRemaining(); ) {
+                readValues.add(reader.readLong());
             }
         }
 

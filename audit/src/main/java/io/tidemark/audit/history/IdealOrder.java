@@ -1,0 +1,34 @@
+package io.tidemark.audit.history;
+
+import org.jspecify.annotations.Nullable;
+
+/** An order of the {@link IdealExchange}, and what it holds. */
+final class IdealOrder {
+    final int account;
+    final int contract;
+    final boolean buy;
+    final boolean opening;
+    long quantity;
+
+    /** The lots that are filled or cancelled. */
+    long removedLots;
+
+    long lotMarginCents;
+
+    // Looked up on first use: the member's limit if the order opens, and otherwise the position that it closes.
+    @Nullable
+    Headroom memberLimit;
+
+    IdealCloses.@Nullable Position closedPosition;
+
+    IdealOrder(int account, int contract, boolean buy, boolean opening) {
+        this.account = account;
+        this.contract = contract;
+        this.buy = buy;
+        this.opening = opening;
+    }
+
+    long getOpenLots() {
+        return Math.max(0, quantity - removedLots);
+    }
+}
