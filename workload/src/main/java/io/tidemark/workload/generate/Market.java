@@ -18,7 +18,7 @@ final class Market {
     private final ReferenceData referenceData;
     private final Tape tape;
     private final Usage usage;
-    private final PositionStore unreservedLots;
+    private final LotTable unreservedLots;
     private final ModelBookSide[] bookSides;
     private final long[] referencePrices;
     private final long[] nextOrderIds;
@@ -29,7 +29,7 @@ final class Market {
         referenceData = exchange.referenceData();
         tape = Tape.withNamesOf(referenceData);
         this.usage = usage;
-        unreservedLots = exchange.createPositionStore(account -> true);
+        unreservedLots = new LotTable(exchange);
         bookSides = new ModelBookSide[2 * referenceData.getContractCount()];
         Arrays.setAll(bookSides, index -> new ModelBookSide(index % 2 == 0));
         referencePrices = referenceData.getContracts().stream()
@@ -150,10 +150,9 @@ final class Market {
 
     private void matchOrder(ModelOrder order) {
         ModelBookSide opposite = getBookSide(order.contract, !order.buy);
-        while (order.openLots > 0 && opposite.getOrderCount() > 0) {
-            ModelOrder resting = opposite.getBestOrder();
-            if (order.price != Tape.MARKET_PRICE
-                    && (order.buy ? order.price < resting.price : order.price > resting.price)) {
+        while (order.openLots > 0) {
+            ModelOrder resting = opposite.findMatch(order.price);
+            if (resting == null) {
                 return;
             }
             long lots = Math.min(order.openLots, resting.openLots);

@@ -25,7 +25,12 @@ final class ModelOrder {
 
     // Where the order rests.
     ModelBookSide.@Nullable Level level;
-    long queuePosition;
+
+    @Nullable
+    ModelOrder previous;
+
+    @Nullable
+    ModelOrder next;
 
     ModelOrder(int account, int contract, boolean buy) {
         this.account = account;

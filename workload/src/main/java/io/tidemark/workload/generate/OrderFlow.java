@@ -35,6 +35,54 @@ final class OrderFlow {
 
     private long orderCount;
 
+    private abstract static class OrderEvent extends Timeline.Event {
+        final ModelOrder order;
+
+        OrderEvent(ModelOrder order) {
+            this.order = order;
+        }
+
+        @Override
+        long prefetchState() {
+            return order.account + (order.next == null ? 0 : order.lotFreezeCents);
+        }
+    }
+
+    private final class Cancel extends OrderEvent {
+        Cancel(ModelOrder order) {
+            super(order);
+        }
+
+        @Override
+        void run(long timeUs) {
+            market.cancelOrder(timeUs, order);
+        }
+    }
+
+    /** Replaces a quote at random intervals until its cancel. */
+    private final class Requote extends OrderEvent {
+        private final long cancelTimeUs;
+
+        Requote(ModelOrder order, long cancelTimeUs) {
+            super(order);
+            this.cancelTimeUs = cancelTimeUs;
+        }
+
+        void scheduleAfter(long timeUs) {
+            double meanIntervalUs = (double) pattern.options.getQuoteLifetimeUs() / MEAN_REPLACES_PER_QUOTE;
+            long requoteTimeUs = timeUs + 1 + (long) (meanIntervalUs * -StrictMath.log(1 - random.nextDouble()));
+            if (requoteTimeUs < cancelTimeUs) {
+                timeline.scheduleEvent(requoteTimeUs, this);
+            }
+        }
+
+        @Override
+        void run(long timeUs) {
+            replaceOrder(timeUs, order, pattern.population.isHedgedAccount(order.account) ? Effect.AUTO : Effect.OPEN);
+            scheduleAfter(timeUs);
+        }
+    }
+
     OrderFlow(Exchange exchange, TrafficPattern pattern, Market market, Timeline timeline, SplittableRandom random) {
         this.pattern = pattern;
         this.market = market;
@@ -109,24 +157,11 @@ final class OrderFlow {
         market.submitOrder(timeUs, order, effect, TimeInForce.DAY);
         long cancelTimeUs = pattern.drawCancelTimeUs(timeUs, order, random);
         if (quote) {
-            scheduleRequote(timeUs, cancelTimeUs, order);
+            new Requote(order, cancelTimeUs).scheduleAfter(timeUs);
         } else if (random.nextDouble() < REPLACE_SHARE) {
             timeline.schedule((timeUs + cancelTimeUs) / 2, nowUs -> replaceOrder(nowUs, order, effect));
         }
-        timeline.schedule(cancelTimeUs, nowUs -> market.cancelOrder(nowUs, order));
-    }
-
-    /** Replaces a quote at random intervals until its cancel. */
-    private void scheduleRequote(long timeUs, long cancelTimeUs, ModelOrder order) {
-        double meanIntervalUs = (double) pattern.options.getQuoteLifetimeUs() / MEAN_REPLACES_PER_QUOTE;
-        long requoteTimeUs = timeUs + 1 + (long) (meanIntervalUs * -StrictMath.log(1 - random.nextDouble()));
-        if (requoteTimeUs < cancelTimeUs) {
-            timeline.schedule(requoteTimeUs, nowUs -> {
-                replaceOrder(
-                        nowUs, order, pattern.population.isHedgedAccount(order.account) ? Effect.AUTO : Effect.OPEN);
-                scheduleRequote(nowUs, cancelTimeUs, order);
-            });
-        }
+        timeline.scheduleEvent(cancelTimeUs, new Cancel(order));
     }
 
     /** A quote or an order with effect {@code open} changes its quantity. Only an opening one grows, because a close needs the position for that. */

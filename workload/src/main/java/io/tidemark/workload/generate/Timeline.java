@@ -1,39 +1,61 @@
 package io.tidemark.workload.generate;
 
+import io.tidemark.margin.Bounds;
 import io.tidemark.margin.MarginMath;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Runs scheduled actions in time order, and those of one instant in the order of scheduling. */
+/** Runs scheduled events in time order, and those of one instant in the order of scheduling. */
 final class Timeline {
-    private static final long BUCKET_US = 1_000;
+    private static final int BUCKET_BITS = 10;
+    private static final int BUCKET_US = 1 << BUCKET_BITS;
 
-    private record Event(long timeUs, long sequence, LongConsumer action) implements Comparable<Event> {
-        @Override
-        public int compareTo(Event other) {
-            return timeUs == other.timeUs ? Long.compare(sequence, other.sequence) : Long.compare(timeUs, other.timeUs);
+    // The current bucket's events, as a linked list for each microsecond.
+    private final @Nullable Event[] firstEvents = new Event[BUCKET_US];
+    private final @Nullable Event[] lastEvents = new Event[BUCKET_US];
+
+    private final Long2ObjectHashMap<List<Event>> laterBuckets = new Long2ObjectHashMap<>();
+    private int bucketEventCount;
+    private long nowUs;
+
+    /** Keeps the loads of {@link Event#prefetchState} from being optimized away. */
+    long prefetchSum;
+
+    /** It can be scheduled again once it runs. */
+    abstract static class Event {
+        private long timeUs;
+        private @Nullable Event next;
+
+        abstract void run(long timeUs);
+
+        /** Loads what {@link #run} will need. A bucket's events do this together, so that their cache misses overlap. */
+        long prefetchState() {
+            return 0;
         }
     }
 
-    /** Only the current bucket's events are kept sorted, so that the heap fits in the processor's cache. */
-    private final PriorityQueue<Event> events = new PriorityQueue<>();
-
-    private final Long2ObjectHashMap<List<Event>> laterBuckets = new Long2ObjectHashMap<>();
-    private long currentBucket;
-    private long nextSequence;
-
     /** Schedules {@code action}, which receives {@code timeUs}. */
     void schedule(long timeUs, LongConsumer action) {
-        Event event = new Event(timeUs, nextSequence++, action);
-        if (timeUs / BUCKET_US <= currentBucket) {
-            events.add(event);
+        scheduleEvent(timeUs, new Event() {
+            @Override
+            void run(long eventTimeUs) {
+                action.accept(eventTimeUs);
+            }
+        });
+    }
+
+    /** {@code timeUs} must not be before the time that {@link #runUntil} has reached. */
+    void scheduleEvent(long timeUs, Event event) {
+        Bounds.checkRange("event time in microseconds", timeUs, nowUs, Long.MAX_VALUE);
+        event.timeUs = timeUs;
+        if (timeUs >> BUCKET_BITS == nowUs >> BUCKET_BITS) {
+            appendToCurrentBucket(event);
         } else {
             laterBuckets
-                    .computeIfAbsent(timeUs / BUCKET_US, (long bucket) -> new ArrayList<>())
+                    .computeIfAbsent(timeUs >> BUCKET_BITS, (long bucket) -> new ArrayList<>())
                     .add(event);
         }
     }
@@ -43,19 +65,50 @@ final class Timeline {
         scheduleRepetition(0, count, durationUs, action);
     }
 
-    /** Runs the actions that are due at or before {@code timeUs}. */
+    /** Runs the events that are due at or before {@code timeUs}. */
     void runUntil(long timeUs) {
-        runCurrentBucket(timeUs);
-        while (currentBucket < timeUs / BUCKET_US) {
-            events.addAll(Objects.requireNonNullElse(laterBuckets.remove(++currentBucket), List.of()));
-            runCurrentBucket(timeUs);
+        runCurrentInstant();
+        while (nowUs < timeUs) {
+            nowUs = bucketEventCount > 0 ? nowUs + 1 : Math.min(timeUs, (nowUs | (BUCKET_US - 1)) + 1);
+            if (nowUs % BUCKET_US == 0) {
+                loadBucket();
+            }
+            runCurrentInstant();
         }
     }
 
-    private void runCurrentBucket(long timeUs) {
-        while (!events.isEmpty() && events.element().timeUs() <= timeUs) {
-            Event event = events.remove();
-            event.action().accept(event.timeUs());
+    private void loadBucket() {
+        List<Event> events = laterBuckets.remove(nowUs >> BUCKET_BITS);
+        if (events != null) {
+            for (Event event : events) {
+                prefetchSum += event.prefetchState();
+            }
+            events.forEach(this::appendToCurrentBucket);
+        }
+    }
+
+    private void appendToCurrentBucket(Event event) {
+        int slot = (int) (event.timeUs & (BUCKET_US - 1));
+        Event last = lastEvents[slot];
+        if (last == null) {
+            firstEvents[slot] = event;
+        } else {
+            last.next = event;
+        }
+        lastEvents[slot] = event;
+        bucketEventCount++;
+    }
+
+    private void runCurrentInstant() {
+        int slot = (int) (nowUs & (BUCKET_US - 1));
+        for (Event event = firstEvents[slot]; event != null; event = firstEvents[slot]) {
+            firstEvents[slot] = event.next;
+            if (event.next == null) {
+                lastEvents[slot] = null;
+            }
+            event.next = null;
+            bucketEventCount--;
+            event.run(nowUs);
         }
     }
 

@@ -34,11 +34,13 @@ final class Usage {
 
     private final long fundsReleaseDelayUs;
     private final long lotsReleaseDelayUs;
-    private final Queue<Release> fundsReleases = new ArrayDeque<>();
-    private final Queue<Release> lotsReleases = new ArrayDeque<>();
+    private final Queue<FundsRelease> fundsReleases = new ArrayDeque<>();
+    private final Queue<LotsRelease> lotsReleases = new ArrayDeque<>();
     private long nowUs;
 
-    private record Release(long timeUs, ModelOrder order, long amount) {}
+    private record FundsRelease(long timeUs, int member, long cents) {}
+
+    private record LotsRelease(long timeUs, int account, int contract, boolean longSide, long lots) {}
 
     /** Weighted lots held or on order, by owner, product and side. */
     private static final class LotCounters {
@@ -94,12 +96,12 @@ final class Usage {
     void advanceTime(long timeUs) {
         nowUs = timeUs;
         while (!fundsReleases.isEmpty() && fundsReleases.element().timeUs() <= timeUs) {
-            Release release = fundsReleases.remove();
-            addFrozenCents(release.order(), -release.amount());
+            FundsRelease release = fundsReleases.remove();
+            committedCents[release.member()] -= release.cents();
         }
         while (!lotsReleases.isEmpty() && lotsReleases.element().timeUs() <= timeUs) {
-            Release release = lotsReleases.remove();
-            addFrozenLots(release.order(), -release.amount());
+            LotsRelease release = lotsReleases.remove();
+            addLots(release.account(), release.contract(), release.longSide(), -release.lots());
         }
     }
 
@@ -160,12 +162,12 @@ final class Usage {
         if (addedCents >= 0) {
             addFrozenCents(order, addedCents);
         } else {
-            fundsReleases.add(new Release(nowUs + fundsReleaseDelayUs, order, -addedCents));
+            fundsReleases.add(new FundsRelease(nowUs + fundsReleaseDelayUs, referenceData.getAccountMember(order.account), -addedCents));
         }
         if (addedLots >= 0) {
             addFrozenLots(order, addedLots);
-        } else {
-            lotsReleases.add(new Release(nowUs + lotsReleaseDelayUs, order, -addedLots));
+        } else if (order.opening) {
+            lotsReleases.add(new LotsRelease(nowUs + lotsReleaseDelayUs, order.account, order.contract, order.buy, -addedLots));
         }
     }
 

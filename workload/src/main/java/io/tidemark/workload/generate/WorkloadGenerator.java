@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
  */
 public final class WorkloadGenerator {
     /** An order takes a little over three rows of a tape. */
-    private static final long HEAP_BYTES_PER_ORDER = 110;
+    private static final long HEAP_BYTES_PER_ORDER = 80;
 
     private WorkloadGenerator() {}
 

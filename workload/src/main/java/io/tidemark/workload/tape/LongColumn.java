@@ -1,56 +1,63 @@
 package io.tidemark.workload.tape;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * An append-only list of longs for tables with tens of millions of rows. It grows in chunks, so it never copies itself.
- * A chunk stores 32-bit offsets from its first value, and their high halves only once one of them needs it.
+ * An append-only list of longs for tables with hundreds of millions of rows. It grows in chunks, so it never copies itself.
+ * A full chunk stores offsets from its minimum, in as few bytes as the largest of them needs.
  */
-public final class LongColumn {
-    private static final int CHUNK_BITS = 14;
+final class LongColumn {
+    private static final int CHUNK_BITS = 13;
     private static final int CHUNK_LENGTH = 1 << CHUNK_BITS;
     private static final int INDEX_MASK = CHUNK_LENGTH - 1;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private long[] bases = new long[1];
-    private int[][] lowHalves = new int[1][];
-    private int[][] highHalves = new int[1][];
+    private record Chunk(long minimum, int width, long mask, byte[] offsets) {}
+
+    private final long[] lastValues = new long[CHUNK_LENGTH];
+    private Chunk[] chunks = new Chunk[1];
     private int size;
 
-    public int size() {
+    int size() {
         return size;
     }
 
-    public long get(int index) {
-        int chunk = index >> CHUNK_BITS;
-        int[] high = highHalves[chunk];
-        long value = bases[chunk] + lowHalves[chunk][index & INDEX_MASK];
-        return high == null ? value : value + ((long) high[index & INDEX_MASK] << Integer.SIZE);
+    long get(int index) {
+        if (index >= (size & ~INDEX_MASK)) {
+            return lastValues[index & INDEX_MASK];
+        }
+        Chunk chunk = chunks[index >> CHUNK_BITS];
+        return chunk.minimum + ((long) LONGS.get(chunk.offsets, (index & INDEX_MASK) * chunk.width) & chunk.mask);
     }
 
-    public void add(long value) {
-        int chunk = size >> CHUNK_BITS;
-        if ((size & INDEX_MASK) == 0) {
-            addChunk(chunk, value);
-        }
-        long offset = value - bases[chunk];
-        int low = (int) offset;
-        lowHalves[chunk][size & INDEX_MASK] = low;
-        if (offset != low) {
-            if (highHalves[chunk] == null) {
-                highHalves[chunk] = new int[CHUNK_LENGTH];
-            }
-            highHalves[chunk][size & INDEX_MASK] = (int) ((offset - low) >> Integer.SIZE);
-        }
+    void add(long value) {
+        lastValues[size & INDEX_MASK] = value;
         size = Math.incrementExact(size);
+        if ((size & INDEX_MASK) == 0) {
+            int chunkIndex = (size >> CHUNK_BITS) - 1;
+            if (chunkIndex == chunks.length) {
+                chunks = Arrays.copyOf(chunks, 2 * chunkIndex);
+            }
+            chunks[chunkIndex] = packValues(lastValues);
+        }
     }
 
-    private void addChunk(int chunk, long base) {
-        if (chunk == bases.length) {
-            bases = Arrays.copyOf(bases, 2 * chunk);
-            lowHalves = Arrays.copyOf(lowHalves, 2 * chunk);
-            highHalves = Arrays.copyOf(highHalves, 2 * chunk);
+    private static Chunk packValues(long[] values) {
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        for (long value : values) {
+            minimum = Math.min(minimum, value);
+            maximum = Math.max(maximum, value);
         }
-        bases[chunk] = base;
-        lowHalves[chunk] = new int[CHUNK_LENGTH];
+        // The offsets are unsigned, so the difference may wrap.
+        int width = Long.BYTES - Long.numberOfLeadingZeros((maximum - minimum) | 1) / Byte.SIZE;
+        byte[] offsets = new byte[values.length * width + Long.BYTES];
+        for (int index = 0; index < values.length; index++) {
+            LONGS.set(offsets, index * width, values[index] - minimum);
+        }
+        return new Chunk(minimum, width, -1L >>> (Long.SIZE - width * Byte.SIZE), offsets);
     }
 }

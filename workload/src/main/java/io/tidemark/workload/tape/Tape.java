@@ -9,7 +9,7 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 
 /**
- * Requests sorted by time, at about 28 bytes a row. Once it is filled, any number of threads may read it.
+ * Requests sorted by time, at about 20 bytes a row. Once it is filled, any number of threads may read it.
  *
  * <p>A row refers to an account, member or contract by its index in the tape's own name tables, because a tape may use
  * names that the exchange does not know. Its values are not validated either: rejecting them is the cluster's job. A
@@ -38,6 +38,7 @@ public final class Tape {
     private final LongColumn orderIds = new LongColumn();
     private final LongColumn quantities = new LongColumn();
     private final LongColumn pricesAndAmounts = new LongColumn();
+    private long lastTimeUs;
 
     /** Returns an empty tape whose name indexes equal those of {@code referenceData}. */
     public static Tape withNamesOf(ReferenceData referenceData) {
@@ -166,11 +167,11 @@ public final class Tape {
 
     private void addRow(long timeUs, long descriptor, int owner, long orderId, long quantity, long priceOrAmount) {
         Bounds.checkRange("time_us", timeUs, 0, MAX_TIME_US);
-        long previousTimeUs = getRowCount() == 0 ? 0 : getTimeUs(getRowCount() - 1);
-        if (timeUs < previousTimeUs) {
-            throw new InvalidInputException("time_us " + timeUs + " is before the previous row's " + previousTimeUs
+        if (timeUs < lastTimeUs) {
+            throw new InvalidInputException("time_us " + timeUs + " is before the previous row's " + lastTimeUs
                     + ": sort the tape by time");
         }
+        lastTimeUs = timeUs;
         times.add(timeUs);
         descriptors.add(descriptor);
         owners.add(owner);

@@ -110,6 +110,20 @@ class WorkloadGeneratorTest {
     }
 
     @Test
+    void exchangeWithoutSpreadsHasTheSameTapeAndFundsTheHigherRequirements(@TempDir Path first, @TempDir Path second)
+            throws IOException {
+        var options = WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY).duration(Duration.ofSeconds(1));
+        WorkloadGenerator.generate(options.build()).writeTo(first);
+        WorkloadGenerator.generate(options.hasSpreads(false).build()).writeTo(second);
+
+        ReferenceData withoutSpreads = ExchangeReader.read(second).referenceData();
+        assertThat(Files.mismatch(first.resolve("tape.csv"), second.resolve("tape.csv"))).isEqualTo(-1);
+        assertThat(withoutSpreads.getSpreads()).isEmpty();
+        assertThat(withoutSpreads.getMember(0).equityCents())
+                .isGreaterThan(ExchangeReader.read(first).referenceData().getMember(0).equityCents());
+    }
+
+    @Test
     void drainFreezesAboutAnEvenSliceOnOneGatewayWithinFortyMilliseconds() {
         // One drain is about 30 quotes of heavy-tailed size, so only the mean of many is stable.
         double meanSliceCount = IntStream.rangeClosed(1, 100)
