@@ -1,5 +1,10 @@
 package io.tidemark.audit.history;
 
+import java.util.stream.IntStream;
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.Exchange;
 import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class FalseRejectCounterTest {
     private final HistoryScript script = new HistoryScript();
+    private Exchange exchange = HistoryScript.EXCHANGE;
 
     @ParameterizedTest
     @EnumSource(names = {"INSUFFICIENT_FUNDS", "CREDIT_UNAVAILABLE", "OVERLOADED", "INVALID_QUANTITY"})
@@ -105,6 +111,56 @@ class FalseRejectCounterTest {
     }
 
     @Test
+    void closesOfALargePortfolioCountWithTheirExactReserveWhereItDecides() {
+        ReferenceDataBuilder builder = HistoryScript.EXCHANGE.referenceData().toBuilder();
+        for (int index = 0; index < 16; index++) {
+            builder.addProduct("Q" + index, "0.1", "0", 100, 100)
+                    .addContract("D" + index, "Q" + index, 0, "10", "1", "100", "50", "150", "0", 1);
+        }
+        // After 1,600 for the other contracts and 500 for C, the funds cover five lots.
+        ReferenceData referenceData = builder.setEquity("M", 260_000).build();
+        CarriedPositions.Builder positions = CarriedPositions.builder(referenceData);
+        IntStream.rangeClosed(0, 16).forEach(contract -> positions.add(0, contract, contract == 0 ? 5 : 1, 0));
+        exchange = new Exchange(referenceData, positions.build());
+        // The close has a bound of 500, but reserves nothing.
+        script.side = Side.SELL;
+        script.effect = Effect.CLOSE;
+        script.acceptOrder("A", 1, 5);
+        script.effect = Effect.OPEN;
+        script.rejectOrder("B", 1, 5, Reason.INSUFFICIENT_FUNDS).rejectOrder("B", 2, 6, Reason.INSUFFICIENT_FUNDS);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(3, 1, 0));
+    }
+
+    @Test
+    void closeThatReservesTheFundsMeanwhileIsContention() {
+        script.acceptOrder("A", 1, 5).add(HistoryType.FILLED, "A", 1, 5);
+        script.side = Side.SELL;
+        script.acceptOrder("A", 2, 5).add(HistoryType.FILLED, "A", 2, 5).add(HistoryType.NEW, "B", 1, 7);
+        script.effect = Effect.CLOSE;
+        script.acceptOrder("A", 3, 4).add(HistoryType.CANCELLED, "A", 3, 4, Reason.CANCEL_REQUESTED);
+        script.effect = Effect.OPEN;
+        script.add(HistoryType.REJECTED, "B", 1, 7, Reason.INSUFFICIENT_FUNDS)
+                .rejectOrder("B", 2, 7, Reason.INSUFFICIENT_FUNDS);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(5, 1, 1));
+    }
+
+    @Test
+    void closeGrowsOnlyIntoTheLotsThatOtherClosesLeave() {
+        script.acceptOrder("A", 1, 5).add(HistoryType.FILLED, "A", 1, 5);
+        script.side = Side.SELL;
+        script.effect = Effect.CLOSE;
+        script.acceptOrder("A", 2, 2).acceptOrder("A", 3, 2);
+        for (int quantity : List.of(3, 4)) {
+            script.add(HistoryType.REPLACE, "A", 2, quantity)
+                    .add(HistoryType.REPLACE_REJECTED, "A", 2, quantity, Reason.INSUFFICIENT_POSITION);
+        }
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(3, 1, 0));
+    }
+
+    @Test
     void orderFarFromTheMarkNeedsItsLossToo() {
         script.price = 120 * Prices.ONE;
         // A lot needs 120 of margin and 140 for its loss.
@@ -148,7 +204,7 @@ class FalseRejectCounterTest {
     }
 
     private FalseRejectReport createReport() {
-        FalseRejectCounter counter = new FalseRejectCounter(HistoryScript.EXCHANGE);
+        FalseRejectCounter counter = new FalseRejectCounter(exchange);
         script.rows.forEach(counter);
         return counter.createReport().orElseThrow();
     }
