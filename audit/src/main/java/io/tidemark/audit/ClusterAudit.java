@@ -1,6 +1,5 @@
 package io.tidemark.audit;
 
-import io.tidemark.workload.history.History;
 import io.tidemark.audit.archive.ArchiveCoverage;
 import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
@@ -20,6 +19,7 @@ import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
+import io.tidemark.workload.history.History;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,7 +144,9 @@ public final class ClusterAudit {
 
     private void readHistory(History clientHistory) {
         try {
-            HistoryPipeline.readHistory(clientHistory, List.of(history::addBatch, batch -> countFalseRejects(() -> falseRejects.addBatch(batch))));
+            HistoryPipeline.readHistory(
+                    clientHistory,
+                    List.of(history::addBatch, batch -> countFalseRejects(() -> falseRejects.addBatch(batch))));
             countFalseRejects(falseRejects::awaitBatches);
         } catch (Violation violation) {
             throw violation.withLocation(clientHistory.toString());

@@ -292,7 +292,9 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
                 endOrder(received, row.orderId());
                 accounts[order.account].falseCancelCount += row.reason() == Reason.CREDIT_UNAVAILABLE ? 1 : 0;
                 long lots = row.quantity();
-                return received.iocStep != null ? NO_EFFECT : backdateEffect(request, () -> ideal.removeLots(order, lots));
+                return received.iocStep != null
+                        ? NO_EFFECT
+                        : backdateEffect(request, () -> ideal.removeLots(order, lots));
             }
             default -> {
                 return NO_EFFECT;

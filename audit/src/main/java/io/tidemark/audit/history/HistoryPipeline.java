@@ -1,9 +1,7 @@
 package io.tidemark.audit.history;
 
-import io.tidemark.workload.history.History;
 import io.tidemark.audit.promise.Tasks;
-import io.tidemark.workload.history.HistoryReader;
-import java.nio.file.Path;
+import io.tidemark.workload.history.History;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;

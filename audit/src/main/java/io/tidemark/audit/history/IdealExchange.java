@@ -172,7 +172,9 @@ final class IdealExchange {
         visitor.visit(order.memberLimit, lots * contract.weight());
         int group = referenceData.getAccountGroup(order.account);
         if (group != ReferenceData.NO_GROUP) {
-            visitor.visit(getLimit(ResourceIds.getGroupLimit(group, contract.product(), order.buy)), lots * contract.weight());
+            visitor.visit(
+                    getLimit(ResourceIds.getGroupLimit(group, contract.product(), order.buy)),
+                    lots * contract.weight());
         }
     }
 
@@ -196,7 +198,11 @@ final class IdealExchange {
 
     private void addHeldLots(int account, int contract, boolean longSide, long lots) {
         PositionResources.visitLimits(
-                referenceData, account, contract, longSide, (resource, weight) -> getLimit(resource).add(-lots * weight));
+                referenceData,
+                account,
+                contract,
+                longSide,
+                (resource, weight) -> getLimit(resource).add(-lots * weight));
     }
 
     private Headroom getLimit(long resource) {

@@ -99,7 +99,8 @@ final class RejectReview {
         if (!fittedThroughout) {
             return Verdict.CONTENDED;
         }
-        boolean deniesFunds = rejection.reason() == Reason.INSUFFICIENT_FUNDS || rejection.reason() == Reason.MARGIN_CALL;
+        boolean deniesFunds =
+                rejection.reason() == Reason.INSUFFICIENT_FUNDS || rejection.reason() == Reason.MARGIN_CALL;
         return deniesFunds && exchange.needsOverdueDeposit(order.account, addedCents, request.timeUs())
                 ? Verdict.DEPOSIT_UNUSABLE
                 : Verdict.FALSE;

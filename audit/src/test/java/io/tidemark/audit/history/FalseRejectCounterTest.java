@@ -1,20 +1,20 @@
 package io.tidemark.audit.history;
 
-import java.util.stream.IntStream;
-import io.tidemark.margin.CarriedPositions;
-import io.tidemark.margin.ReferenceDataBuilder;
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.Exchange;
 import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.audit.promise.Promise;
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.workload.history.HistoryType;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

@@ -1,12 +1,9 @@
 package io.tidemark.benchmarks.load;
 
-import io.tidemark.workload.generate.Workload;
-import java.util.stream.LongStream;
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.audit.history.RejectCounts;
+import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.replay.LatencyDistribution;
 import io.tidemark.workload.replay.LatencyKind;
 import io.tidemark.workload.replay.ReplayReport;
@@ -17,8 +14,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** The outcome of a {@link LoadRun}. It counts if it was audited and {@link #listFailures} is empty. */
 public record LoadResult(

@@ -1,11 +1,5 @@
 package io.tidemark.benchmarks.load;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import io.tidemark.workload.replay.HistoryCapture;
-import io.tidemark.workload.replay.ClusterReplay;
-import io.tidemark.workload.history.HistoryWriter;
-import io.tidemark.workload.history.History;
 import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.ClusterAudit;
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -16,6 +10,10 @@ import io.tidemark.cli.cluster.PartitionProxy;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.workload.generate.Workload;
+import io.tidemark.workload.history.History;
+import io.tidemark.workload.history.HistoryWriter;
+import io.tidemark.workload.replay.ClusterReplay;
+import io.tidemark.workload.replay.HistoryCapture;
 import io.tidemark.workload.replay.Replay;
 import io.tidemark.workload.replay.ReplayOptions;
 import io.tidemark.workload.replay.ReplayReport;
@@ -28,6 +26,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
@@ -139,7 +139,8 @@ public final class LoadRun implements AutoCloseable {
             figures = monitor.collectFigures();
         }
         if (history == null) {
-            return new LoadResult(startDuration, Duration.ZERO, report, figures, OptionalLong.empty(), Optional.empty());
+            return new LoadResult(
+                    startDuration, Duration.ZERO, report, figures, OptionalLong.empty(), Optional.empty());
         }
         if (options.keepsFiles) {
             try (var writer = new HistoryWriter(cluster.path().resolve("history.csv"))) {

@@ -1,11 +1,6 @@
 package io.tidemark.benchmarks.load;
 
 import io.tidemark.audit.promise.Tasks;
-import java.io.UncheckedIOException;
-import java.util.concurrent.ConcurrentHashMap;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongArrayList;
-import io.tidemark.workload.history.History;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayListener;
@@ -18,17 +13,19 @@ import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.server.NodeSettings;
 import io.tidemark.server.config.Topology;
-import io.tidemark.workload.history.HistoryReader;
+import io.tidemark.workload.history.History;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import org.HdrHistogram.Histogram;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Bounds the time from a cancel's scheduled send until its engine has committed the removal. The bound is the wall time of the
@@ -81,8 +78,7 @@ final class OffBookLatency {
         var event = new AccountEventDecoder();
         GatewayListener listener = (position, member, buffer, offset, length) -> {
             if (Messages.wrapDecoder(event, buffer, offset).eventType() == EventType.CANCELLED) {
-                removedOrders.add(
-                        new OrderKey(event.account(), event.orderId()));
+                removedOrders.add(new OrderKey(event.account(), event.orderId()));
             }
         };
         var replayer = new LogReplayer<>(

@@ -1,6 +1,5 @@
 package io.tidemark.benchmarks.scenario;
 
-import io.tidemark.workload.history.History;
 import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
@@ -23,7 +22,7 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.workload.generate.Workload;
-import io.tidemark.workload.history.HistoryReader;
+import io.tidemark.workload.history.History;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import io.tidemark.workload.replay.LatencyKind;

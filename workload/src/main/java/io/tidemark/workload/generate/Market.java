@@ -2,7 +2,6 @@ package io.tidemark.workload.generate;
 
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
-import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;

@@ -162,12 +162,14 @@ final class Usage {
         if (addedCents >= 0) {
             addFrozenCents(order, addedCents);
         } else {
-            fundsReleases.add(new FundsRelease(nowUs + fundsReleaseDelayUs, referenceData.getAccountMember(order.account), -addedCents));
+            fundsReleases.add(new FundsRelease(
+                    nowUs + fundsReleaseDelayUs, referenceData.getAccountMember(order.account), -addedCents));
         }
         if (addedLots >= 0) {
             addFrozenLots(order, addedLots);
         } else if (order.opening) {
-            lotsReleases.add(new LotsRelease(nowUs + lotsReleaseDelayUs, order.account, order.contract, order.buy, -addedLots));
+            lotsReleases.add(
+                    new LotsRelease(nowUs + lotsReleaseDelayUs, order.account, order.contract, order.buy, -addedLots));
         }
     }
 

@@ -180,7 +180,7 @@ public record WorkloadOptions(
                     quoteLifetime,
                     firstOrderId,
                     hedgesMarketMakers,
- hasSpreads);
+                    hasSpreads);
         }
     }
 }

@@ -57,7 +57,8 @@ public final class HistoryCapture implements History, Closeable {
     /** A batch is an interval of time. Each recorder decodes its intervals in turn, and they are merged concurrently. */
     @Override
     public <T> void readBatches(Function<List<HistoryRow>, T> mapper, Consumer<T> consumer) {
-        long recordCount = recorders.stream().mapToLong(HistoryRecorder::getRecordCount).sum();
+        long recordCount =
+                recorders.stream().mapToLong(HistoryRecorder::getRecordCount).sum();
         long durationUs = recorders.stream()
                 .filter(recorder -> recorder.getRecordCount() > 0)
                 .mapToLong(recorder -> Math.max(0, recorder.getLastRecordNs() - startNs) / 1_000)
@@ -70,8 +71,9 @@ public final class HistoryCapture implements History, Closeable {
         Queue<CompletableFuture<T>> results = new ArrayDeque<>();
         for (long offsetUs = 0; offsetUs <= durationUs; offsetUs += intervalUs) {
             long endTimeUs = startTimeUs + offsetUs + intervalUs;
-            List<CompletableFuture<List<HistoryRow>>> parts =
-                    readers.stream().map(reader -> reader.readUntilAsync(endTimeUs)).toList();
+            List<CompletableFuture<List<HistoryRow>>> parts = readers.stream()
+                    .map(reader -> reader.readUntilAsync(endTimeUs))
+                    .toList();
             results.add(CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
                     .thenApplyAsync(unused -> mapper.apply(mergeParts(parts))));
             if (results.size() > MAX_PENDING_BATCH_COUNT) {

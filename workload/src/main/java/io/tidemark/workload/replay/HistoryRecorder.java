@@ -1,14 +1,8 @@
 package io.tidemark.workload.replay;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.Arrays;
-import java.util.ArrayList;
-import static io.tidemark.workload.replay.ReplayTarget.Listener.NO_ROW;
 import static io.tidemark.workload.history.HistoryRow.ABSENT;
 import static io.tidemark.workload.history.HistoryRow.keepIf;
+import static io.tidemark.workload.replay.ReplayTarget.Listener.NO_ROW;
 
 import io.tidemark.client.core.Directory;
 import io.tidemark.protocol.wire.AccountEventDecoder;
@@ -24,7 +18,13 @@ import io.tidemark.workload.tape.Tape;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records one thread's history in a {@link LongSpool} without allocating, and converts it to rows after the replay. A
@@ -241,7 +241,12 @@ final class HistoryRecorder implements Closeable {
                     fields[SEQUENCE],
                     fields[ORDER_ID],
                     keepIf(type == HistoryType.FILLED, fields[TRADE_ID]),
-                    fields[CONTRACT] < 0 ? "" : directory.getContracts().get((int) fields[CONTRACT]).name(),
+                    fields[CONTRACT] < 0
+                            ? ""
+                            : directory
+                                    .getContracts()
+                                    .get((int) fields[CONTRACT])
+                                    .name(),
                     Side.get((short) fields[SIDE]),
                     // An order that was rejected before auto was resolved has no effect.
                     effect == Effect.AUTO ? Effect.NULL_VAL : effect,

@@ -168,8 +168,8 @@ public final class Tape {
     private void addRow(long timeUs, long descriptor, int owner, long orderId, long quantity, long priceOrAmount) {
         Bounds.checkRange("time_us", timeUs, 0, MAX_TIME_US);
         if (timeUs < lastTimeUs) {
-            throw new InvalidInputException("time_us " + timeUs + " is before the previous row's " + lastTimeUs
-                    + ": sort the tape by time");
+            throw new InvalidInputException(
+                    "time_us " + timeUs + " is before the previous row's " + lastTimeUs + ": sort the tape by time");
         }
         lastTimeUs = timeUs;
         times.add(timeUs);

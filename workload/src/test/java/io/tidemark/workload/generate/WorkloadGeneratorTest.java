@@ -117,10 +117,12 @@ class WorkloadGeneratorTest {
         WorkloadGenerator.generate(options.hasSpreads(false).build()).writeTo(second);
 
         ReferenceData withoutSpreads = ExchangeReader.read(second).referenceData();
-        assertThat(Files.mismatch(first.resolve("tape.csv"), second.resolve("tape.csv"))).isEqualTo(-1);
+        assertThat(Files.mismatch(first.resolve("tape.csv"), second.resolve("tape.csv")))
+                .isEqualTo(-1);
         assertThat(withoutSpreads.getSpreads()).isEmpty();
         assertThat(withoutSpreads.getMember(0).equityCents())
-                .isGreaterThan(ExchangeReader.read(first).referenceData().getMember(0).equityCents());
+                .isGreaterThan(
+                        ExchangeReader.read(first).referenceData().getMember(0).equityCents());
     }
 
     @Test
