@@ -15,6 +15,7 @@ final class LongColumn {
     private static final int INDEX_MASK = CHUNK_LENGTH - 1;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    @SuppressWarnings("ArrayRecordComponent") // A chunk is never compared.
     private record Chunk(long minimum, int width, long mask, byte[] offsets) {}
 
     private final long[] lastValues = new long[CHUNK_LENGTH];
