@@ -43,3 +43,16 @@ measured together. Per 1,000 seeds:
 
 At commit `c96f67e`, seeds 1,001 to 11,000 took 71 minutes of CPU time, and 7386 was the only failure. All 18 planted bugs
 were caught there: 8 by seed 1, 15 by seed 9, and the last, `incomplete-snapshot`, by seed 34. That is why the build runs 60 seeds.
+
+## The check that catches each planted bug, at commit 740bf6b
+
+| Caught by | Patches |
+|---|---|
+| `DurabilityCheck` | `acknowledge-before-sync`, `commit-without-follower`, `commit-without-leader`, `acknowledge-before-shared-sync`, `acknowledge-pending-batch` |
+| `GroupMonitor` | `vote-with-old-disk`, `overwrite-retained-frames`, `release-unsaved-frames`, `skip-log-replay`, `incomplete-snapshot`, `snapshot-without-scan-position` |
+| `PromiseCheck` | `reclaim-on-timeout-alone`, `reclaim-on-first-barrier`, `count-return-after-reclaim`, `accept-fenced-order`, `trade-selected-order`, `complete-before-last-cancel`, `accept-fenced-grant`, `reuse-fenced-credit`, `withdraw-before-recall`, `no-duplicate-transfer-check`, `skip-group-limit`, `leak-reserved-lots`, `book-engine-lots-to-gateway`, `accept-before-admission`, `replace-without-engine-lots`, `reject-without-sequence-number` |
+| `ChangeCheck` | `trade-in-unconfirmed-epoch`, `complete-without-silent-gateway` |
+| `ProgressCheck` | `no-fence-without-loan`, `setting-awaits-every-stage`, `setting-waits-for-other-subjects`, `fence-while-cut-off`, `fence-despite-peer-report`, `start-timeout-after-outage`, `no-relay`, `exclude-behind-broken-link` |
+| `DisconnectCheck` | `lose-gateway-without-survey`, `report-loss-late` |
+| `CancelCheck` | `place-behind-cancel-all`, `forward-cancel-of-other-order` |
+| One answer per request | `no-duplicate-request-check`, `acknowledge-uncommitted-message`, `no-channel-rewind` |
