@@ -219,3 +219,38 @@ by up to 15%. **The three kinds of failure below were not fixed at that commit.*
 | A paused gateway's orders remain after 1 s. One of its links to the engine was cut when the pause began | Seed 300020 |
 
 Three cases that were deleted with `ReplicaSpeculationTest` still apply, and are restored as `ReplicaCommitTest`.
+
+## Review of the tests that changed between d74faf4 and 740bf6b
+
+A model that wrote none of those changes read the diff of 121 test files: all but `AllocationPolicyTest` and `NodeProcessTest`.
+**Four had become weaker.** Renames and pure additions are not listed.
+
+| Weaker | What was lost | Now |
+|---|---|---|
+| `CollusionPropertyTest` | Its replacement bounds only the total of all members. Nothing checked any more, for random orders, that no single member's equity falls below zero or its requirement | The old test is back as `FairPricePropertyTest`, with the same seeds and assertions |
+| `RaftSimulationTest` | One late entry gave every entry a second more to be readable on all disks | The earlier entries have their 1 s again |
+| `ReplicaCommitTest`, `UncommittedEntryTest` | A fixed wait replaced the proof that the leader held the uncommitted entry | They require the leader's sync. The repeated session must also get both of its results |
+
+The restored collusion test first failed on seeds 6 and 23 of 24: a withdrawal left less than the requirement at the fair price. Its
+premise, that each step starts with the marks at the fair price, no longer held, because 20 lots now give a contract its own mark,
+which trades in the lead do not restore. With an operator's mark on such a contract, 100 of 100 seeds pass. So while a thin contract has a false
+mark, a withdrawal is judged at that mark. Held gains bound the damage at the settlement.
+
+| Change | Verdict |
+|---|---|
+| `SingleBalancePropertyTest`, its model | Stricter: one outcome, and close reserves from a model of their own |
+| `park_timeout_ms` in ten system tests | Stricter: all use the default |
+| `ParkingTest`, `EngineSliceTest` (order of requests) | Right: the old ones required the overtaking that caused self-trades. The new ones are as exact |
+| `NewOrderTest`, `OffMarketOrderTest` (price protection) | Right: `PriceProtectionTest` has the removed case |
+| `MarkTest`, `EngineTest`, `SlicedCorrectionTest`, `ProductTradesTest`, `PlainMarks` | Right: volumes follow the new minimum, and the expected values are exact |
+| `MarkCalculatorTest` | Narrower but right: it interleaves and repeats feeds instead of shuffling events, and a channel cannot reorder a feed |
+| `StaleFeedTest`, the amounts in `ParkingTest` | Right: the boundaries moved with the rules, and both sides of each are still asserted |
+| FIX: `FixOrderEntryTest`, `FixSessionTest`, `ClOrdIdArchiveTest` | Right: all seven unsupported values moved to a new test, and `FixRetentionTest` has the filled orders |
+| `FixRecoveryTest` | No longer orders its addresses, and uses the documented HAProxy. QuickFIX/J without a balancer remains a documented limit |
+| `FaultTest` on shared nodes | Both skipped cases run. A cut stands in for the pause of a gateway, so only the simulator pauses a whole group there. `CancelFaultTest`'s lost gateway still needs a process for each replica |
+| `TapePlaybackTest` | Right: 4.5 to 6 ms became 6 to 7.5 ms, since the response takes four hops of 1.5 ms without follower events. The product is slower, and the range is as narrow |
+| `RaftRecoveryTest`'s full disk | Right: a sparse segment does not grow, so the old fault could not fire |
+| `WorkloadGeneratorTest`; `StoredDataTest` | The same bounds on 100 seeds instead of 12; the audit must now refuse logs that it cannot check |
+| Deleted: `EventRingTest`, and cases of speculation, early commits, inline syncs and the idle task | Their code is gone. So is that of two cases deleted since: the entry interval in `ReplicaTest`, and follower events in `MemberClientTest` |
+
+The eight reproductions of the faults of 0.2.0 in marks, collusion, closes and self-trades give their expected results on real processes at a10ef55.

@@ -24,6 +24,7 @@ class ReplicaCommitTest {
     void messageIsSentOnlyAfterTheCommit() {
         pauseFollowers();
         cluster.sendMessages(0, 1, 1, 8);
+        waitUntilLeaderHasSyncedEntry();
         cluster.runForMs(100);
         assertThat(cluster.getMachine(1).receivedCounts[0]).isZero();
 
@@ -38,7 +39,7 @@ class ReplicaCommitTest {
         SimulatedNode<SequenceMachine> sender = cluster.waitForLeader(1);
         pauseFollowers();
         cluster.sendMessages(1, 0, 1, 8);
-        cluster.runForMs(20);
+        waitUntilLeaderHasSyncedEntry();
 
         network.breakConnection(sender.getId(), leader.getId());
         cluster.runForMs(100);
@@ -52,7 +53,7 @@ class ReplicaCommitTest {
     void replacedEntryLeavesNoEffectInTheState() {
         network.isolateNode(leader.getId());
         cluster.sendMessages(0, 1, 1, 8);
-        cluster.runForMs(20);
+        waitUntilLeaderHasSyncedEntry();
         cluster.runForMs(2000);
 
         network.healPartitions();
@@ -60,6 +61,11 @@ class ReplicaCommitTest {
 
         assertThat(leader.getReplica().getStateMachine().sentCounts[1]).isZero();
         assertThat(leader.getReplica().getStateMachine().historyHash).isEqualTo(cluster.getMachine(0).historyHash);
+    }
+
+    private void waitUntilLeaderHasSyncedEntry() {
+        long syncCount = leader.getDisk().getSyncCount();
+        cluster.waitUntil(() -> leader.getDisk().getSyncCount() > syncCount, 100);
     }
 
     private void pauseFollowers() {

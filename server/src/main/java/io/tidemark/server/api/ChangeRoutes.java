@@ -100,7 +100,7 @@ public final class ChangeRoutes {
         if (Boolean.TRUE.equals(body.wholeProduct())) {
             if (Boolean.TRUE.equals(body.allowOutsideLimits())) {
                 throw new InvalidInputException(
-                        "whole_product keeps all marks within the daily limits, so it excludes allow_outside_limits");
+                        "whole_product keeps all marks within the daily limits, so it excludes allow_outside_limits; to go beyond them, mark each contract without whole_product");
             }
             return executeCommand(call, new Command.SetProductMark(call.getPathParameter("contract"), body.price()));
         }

@@ -67,6 +67,8 @@ class UncommittedEntryTest {
         servers.runFor(Duration.ofSeconds(1));
 
         assertThat(successor.events).extracting(TestClient.Event::reason).containsExactly(Reason.NONE);
+        assertThat(successor.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.NONE);
+        assertThat(successor.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.UNKNOWN_ACCOUNT);
     }
 
     @Test
@@ -152,11 +154,14 @@ class UncommittedEntryTest {
     /** Sends a request with a result from the gateway, one that the session refuses, and one with an event. */
     private void sendUncommittedRequests() {
         servers.pauseFollowers(GATEWAY);
+        var disk = servers.getCluster().getNodes().get(leader).getDisk();
+        long syncCount = disk.getSyncCount();
         client.sendRequests(
                 encodeMassCancel(0, -1),
                 encodeOrder(UNKNOWN_ACCOUNT, 1),
                 encodeOrder(ALPHA_ACCOUNT, UNCOMMITTED_ORDER_ID));
         servers.runFor(Duration.ofMillis(20));
+        assertThat(disk.getSyncCount()).as("syncs of the leader's log").isGreaterThan(syncCount);
     }
 
     private void assertNothingAnswered(int earlierEventCount) {

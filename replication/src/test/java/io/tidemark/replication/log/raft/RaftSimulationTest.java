@@ -133,6 +133,9 @@ class RaftSimulationTest {
             int entryCount = group.getCommittedEntryCount();
             group.runForMs(1000);
             if (group.getCommittedEntryCount() != entryCount) {
+                for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
+                    assertThat(group.replayDisk(replica)).isGreaterThanOrEqualTo(entryCount);
+                }
                 group.runForMs(1000);
             }
             for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
