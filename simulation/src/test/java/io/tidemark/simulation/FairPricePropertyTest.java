@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
-import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.Money;
@@ -229,7 +228,8 @@ class FairPricePropertyTest {
                         (fairPrice - LIMIT_DISTANCE) * Prices.ONE,
                         (fairPrice + LIMIT_DISTANCE) * Prices.ONE))
                 .toList();
-        assertThat(executeRequest(new SimulatedRequest.OperatorCommand("settle-" + ++lastId, new Command.Settle(prices))))
+        assertThat(executeRequest(
+                        new SimulatedRequest.OperatorCommand("settle-" + ++lastId, new Command.Settle(prices))))
                 .isEqualTo(Reason.NONE);
     }
 
