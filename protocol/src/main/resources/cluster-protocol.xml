@@ -351,6 +351,12 @@
     <data name="prices" id="1" type="Bytes" description="Big-endian int64; the null price forbids open positions"/>
   </sbe:message>
 
+  <!-- The shard of a member to that of an account group: an expiry has closed lots that counted toward the group's limit. -->
+  <sbe:message name="ExpiredLots" id="166" sinceVersion="3">
+    <field name="resource" id="1" type="int64"/>
+    <field name="weightedLots" id="2" type="int64"/>
+  </sbe:message>
+
   <!-- The response to a complete SettlementProposal. -->
   <sbe:message name="SettlementVerdict" id="171">
     <data name="objection" id="1" type="Text" description="Empty if the shard can settle"/>

@@ -671,7 +671,7 @@ components:
       additionalProperties: false
       required: [contract, product, engine, multiplier, tick_size, settlement_price, lower_limit, upper_limit, mark, min_margin, weight, status]
       properties:
-        status: { type: string, enum: [open, halted] }
+        status: { type: string, enum: [open, halted, expired] }
         contract: { $ref: '#/components/schemas/Name' }
         product: { $ref: '#/components/schemas/Name' }
         engine: { type: integer, format: int64 }
@@ -1065,6 +1065,16 @@ components:
         prices: { type: array, maxItems: 30000, items: { $ref: '#/components/schemas/ContractPrices' } }
         allow_outside_limits: { type: boolean, default: false, description: Accept prices outside the limits of the day that ends }
         allow_missing_prices: { type: boolean, default: false, description: Settle open positions without a price at their marks }
+        expiries:
+          description: The contracts that expire. Their positions close at the final price. `prices` must omit them
+          type: [array, 'null']
+          items:
+            type: object
+            additionalProperties: false
+            required: [contract, final_price]
+            properties:
+              contract: { $ref: '#/components/schemas/Name' }
+              final_price: { $ref: '#/components/schemas/Decimal' }
     Halt:
       type: object
       additionalProperties: false

@@ -121,6 +121,10 @@ final class MarkPublisher {
     }
 
     void recordOperatorMark(int contract, long price) {
+        if (referenceData.get().isExpired(contract)) {
+            // It must not stay the lead of its product.
+            openInterests[contract] = 0;
+        }
         long openInterest =
                 feed.isOwnContract(contract) ? openInterests[contract] : calculator.getOpenInterest(contract);
         calculator.setAnchor(contract, closedDay, feed.registerEvent(contract), price, openInterest);

@@ -86,6 +86,9 @@ final class MarkRequests {
                 || contracts.get(contract).engine() != engineIndex) {
             return Reason.UNKNOWN_CONTRACT;
         }
+        if (referenceData.get().isExpired(contract)) {
+            return Reason.EXPIRED;
+        }
         if (!contracts.get(contract).isValidMark(price)) {
             return Reason.INVALID_PRICE;
         }

@@ -202,6 +202,14 @@ public final class Lender {
         }
     }
 
+    /** Frees held lots of a position limit that have ended without a fill. */
+    public void releaseHeldLots(long resource, long weightedLots) {
+        Pool pool = getPool(resource);
+        pool.releaseSettled(weightedLots);
+        pool.isRestoreDue = true;
+        markDirty(pool);
+    }
+
     /**
      * Recalls every slice of funds, or the slices of a limit if they exceed it. {@link Pool#isRecallComplete} tells when
      * that is done.

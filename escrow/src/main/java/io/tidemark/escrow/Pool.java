@@ -258,6 +258,14 @@ public final class Pool {
                 loan.outstanding >= 0 || !ResourceIds.isFunds(resource), "a fill spends only lent funds", resource);
     }
 
+    void releaseSettled(long amount) {
+        Invariant.check(amount <= settled, "only held lots expire", resource, amount);
+        settled -= amount;
+        settledTarget -= amount;
+        free += amount;
+        followTargets();
+    }
+
     void setDenialThreshold(Loan loan, long threshold) {
         denialCount += (threshold == Loan.NO_DENIAL ? 0 : 1) - (loan.denialThreshold == Loan.NO_DENIAL ? 0 : 1);
         loan.denialThreshold = threshold;

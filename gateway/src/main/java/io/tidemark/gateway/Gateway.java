@@ -99,6 +99,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final CancelOnDisconnect cancelOnDisconnect;
     private final CancelForwarder cancelForwarder;
     private final EarlyRemovals earlyRemovals;
+    private final ExpiredPositions expiredPositions;
     private final Prefetcher prefetcher;
     private final RequestDispatcher dispatcher;
     private final FixAcceptor fixAcceptor;
@@ -158,6 +159,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancelOnDisconnect = new CancelOnDisconnect(orders, cancellations);
         cancelForwarder = new CancelForwarder(index, deduplicator, contracts, orders);
         earlyRemovals = new EarlyRemovals(orders, lifecycle);
+        expiredPositions = new ExpiredPositions(settings, accounts, positions, orders, reserves, listener);
         prefetcher = new Prefetcher(accounts, contracts, positions, orders);
         dispatcher = new RequestDispatcher(
                 deduplicator, prefetcher, accounts, parkedRequests, cancellations, massCancels, listener);
@@ -305,6 +307,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     public void endEntry() {
         leases.sendRenewals(holder.getEpoch());
         earlyRemovals.endEntry(nowNs);
+        expiredPositions.endEntry();
         fixAcceptor.endEntry();
         fixDispatcher.dispatchActions();
         cancelOnDisconnect.endEntry(nowNs);
@@ -345,6 +348,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         fixAcceptor.writeSnapshot(output);
         cancelScan.writeSnapshot(output);
         earlyRemovals.writeSnapshot(output);
+        expiredPositions.writeSnapshot(output);
     }
 
     @Override
@@ -367,6 +371,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         fixAcceptor.readSnapshot(input);
         cancelScan.readSnapshot(input);
         earlyRemovals.readSnapshot(input);
+        expiredPositions.readSnapshot(input);
     }
 
     private boolean cancelsOnDisconnect(long clientId) {
@@ -492,6 +497,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private void closeDay(CloseDayDecoder message) {
         parkedRequests.rejectMatchingRequests((account, request) -> true, Reason.EXPIRED);
         fixAcceptor.onDayClosed();
+        expiredPositions.removePositions();
         reserves.getExits().onDayClosed(accounts, credit::isInMarginCall);
         DayClosedEncoder dayClosed = writer.begin(new DayClosedEncoder()).tradingDay(message.tradingDay());
         for (int engine = 0; engine < layout.engineCount(); engine++) {

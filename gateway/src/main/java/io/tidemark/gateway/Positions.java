@@ -82,6 +82,14 @@ final class Positions {
         account.shortLots += order.isLongSide() ? 0 : change;
     }
 
+    /** Removes held lots that no order has reserved. */
+    void removeLots(AccountState account, int contract, boolean isLong, long lots) {
+        table.addLots(PositionTable.toKey(account.index, contract, isLong), -lots, -lots);
+        heldLots.addLots(account.index, contract, isLong, -lots);
+        account.longLots -= isLong ? lots : 0;
+        account.shortLots -= isLong ? 0 : lots;
+    }
+
     void writeSnapshot(DataOutput output) throws IOException {
         table.writeSnapshot(output);
     }

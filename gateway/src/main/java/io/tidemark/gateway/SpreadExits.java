@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -131,6 +132,16 @@ final class SpreadExits {
         if (computeUnfundedIncrease(account, exit, deficit) + exit.lossCents <= 0) {
             exitsByAccount.remove(account.index);
             setExiting(account, false);
+        }
+    }
+
+    void removeExpiredLots(AccountState account, ReferenceData referenceData) {
+        if (account.isExitingSpread) {
+            PositionStore baseline = getOrCreateExit(account).baseline;
+            baseline.visitExpiredSides(
+                    referenceData,
+                    BASELINE_ACCOUNT,
+                    (contract, isLong, lots) -> baseline.addLots(BASELINE_ACCOUNT, contract, isLong, -lots));
         }
     }
 

@@ -82,6 +82,12 @@ final class CommandDescriptions {
         return "Settle trading day " + Objects.requireNonNullElse(command.tradingDay(), currentDay)
                 + (command.allowOutsideLimits() == null ? "" : ALLOWS_OUTSIDE_LIMITS)
                 + (command.allowMissingPrices() == null ? "" : ", allowing missing prices")
+                + (command.expiries() == null
+                        ? ""
+                        : ", expiring "
+                                + describeRows(
+                                        command.expiries(),
+                                        row -> formatName(row.contract()) + " at " + Prices.format(row.finalPrice())))
                 + prices + describeUnlisted(command.prices().size() - listedCount);
     }
 

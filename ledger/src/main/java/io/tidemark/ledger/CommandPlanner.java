@@ -88,7 +88,7 @@ final class CommandPlanner {
     }
 
     private ChangePlan planMark(Command.SetMark command) {
-        int index = shard.getReferenceData().requireContract(command.contract());
+        int index = shard.getReferenceData().requireUnexpiredContract(command.contract());
         Contract contract = shard.getReferenceData().getContract(index);
         if (!contract.isValidMark(command.price())) {
             throw new InvalidInputException("price " + Prices.format(command.price())
@@ -115,6 +115,9 @@ final class CommandPlanner {
         int marked = referenceData.requireContract(command.contract());
         List<byte[]> messages = new ArrayList<>();
         for (int index : marks.getContracts(marks.getProduct(marked))) {
+            if (referenceData.isExpired(index)) {
+                continue;
+            }
             Contract contract = referenceData.getContract(index);
             long moved = contract.followMove(
                     marks.getPrice(index), referenceData.getContract(marked), marks.getPrice(marked), command.price());
@@ -177,7 +180,7 @@ final class CommandPlanner {
     private ChangePlan planSettlement(Command.Settle command) {
         SettlementPrices prices =
                 new SettlementPrices(command, settlement.getTradingDay(), shard.getReferenceData(), marks);
-        List<List<ReferenceUpdate>> parts = new ArrayList<>(splitRows(prices.listMinMargins()));
+        List<List<ReferenceUpdate>> parts = new ArrayList<>(splitRows(prices.listContractUpdates()));
         for (List<ReferenceUpdate.DailyPrices> rows : splitRows(prices.listRows())) {
             parts.add(List.of(new ReferenceUpdate.SetDailyPrices(rows)));
         }

@@ -33,6 +33,7 @@ import io.tidemark.protocol.wire.CreditRequestDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DeficitReportDecoder;
+import io.tidemark.protocol.wire.ExpiredLotsDecoder;
 import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
@@ -121,6 +122,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         transfers = new Transfers(shard, marks, members, corrector, monitor, deficits, changeLog, listener);
         recorder = new ArchiveRecorder(shard, members, settlement);
         transfers.setAppliedListener(recorder::addTransfer);
+        settlement.expiredPositions.setFillListener(recorder::addFill);
         review = new SettlementReview(shard, marks, members, settlement);
         receiver = new ChangeReceiver(shard, members, corrector, limits, settlement);
         authority = new ChangeAuthority(
@@ -231,6 +233,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 leases.onPeerReport(Messages.wrapDecoder(new PeerReportDecoder(), buffer, offset));
             case DayClosedDecoder.TEMPLATE_ID ->
                 settlement.onDayClosed(Messages.wrapDecoder(new DayClosedDecoder(), buffer, offset));
+            case ExpiredLotsDecoder.TEMPLATE_ID ->
+                settlement.onExpiredLots(Messages.wrapDecoder(new ExpiredLotsDecoder(), buffer, offset));
             case SettlementProposalDecoder.TEMPLATE_ID ->
                 review.onProposal(sourceGroup, Messages.wrapDecoder(new SettlementProposalDecoder(), buffer, offset));
             case SettlementVerdictDecoder.TEMPLATE_ID ->
@@ -348,6 +352,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
 
     public int getTradingDay() {
         return settlement.getTradingDay();
+    }
+
+    /** Returns, by limit, the expired lots that other shards have reported, and that stay held until this shard has settled. */
+    public Map<Long, Long> getEarlyExpiredLots() {
+        return settlement.expiredPositions.getEarlyLots();
     }
 
     public long getMark(int contract) {

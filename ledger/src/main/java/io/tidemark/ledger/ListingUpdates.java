@@ -27,7 +27,7 @@ final class ListingUpdates {
         var contracts = new BitSet();
         List<ReferenceUpdate> updates = new ArrayList<>();
         for (Command.PriceLimits row : command.limits()) {
-            int contract = current.requireContract(row.contract());
+            int contract = current.requireUnexpiredContract(row.contract());
             if (contracts.get(contract)) {
                 throw new InvalidInputException("duplicate contract '" + row.contract() + "'");
             }

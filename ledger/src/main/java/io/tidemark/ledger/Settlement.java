@@ -11,6 +11,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.DayClosedDecoder;
+import io.tidemark.protocol.wire.ExpiredLotsDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -37,6 +38,7 @@ final class Settlement {
     private final Members members;
     private final Corrector corrector;
     private final FundsMonitor monitor;
+    final ExpiredPositions expiredPositions;
 
     /** By trading day and member name. */
     private final Map<Integer, Map<String, Statement>> statements = new TreeMap<>();
@@ -54,6 +56,7 @@ final class Settlement {
         this.members = members;
         this.corrector = corrector;
         this.monitor = monitor;
+        expiredPositions = new ExpiredPositions(shard, members, corrector);
     }
 
     int getTradingDay() {
@@ -80,10 +83,15 @@ final class Settlement {
         }
     }
 
+    void onExpiredLots(ExpiredLotsDecoder message) {
+        expiredPositions.onExpiredLots(message, isClosing);
+    }
+
     void settleIfReady() {
         if (closedEngineCount < shard.layout.engineCount() || corrector.computeCorrectedVersion() < closingVersion) {
             return;
         }
+        expiredPositions.closePositions();
         // An operator's mark may have followed the close, so profit is taken at the settlement prices themselves.
         ReferenceData referenceData = shard.getReferenceData();
         Valuation closing = new Valuation(closingVersion, referenceData, Marks.listSettlementPrices(referenceData));
@@ -128,6 +136,7 @@ final class Settlement {
         output.writeBoolean(isClosing);
         output.writeInt(closedEngineCount);
         output.writeLong(closingVersion);
+        expiredPositions.writeSnapshot(output);
         Snapshots.writeEach(
                 output,
                 statements.values().stream()
@@ -141,6 +150,7 @@ final class Settlement {
         isClosing = input.readBoolean();
         closedEngineCount = input.readInt();
         closingVersion = input.readLong();
+        expiredPositions.readSnapshot(input);
         Snapshots.readEach(input, () -> addStatement(readStatement(input)));
         if (Snapshots.getVersion(input) < 3) {
             // A deficit may predate the upgrade. If there is none, the first reports clear these gains.

@@ -12,11 +12,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** The validated prices of a {@code Settle} command, completed for every contract. */
 final class SettlementPrices {
     private final DailyPrices[] rows;
-    private final List<ReferenceUpdate> minMargins = new ArrayList<>();
+    /** The new minimum margins and the expiries. */
+    private final List<ReferenceUpdate> contractUpdates = new ArrayList<>();
+
     private final BitSet forbiddenContracts = new BitSet();
 
     /** Throws an {@link InvalidInputException} that names the contract and the cause. Changes no state. */
@@ -27,18 +31,23 @@ final class SettlementPrices {
         }
         rows = new DailyPrices[referenceData.getContractCount()];
         for (Command.ContractPrices row : command.prices()) {
-            int index = referenceData.requireContract(row.contract());
-            if (rows[index] != null) {
-                throw new InvalidInputException("duplicate contract '" + row.contract() + "'");
-            }
+            int index = requireFirstRow(referenceData, row.contract());
             if (command.allowOutsideLimits() == null) {
                 checkWithinLimits("settlement_price", referenceData.getContract(index), row.settlementPrice());
             }
             rows[index] = new DailyPrices(row.contract(), row.settlementPrice(), row.lowerLimit(), row.upperLimit());
             if (row.minMargin() != null
                     && row.minMargin() != referenceData.getContract(index).minMarginCents()) {
-                minMargins.add(new ReferenceUpdate.SetMinMargin(row.contract(), row.minMargin()));
+                contractUpdates.add(new ReferenceUpdate.SetMinMargin(row.contract(), row.minMargin()));
             }
+        }
+        for (Command.Expiry expiry : Objects.requireNonNullElse(command.expiries(), List.<Command.Expiry>of())) {
+            int index = requireFirstRow(referenceData, expiry.contract());
+            if (command.allowOutsideLimits() == null) {
+                checkWithinLimits("final_price", referenceData.getContract(index), expiry.finalPrice());
+            }
+            rows[index] = createFinalPrices(referenceData.getContract(index), expiry.finalPrice());
+            contractUpdates.add(new ReferenceUpdate.ExpireContract(expiry.contract()));
         }
         for (int index = 0; index < rows.length; index++) {
             if (rows[index] == null) {
@@ -46,9 +55,31 @@ final class SettlementPrices {
                 forbiddenContracts.set(index, command.allowMissingPrices() == null);
             }
         }
-        List<ReferenceUpdate> updates = new ArrayList<>(minMargins);
+        List<ReferenceUpdate> updates = new ArrayList<>(contractUpdates);
         updates.add(new ReferenceUpdate.SetDailyPrices(listRows()));
-        referenceData.applyAll(updates).getContracts().forEach(Contract::checkMarginFloor);
+        ReferenceData settled = referenceData.applyAll(updates);
+        IntStream.range(0, rows.length)
+                .filter(index -> !settled.isExpired(index))
+                .mapToObj(settled::getContract)
+                .forEach(Contract::checkMarginFloor);
+    }
+
+    private int requireFirstRow(ReferenceData referenceData, String contract) {
+        int index = referenceData.requireUnexpiredContract(contract);
+        if (rows[index] != null) {
+            throw new InvalidInputException("duplicate contract '" + contract + "'");
+        }
+        return index;
+    }
+
+    /** No day follows, so the limits only have to enclose the price. */
+    private static DailyPrices createFinalPrices(Contract contract, long price) {
+        long remainder = Math.floorMod(price, contract.tickSize());
+        return new DailyPrices(
+                contract.name(),
+                price,
+                price - remainder,
+                remainder == 0 ? price : price - remainder + contract.tickSize());
     }
 
     /** Refuses an operator's {@code price} outside the daily limits, which is more often a typing error than intended. */
@@ -61,8 +92,8 @@ final class SettlementPrices {
         }
     }
 
-    List<ReferenceUpdate> listMinMargins() {
-        return minMargins;
+    List<ReferenceUpdate> listContractUpdates() {
+        return contractUpdates;
     }
 
     /** Returns one row per contract, in index order. */

@@ -23,7 +23,7 @@ final class StaleExposure {
         double ratio = 0;
         for (int index = 0; index < referenceData.getContractCount(); index++) {
             Contract contract = referenceData.getContract(index);
-            if (staleEngines.get(contract.engine())) {
+            if (staleEngines.get(contract.engine()) && !referenceData.isExpired(index)) {
                 staleProducts.set(contract.product());
                 long range = referenceData.computeLotValue(index, contract.upperLimit())
                         - referenceData.computeLotValue(index, contract.lowerLimit());

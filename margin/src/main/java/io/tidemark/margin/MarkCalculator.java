@@ -194,6 +194,9 @@ public final class MarkCalculator {
 
     /** A median over twice the minimum volume, less one lot, ignores any prices of less than the minimum volume. */
     public long computeMark(ReferenceData referenceData, int contract) {
+        if (referenceData.isExpired(contract)) {
+            return referenceData.getContract(contract).settlementPrice();
+        }
         long impliedPrice = computeImpliedPrice(referenceData, contract);
         if (leads[products[contract]] == contract) {
             return impliedPrice;

@@ -62,6 +62,27 @@ public final class PositionStore {
         }
     }
 
+    /** Receives the lots of one side of a position. */
+    @FunctionalInterface
+    public interface SideVisitor {
+        void visitSide(int contract, boolean isLong, long lots);
+    }
+
+    /** Passes each side with lots in an expired contract to {@code visitor}, which may remove those lots. */
+    public void visitExpiredSides(ReferenceData referenceData, int account, SideVisitor visitor) {
+        for (int entry = getEntryCount(account) - 1; entry >= 0; entry--) {
+            int contract = getEntryContract(account, entry);
+            long longLots = getEntryLongLots(account, entry);
+            long shortLots = getEntryShortLots(account, entry);
+            if (longLots > 0 && referenceData.isExpired(contract)) {
+                visitor.visitSide(contract, /* isLong= */ true, longLots);
+            }
+            if (shortLots > 0 && referenceData.isExpired(contract)) {
+                visitor.visitSide(contract, /* isLong= */ false, shortLots);
+            }
+        }
+    }
+
     /**
      * Applies one side of a trade to the lots and the cost.
      *

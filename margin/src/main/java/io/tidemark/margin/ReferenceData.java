@@ -1,6 +1,7 @@
 package io.tidemark.margin;
 
 import io.tidemark.protocol.admin.ContractStatus;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -130,7 +131,25 @@ public final class ReferenceData {
     }
 
     public ContractStatus getStatus(int contract) {
-        return refusals[contract] == Reason.NONE ? ContractStatus.OPEN : ContractStatus.HALTED;
+        return switch (refusals[contract]) {
+            case NONE -> ContractStatus.OPEN;
+            case HALTED -> ContractStatus.HALTED;
+            default -> ContractStatus.EXPIRED;
+        };
+    }
+
+    /** Is true from the start of the contract's last settlement. Its {@code settlementPrice} is then the final price. */
+    public boolean isExpired(int contract) {
+        return refusals[contract] == Reason.EXPIRED;
+    }
+
+    /** Like {@link #requireContract}, and refuses an expired one. */
+    public int requireUnexpiredContract(CharSequence name) {
+        int contract = requireContract(name);
+        if (isExpired(contract)) {
+            throw new InvalidInputException("contract '" + name + "' has expired");
+        }
+        return contract;
     }
 
     public boolean isMarketHalted() {

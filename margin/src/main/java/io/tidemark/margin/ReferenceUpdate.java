@@ -108,6 +108,14 @@ public sealed interface ReferenceUpdate {
         }
     }
 
+    /** Ends a contract at the settlement price that the same change sets. */
+    record ExpireContract(String contract) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.tradingStatus.expiredContracts.set(builder.contractNames.requireIndex(contract));
+        }
+    }
+
     /** Sets the next day's prices of the listed contracts. The other contracts keep theirs. */
     record SetDailyPrices(List<DailyPrices> prices) implements ReferenceUpdate {
         public SetDailyPrices {

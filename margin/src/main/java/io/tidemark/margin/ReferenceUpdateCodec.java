@@ -3,6 +3,7 @@ package io.tidemark.margin;
 import io.tidemark.margin.ReferenceUpdate.AddAccount;
 import io.tidemark.margin.ReferenceUpdate.AddMember;
 import io.tidemark.margin.ReferenceUpdate.DailyPrices;
+import io.tidemark.margin.ReferenceUpdate.ExpireContract;
 import io.tidemark.margin.ReferenceUpdate.SetDailyPrices;
 import io.tidemark.margin.ReferenceUpdate.SetDefaultLimit;
 import io.tidemark.margin.ReferenceUpdate.SetLimitOverride;
@@ -34,6 +35,7 @@ final class ReferenceUpdateCodec {
     private static final int SET_PRODUCT_HALT = 9;
     private static final int SET_MARKET_HALT = 10;
     private static final int SET_PRICE_LIMITS = 11;
+    private static final int EXPIRE_CONTRACT = 12;
 
     private ReferenceUpdateCodec() {}
 
@@ -83,6 +85,9 @@ final class ReferenceUpdateCodec {
             output.writeByte(SET_PRICE_LIMITS);
             output.writeUTF(update.contract());
             Snapshots.writeLongs(output, update.lowerLimit(), update.upperLimit());
+        } else if (source instanceof ExpireContract update) {
+            output.writeByte(EXPIRE_CONTRACT);
+            output.writeUTF(update.contract());
         } else {
             output.writeByte(SET_DAILY_PRICES);
             writePrices(((SetDailyPrices) source).prices(), output);
@@ -106,6 +111,7 @@ final class ReferenceUpdateCodec {
             case SET_PRODUCT_HALT -> new SetProductHalt(input.readUTF(), input.readBoolean());
             case SET_MARKET_HALT -> new SetMarketHalt(input.readBoolean());
             case SET_PRICE_LIMITS -> new SetPriceLimits(input.readUTF(), input.readLong(), input.readLong());
+            case EXPIRE_CONTRACT -> new ExpireContract(input.readUTF());
             case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
             default -> throw new IOException("unknown reference update type " + type);
         };

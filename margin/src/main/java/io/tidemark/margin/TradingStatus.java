@@ -11,29 +11,35 @@ import java.util.List;
 /** Which contracts may trade. Only a {@link ReferenceDataBuilder} changes its instance. */
 final class TradingStatus {
     final BitSet haltedProducts = new BitSet();
+    final BitSet expiredContracts = new BitSet();
     boolean isMarketHalted;
 
     TradingStatus copy() {
         var copy = new TradingStatus();
         copy.haltedProducts.or(haltedProducts);
+        copy.expiredContracts.or(expiredContracts);
         copy.isMarketHalted = isMarketHalted;
         return copy;
     }
 
     /** Returns, by contract, the reason to refuse an order, or {@code NONE}. */
     Reason[] listRefusals(List<Contract> contracts) {
-        return contracts.stream()
+        Reason[] refusals = contracts.stream()
                 .map(contract -> isMarketHalted || haltedProducts.get(contract.product()) ? Reason.HALTED : Reason.NONE)
                 .toArray(Reason[]::new);
+        expiredContracts.stream().forEach(contract -> refusals[contract] = Reason.EXPIRED);
+        return refusals;
     }
 
     void writeTo(DataOutput output) throws IOException {
         Snapshots.writeBits(output, haltedProducts);
+        Snapshots.writeBits(output, expiredContracts);
         output.writeBoolean(isMarketHalted);
     }
 
     void restoreFrom(DataInput input) throws IOException {
         Snapshots.readBits(input, haltedProducts);
+        Snapshots.readBits(input, expiredContracts);
         isMarketHalted = input.readBoolean();
     }
 }

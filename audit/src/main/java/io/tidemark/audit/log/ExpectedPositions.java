@@ -35,6 +35,32 @@ final class ExpectedPositions {
         store.addLots(account, contract, longSide, addedLots);
     }
 
+    /** Applies a gateway's removal of a position, which must be the whole side of an expired contract. */
+    void removeExpiredLots(ReferenceData referenceData, int account, int contract, boolean longSide, long lots) {
+        if (!referenceData.isExpired(contract) || lots != store.getLots(account, contract, longSide)) {
+            throw new Violation(
+                    Promise.EXACTLY_ONCE,
+                    "an expiry removes %d lots, which are not all expired lots of %s"
+                            .formatted(
+                                    lots, Descriptions.describePosition(referenceData, account, contract, longSide)));
+        }
+        store.addLots(account, contract, longSide, -lots);
+    }
+
+    /** {@code settled} is the reference data of the last settlement, so it may lack later contracts. */
+    void checkNoExpiredLots(ReferenceData settled, int account) {
+        for (int entry = 0; entry < store.getEntryCount(account); entry++) {
+            int contract = store.getEntryContract(account, entry);
+            if (contract < settled.getContractCount() && settled.isExpired(contract)) {
+                throw new Violation(
+                        Promise.EXACTLY_ONCE,
+                        "account %d keeps its position in the expired contract %s"
+                                .formatted(
+                                        account, settled.getContract(contract).name()));
+            }
+        }
+    }
+
     /** Checks one account of {@code actual}, which {@code source} names. */
     void checkAccount(ReferenceData referenceData, int account, PositionStore actual, String source) {
         for (PositionStore listed : List.of(store, actual)) {

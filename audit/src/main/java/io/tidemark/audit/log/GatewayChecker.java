@@ -16,6 +16,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
@@ -41,6 +42,7 @@ final class GatewayChecker extends GroupChecker {
     private ExpectedPositions positions;
     private CloseFunding closeFunding;
     private ReferenceData observedReferenceData;
+    private @Nullable ReferenceData settledReferenceData;
     private int currentSourceGroup;
     private long currentSpentCents;
     private long lastSentPrice;
@@ -76,6 +78,11 @@ final class GatewayChecker extends GroupChecker {
                     public void onRequestResult(long clientId, long requestId, Reason reason) {
                         listener.onRequestResult(clientId, requestId, reason);
                     }
+
+                    @Override
+                    public void onPositionExpired(int account, int contract, boolean isLong, long lots) {
+                        positions.removeExpiredLots(gateway.getReferenceData(), account, contract, isLong, lots);
+                    }
                 });
         credit = new GatewayCredit(cluster, group, gateway);
         closeFunding = new CloseFunding(gateway);
@@ -103,6 +110,9 @@ final class GatewayChecker extends GroupChecker {
     @Override
     void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
         currentSourceGroup = sourceGroup;
+        if (Messages.getTemplateId(buffer, offset) == CloseDayDecoder.TEMPLATE_ID) {
+            settledReferenceData = gateway.getReferenceData();
+        }
         if (Messages.getTemplateId(buffer, offset) == OrderFilledDecoder.TEMPLATE_ID) {
             currentSpentCents =
                     Messages.wrapDecoder(fillDecoder, buffer, offset).frozenAmount();
@@ -175,6 +185,18 @@ final class GatewayChecker extends GroupChecker {
                 .forEach(account ->
                         positions.checkAccount(gateway.getReferenceData(), account, actualPositions, "gateway"));
         credit.checkConservation(listLiveOrders());
+        if (settledReferenceData != null) {
+            checkExpiries(settledReferenceData);
+        }
+    }
+
+    /** Only a live order in an expired contract may delay the removal of the positions. */
+    private void checkExpiries(ReferenceData settled) {
+        ReferenceData current = gateway.getReferenceData();
+        if (listLiveOrders().stream().noneMatch(order -> current.isExpired(order.contract()))
+                && gateway.getView().listOrderLots().stream().noneMatch(order -> current.isExpired(order.contract()))) {
+            listAccounts().forEach(account -> positions.checkNoExpiredLots(settled, account));
+        }
     }
 
     private void observeEvent(AccountEventDecoder message) {

@@ -13,7 +13,9 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
+import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.ExpiredLotsDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
 import io.tidemark.protocol.wire.Side;
@@ -40,6 +42,7 @@ final class LedgerChecker extends GroupChecker {
     private final CreditReturnDecoder returnDecoder = new CreditReturnDecoder();
 
     private final ExpectedFigures figures;
+    private final ExpectedExpiries expiries;
 
     private ExpectedPositions positions;
     private int tradingDay;
@@ -67,6 +70,7 @@ final class LedgerChecker extends GroupChecker {
         archive = new ArchiveAudit(cluster.exchange(), ledger);
         cashBook = new CashBook(cluster.layout(), ledger, loanBook);
         figures = new ExpectedFigures(ledger::getReferenceData, () -> positions.store);
+        expiries = new ExpectedExpiries(cluster.layout(), shard, ledger, loanBook);
         tradingDay = ledger.getTradingDay();
     }
 
@@ -100,6 +104,9 @@ final class LedgerChecker extends GroupChecker {
                 observeFill(sourceGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
             case CreditReturnDecoder.TEMPLATE_ID ->
                 loanBook.addReturn(sourceGroup, Messages.wrapDecoder(returnDecoder, buffer, offset));
+            case ExpiredLotsDecoder.TEMPLATE_ID ->
+                expiries.observeReceived(Messages.wrapDecoder(new ExpiredLotsDecoder(), buffer, offset));
+            case DayClosedDecoder.TEMPLATE_ID -> expiries.loadLimits(positions);
             case BarrierDecoder.TEMPLATE_ID -> {
                 BarrierDecoder barrier = Messages.wrapDecoder(new BarrierDecoder(), buffer, offset);
                 loanBook.addBarrier(cluster.layout().getIndexInRole(sourceGroup), barrier.gateway(), barrier.epoch());
@@ -110,7 +117,11 @@ final class LedgerChecker extends GroupChecker {
 
     @Override
     void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
-        if (Messages.getTemplateId(buffer, offset) == AllocationDecoder.TEMPLATE_ID) {
+        if (Messages.getTemplateId(buffer, offset) == ExpiredLotsDecoder.TEMPLATE_ID) {
+            expiries.observeSent(Messages.wrapDecoder(new ExpiredLotsDecoder(), buffer, offset));
+        } else if (Messages.getTemplateId(buffer, offset) == AllocationDecoder.TEMPLATE_ID) {
+            // The entry of a settlement may lend the lots that have expired.
+            followSettlement();
             AllocationDecoder allocation = Messages.wrapDecoder(allocationDecoder, buffer, offset);
             loanBook.addAllocation(destinationGroup, allocation);
             // Only a grant raises the sum, which may exceed a limit that was lowered below the lots in use.
@@ -126,6 +137,7 @@ final class LedgerChecker extends GroupChecker {
         super.endEntry();
         archive.observeSealedSegments();
         followSettlement();
+        expiries.checkReports();
         listMembers().forEach(this::checkFunds);
     }
 
@@ -135,6 +147,8 @@ final class LedgerChecker extends GroupChecker {
                 ledger.getPositions(), ledger.getReferenceData().getAccountCount());
         tradingDay = ledger.getTradingDay();
         loanBook.restoreFrom(ledger);
+        ledger.getEarlyExpiredLots().forEach((resource, lots) -> loanBook.getLoans(resource).heldLots -= lots);
+        expiries.loadLimits(positions);
         listMembers().forEach(cashBook::restoreCash);
     }
 
@@ -186,6 +200,7 @@ final class LedgerChecker extends GroupChecker {
             return;
         }
         tradingDay = ledger.getTradingDay();
+        expiries.closePositions(positions, figures);
         if (isRestored()) {
             listMembers().forEach(cashBook::restoreCash);
             return;
@@ -254,7 +269,7 @@ final class LedgerChecker extends GroupChecker {
                     cluster.exchange().referenceData(),
                     resource,
                     cluster.opening().getCommitted(resource));
-            if (pool.getSettled() != loans.heldLots) {
+            if (pool.getSettled() - ledger.getEarlyExpiredLots().getOrDefault(resource, 0L) != loans.heldLots) {
                 throw Descriptions.createViolation(
                         ledger.getReferenceData(),
                         resource,

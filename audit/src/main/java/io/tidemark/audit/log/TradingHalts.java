@@ -87,6 +87,9 @@ final class TradingHalts {
         if (referenceData.isMarketHalted() || referenceData.isProductHalted(contract.product())) {
             throw createViolation("trade " + report.tradeId() + " follows the halt of contract " + contract.name());
         }
+        if (referenceData.isExpired(report.contract())) {
+            throw createViolation("trade " + report.tradeId() + " follows the expiry of contract " + contract.name());
+        }
         if (!contract.isWithinDailyLimits(report.price())) {
             throw createViolation(
                     "trade " + report.tradeId() + " is outside the limits of contract " + contract.name());

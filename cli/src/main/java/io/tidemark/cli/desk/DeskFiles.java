@@ -39,6 +39,15 @@ final class DeskFiles {
                         csv.getColumn("upper_limit").getPrice()));
     }
 
+    static List<Command.Expiry> readExpiries(Path file) {
+        return readRows(
+                file,
+                List.of("contract", "final_price"),
+                csv -> new Command.Expiry(
+                        csv.getColumn("contract").getString(),
+                        csv.getColumn("final_price").getPrice()));
+    }
+
     static List<Command.NewAccount> readAccounts(Path file) {
         return readRows(
                 file,

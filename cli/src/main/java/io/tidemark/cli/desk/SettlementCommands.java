@@ -5,13 +5,20 @@ import static io.tidemark.cli.desk.ApiClient.formatPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.OutputFiles;
+import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.AdminJson;
+import io.tidemark.protocol.admin.Command.Expiry;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.api.ChangeRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,6 +44,20 @@ final class SettlementCommands {
         @Nullable
         Path pricesFile;
 
+        @Option(
+                names = "--expire",
+                paramLabel = "CONTRACT=PRICE",
+                description = "Expire a contract at its final price, and close its positions. May be repeated.")
+        @Nullable
+        List<String> expiries;
+
+        @Option(
+                names = "--expiries",
+                paramLabel = "FILE",
+                description = "CSV with contract and final_price, like --expire for each row.")
+        @Nullable
+        Path expiriesFile;
+
         @Option(names = "--statements", paramLabel = "FILE", description = "Write all members' statements as CSV.")
         @Nullable
         Path statementsFile;
@@ -60,7 +81,8 @@ final class SettlementCommands {
                     day,
                     pricesFile == null ? null : DeskFiles.readPrices(pricesFile),
                     allowsOutsideLimits,
-                    allowsMissingPrices);
+                    allowsMissingPrices,
+                    listExpiries());
             if (isDryRun) {
                 printRows(
                         client.sendChange("POST", "/settlements/dry-run", key, body)
@@ -68,12 +90,27 @@ final class SettlementCommands {
                         new Table().addText("member").addNumbers("cash", "profit", "closing_cash"));
                 return;
             }
-            OutputFiles.prepareFiles(pricesFile == null ? List.of() : List.of(pricesFile), statementsFile);
+            OutputFiles.prepareFiles(
+                    Stream.of(pricesFile, expiriesFile).filter(Objects::nonNull).toList(), statementsFile);
             sendChange(client, "POST", "/settlements", body);
             if (statementsFile != null) {
                 Files.write(
                         statementsFile, client.readBytes(addParameter(formatPath("statements", day), "format", "csv")));
             }
+        }
+
+        private List<Expiry> listExpiries() {
+            List<Expiry> rows =
+                    new ArrayList<>(expiriesFile == null ? List.of() : DeskFiles.readExpiries(expiriesFile));
+            for (String argument : Objects.requireNonNullElse(expiries, List.<String>of())) {
+                String[] parts = argument.split("=", 2);
+                if (parts.length < 2) {
+                    throw new InvalidInputException(
+                            "--expire " + Decimals.quote(argument) + " must have the form CONTRACT=PRICE");
+                }
+                rows.add(new Expiry(parts[0], Arguments.parseDecimal("--expire " + parts[0], parts[1], Prices.SCALE)));
+            }
+            return rows;
         }
     }
 

@@ -91,17 +91,29 @@ public sealed interface Command {
      * @param tradingDay unless null, the command is rejected on any other day, so that two operators settle it once
      * @param allowOutsideLimits accepts a settlement price outside the limits of the day that ends
      * @param allowMissingPrices accepts that {@code prices} omits a contract with open positions
+     * @param expiries the contracts that expire, which {@code prices} omits. It is null instead of empty
      */
     record Settle(
             @Nullable Integer tradingDay,
             List<ContractPrices> prices,
             @JsonInclude(Include.NON_NULL) @Nullable Boolean allowOutsideLimits,
-            @JsonInclude(Include.NON_NULL) @Nullable Boolean allowMissingPrices)
+            @JsonInclude(Include.NON_NULL) @Nullable Boolean allowMissingPrices,
+            @JsonInclude(Include.NON_NULL) @Nullable List<Expiry> expiries)
             implements Command {
         public Settle {
+            checkRowCount("expiries", expiries);
+            expiries = expiries == null || expiries.isEmpty() ? null : expiries;
             checkRowCount("prices", prices);
             allowOutsideLimits = normalizeFlag(allowOutsideLimits);
             allowMissingPrices = normalizeFlag(allowMissingPrices);
+        }
+
+        public Settle(
+                @Nullable Integer tradingDay,
+                List<ContractPrices> prices,
+                @Nullable Boolean allowOutsideLimits,
+                @Nullable Boolean allowMissingPrices) {
+            this(tradingDay, prices, allowOutsideLimits, allowMissingPrices, null);
         }
 
         public Settle(@Nullable Integer tradingDay, List<ContractPrices> prices) {
@@ -137,6 +149,9 @@ public sealed interface Command {
             this(contract, settlementPrice, lowerLimit, upperLimit, null);
         }
     }
+
+    /** The positions in {@code contract} close at {@code finalPrice}, which may lie between ticks. */
+    record Expiry(String contract, @Price long finalPrice) {}
 
     record PriceLimits(
             String contract, @Price long lowerLimit, @Price long upperLimit) {}

@@ -4,5 +4,7 @@ package io.tidemark.protocol.admin;
 public enum ContractStatus {
     OPEN,
     /** Its product or the whole market is halted. Resting orders stay, and can be cancelled. */
-    HALTED
+    HALTED,
+    /** It has settled at its final price, and never trades again. */
+    EXPIRED
 }

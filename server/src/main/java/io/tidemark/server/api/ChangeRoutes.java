@@ -60,10 +60,15 @@ public final class ChangeRoutes {
             int tradingDay,
             @Nullable List<Command.ContractPrices> prices,
             @Nullable Boolean allowOutsideLimits,
-            @Nullable Boolean allowMissingPrices) {
+            @Nullable Boolean allowMissingPrices,
+            @Nullable List<Command.Expiry> expiries) {
         Command.Settle toCommand() {
             return new Command.Settle(
-                    tradingDay, Objects.requireNonNullElse(prices, List.of()), allowOutsideLimits, allowMissingPrices);
+                    tradingDay,
+                    Objects.requireNonNullElse(prices, List.of()),
+                    allowOutsideLimits,
+                    allowMissingPrices,
+                    expiries);
         }
     }
 

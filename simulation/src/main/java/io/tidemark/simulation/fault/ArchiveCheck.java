@@ -6,10 +6,13 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.archive.ArchiveSegment;
 import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.ledger.archive.RecordType;
+import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.ArchiveQuery;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.simulated.SimulatedNode;
@@ -137,11 +140,36 @@ final class ArchiveCheck {
                         event.price()));
             }
         }
+        rows.addAll(listExpiryRows());
         for (Call call : calls) {
             if (call.getRequest() instanceof SimulatedRequest.Transfer transfer && call.getReason() == Reason.NONE) {
                 rows.add(formatRow(transfer.member(), transfer.transferId(), transfer.type(), transfer.amountCents()));
             }
         }
+        return rows;
+    }
+
+    /** An expiry closes what the client's fills have left open. */
+    private List<String> listExpiryRows() {
+        ReferenceData data = exchange.getReferenceData();
+        PositionStore positions = exchange.getOpeningBooks().createPositionStore(account -> true);
+        exchange.getEvents().stream()
+                .filter(event -> event.type() == HistoryType.FILLED)
+                .forEach(fill -> fill.applyFill(positions, data));
+        List<String> rows = new ArrayList<>();
+        IntStream.range(0, data.getAccountCount())
+                .forEach(account -> positions.visitExpiredSides(
+                        data,
+                        account,
+                        (contract, isLong, lots) -> rows.add(formatRow(
+                                data.getAccountMember(account),
+                                data.getAccountName(account),
+                                0,
+                                data.getContract(contract).name(),
+                                isLong ? Side.SELL : Side.BUY,
+                                Effect.CLOSE,
+                                lots,
+                                data.getContract(contract).settlementPrice()))));
         return rows;
     }
 

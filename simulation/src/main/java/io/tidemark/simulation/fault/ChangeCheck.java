@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
@@ -114,6 +115,8 @@ final class ChangeCheck implements CommitListener {
             replaceRestriction("kill switch of " + killSwitch.scope() + " " + killSwitch.id(), call);
         } else if (command instanceof Command.SetHalt halt) {
             replaceRestriction("halt of " + halt.product(), call);
+        } else if (command instanceof Command.Settle settle && settle.expiries() != null) {
+            replaceRestriction("expiry " + restrictions.size(), call);
         }
     }
 
@@ -133,6 +136,10 @@ final class ChangeCheck implements CommitListener {
             return halt.halted()
                     && (halt.product() == null
                             || data.getContract(order.contract()).product() == data.requireProduct(halt.product()));
+        }
+        if (command instanceof Command.Settle settle) {
+            return Objects.requireNonNull(settle.expiries()).stream()
+                    .anyMatch(expiry -> data.requireContract(expiry.contract()) == order.contract());
         }
         var killSwitch = (Command.SetKillSwitch) command;
         return killSwitch.engaged()

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the commands that halt and change contracts. It has its own random source, so the other draws stay the same. */
+/** Sends the commands that halt, change and expire contracts. It has its own random source, so the other draws stay the same. */
 final class ListingWorkload {
     private final RandomCluster cluster;
     private final SimulatedExchange exchange;
@@ -44,8 +44,9 @@ final class ListingWorkload {
     private void sendRandomCommand(long durationNs) {
         ReferenceData data = exchange.getReferenceData();
         Contract contract = data.getContract(random.nextInt(data.getContractCount()));
-        switch (random.nextInt(2)) {
-            case 0 ->
+        switch (random.nextInt(5)) {
+            case 1 -> expireContract(contract);
+            case 0, 2 ->
                 haltTemporarily(
                         random.nextBoolean()
                                 ? null
@@ -59,6 +60,15 @@ final class ListingWorkload {
         sendCommand(new Command.SetHalt(product, true));
         cluster.getScheduler()
                 .schedule(random.nextLong(maxDurationNs), () -> sendCommand(new Command.SetHalt(product, false)));
+    }
+
+    /** Contract 0 never expires, so that something trades until the end. */
+    private void expireContract(Contract contract) {
+        long finalPrice = random.nextLong(contract.lowerLimit(), contract.upperLimit() + 1);
+        if (exchange.getReferenceData().requireContract(contract.name()) > 0) {
+            sendCommand(new Command.Settle(
+                    null, List.of(), null, true, List.of(new Command.Expiry(contract.name(), finalPrice))));
+        }
     }
 
     /** The limits may become narrower than the prices of resting orders. */

@@ -104,6 +104,18 @@ final class RecoveryCheck {
         exchange.getEvents().stream()
                 .filter(event -> event.type() == HistoryType.FILLED)
                 .forEach(fill -> fill.applyFill(positions, data));
+        IntStream.range(0, data.getAccountCount())
+                .forEach(account -> positions.visitExpiredSides(
+                        data,
+                        account,
+                        (contract, isLong, lots) -> positions.applyFill(
+                                account,
+                                contract,
+                                /* buy= */ !isLong,
+                                /* opening= */ false,
+                                lots,
+                                data.computeLotValue(
+                                        contract, data.getContract(contract).settlementPrice()))));
         for (int account = 0; account < data.getAccountCount(); account++) {
             PositionStore atGateway = exchange.getGateway(data.getAccountGateway(account))
                     .getView()
@@ -173,7 +185,10 @@ final class RecoveryCheck {
         for (int contract = 0; contract < exchange.getReferenceData().getContractCount(); contract++) {
             var request =
                     new SimulatedRequest.SetMark(contract, exchange.getLedger(0).getMark(contract));
-            checkEqual("response to " + request, exchange.executeRequest(request), Reason.NONE);
+            checkEqual(
+                    "response to " + request,
+                    exchange.executeRequest(request),
+                    exchange.getReferenceData().getRefusal(contract));
         }
         exchange.waitUntilQuiescent();
     }
@@ -234,7 +249,7 @@ final class RecoveryCheck {
             var order = new SimulatedRequest.NewOrder(
                     account,
                     ++lastId,
-                    account % data.getContractCount(),
+                    data.isExpired(account % data.getContractCount()) ? 0 : account % data.getContractCount(),
                     Side.BUY,
                     Effect.OPEN,
                     1,

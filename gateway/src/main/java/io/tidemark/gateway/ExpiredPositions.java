@@ -1,0 +1,96 @@
+package io.tidemark.gateway;
+
+import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Removes the positions in expired contracts at the end of the day. The last fills and cancels can still be in the engine's channel,
+ * so an account with a live order in such a contract keeps its positions until all of those orders have ended.
+ */
+final class ExpiredPositions {
+    private final ExchangeSettings settings;
+    private final AccountStates accounts;
+    private final Positions positions;
+    private final OrderTable orders;
+    private final CloseReserves reserves;
+    private final GatewayListener listener;
+
+    /** The keys of the orders in expired contracts. Those that have ended are removed from the end. */
+    private final LongArrayList awaitedKeys = new LongArrayList();
+
+    ExpiredPositions(
+            ExchangeSettings settings,
+            AccountStates accounts,
+            Positions positions,
+            OrderTable orders,
+            CloseReserves reserves,
+            GatewayListener listener) {
+        this.settings = settings;
+        this.accounts = accounts;
+        this.positions = positions;
+        this.orders = orders;
+        this.reserves = reserves;
+        this.listener = listener;
+    }
+
+    void removePositions() {
+        ReferenceData referenceData = settings.getReferenceData();
+        var awaitedAccounts = new BitSet();
+        awaitedKeys.clear();
+        for (Order order : orders.listOrders()) {
+            if (referenceData.isExpired(order.contract)) {
+                awaitedKeys.addLong(order.key);
+                awaitedAccounts.set(order.account);
+            }
+        }
+        for (AccountState account : accounts.getAccounts()) {
+            if (!awaitedAccounts.get(account.index)) {
+                positions
+                        .getHeldLots()
+                        .visitExpiredSides(
+                                referenceData,
+                                account.index,
+                                (contract, isLong, lots) -> removeLots(account, contract, isLong, lots));
+                reserves.getExits().removeExpiredLots(account, referenceData);
+            }
+        }
+    }
+
+    void endEntry() {
+        while (!awaitedKeys.isEmpty() && !isLive(awaitedKeys.getLong(awaitedKeys.size() - 1))) {
+            awaitedKeys.removeAt(awaitedKeys.size() - 1);
+            if (awaitedKeys.isEmpty()) {
+                removePositions();
+            }
+        }
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeEach(output, awaitedKeys, output::writeLong);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        if (Snapshots.getVersion(input) >= 3) {
+            Snapshots.readEach(input, () -> awaitedKeys.addLong(input.readLong()));
+        }
+    }
+
+    private boolean isLive(long key) {
+        return orders.getBySlot(OrderTable.toSlot(key)).key == key;
+    }
+
+    private void removeLots(AccountState account, int contract, boolean isLong, long lots) {
+        positions.removeLots(account, contract, isLong, lots);
+        if (account.closingLots > 0) {
+            // The position may have been one leg of a hedge with a live close.
+            reserves.getSearches().scheduleSearch(account);
+        }
+        listener.onPositionExpired(account.index, contract, isLong, lots);
+    }
+}
