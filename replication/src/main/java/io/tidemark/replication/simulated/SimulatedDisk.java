@@ -9,6 +9,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * so every intermediate state of a multi-step update is reachable.
  */
 public final class SimulatedDisk implements Disk {
+    private static final int RECENT_FILE_COUNT = 3;
     private static final int MAX_OPERATIONS_BEFORE_CRASH = 12;
 
     private final Scheduler scheduler;
@@ -35,6 +37,7 @@ public final class SimulatedDisk implements Disk {
     private final List<Runnable> unsyncedDirectoryChanges = new ArrayList<>();
     private final Map<Queue, ArrayDeque<Task>> queues = new EnumMap<>(Queue.class);
     private final ArrayDeque<Task> finishedTasks = new ArrayDeque<>();
+    private final Deque<SimulatedFile> recentlySyncedFiles = new ArrayDeque<>();
     private Runnable wakeUp = () -> {};
     private long minLatencyNs = 100_000;
     private long maxLatencyNs = 500_000;
@@ -91,9 +94,14 @@ public final class SimulatedDisk implements Disk {
         return durableFiles.values().stream().anyMatch(file -> file.hasSynced(bytes));
     }
 
-    /** Like {@link #hasSynced}, but searches only what the latest sync of each file covered. */
+    /** Like {@link #hasSynced}, but searches only what the latest syncs covered. */
     public boolean hasSyncedRecently(byte[] bytes) {
-        return durableFiles.values().stream().anyMatch(file -> file.hasSyncedRecently(bytes));
+        for (SimulatedFile file : recentlySyncedFiles) {
+            if (file.hasSyncedRecently(bytes) && durableFiles.containsValue(file)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether a fault has ever destroyed synced data. */
@@ -356,6 +364,11 @@ public final class SimulatedDisk implements Disk {
                 throw new IOException("Input/output error");
             }
             syncCount++;
+            recentlySyncedFiles.remove(file);
+            recentlySyncedFiles.addFirst(file);
+            if (recentlySyncedFiles.size() > RECENT_FILE_COUNT) {
+                recentlySyncedFiles.removeLast();
+            }
             file.sync();
         }
 
