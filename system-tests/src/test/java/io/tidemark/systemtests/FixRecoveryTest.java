@@ -2,10 +2,10 @@ package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cli.cluster.Signals;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.simulation.process.Signals;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

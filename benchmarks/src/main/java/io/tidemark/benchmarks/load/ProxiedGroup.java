@@ -2,10 +2,10 @@ package io.tidemark.benchmarks.load;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.NodeProcess;
-import io.tidemark.cli.cluster.PartitionProxy;
-import io.tidemark.cli.cluster.PartitionProxy.Route;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.simulation.process.PartitionProxy;
+import io.tidemark.simulation.process.PartitionProxy.Route;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package io.tidemark.benchmarks.scenario;
 
-import io.tidemark.cli.cluster.PartitionProxy;
-import io.tidemark.cli.cluster.PartitionProxy.Partition;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.ReplicaIds;
+import io.tidemark.simulation.process.PartitionProxy;
+import io.tidemark.simulation.process.PartitionProxy.Partition;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;

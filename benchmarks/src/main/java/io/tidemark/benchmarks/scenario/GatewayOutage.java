@@ -1,11 +1,11 @@
 package io.tidemark.benchmarks.scenario;
 
-import io.tidemark.cli.cluster.PartitionProxy.Partition;
-import io.tidemark.cli.cluster.Signals;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.simulation.process.PartitionProxy.Partition;
+import io.tidemark.simulation.process.Signals;
 import io.tidemark.workload.replay.Replay;
 import java.io.IOException;
 import java.time.Instant;

@@ -1,8 +1,8 @@
 package io.tidemark.systemtests.faults;
 
-import io.tidemark.cli.cluster.PartitionProxy;
-import io.tidemark.cli.cluster.PartitionProxy.Partition;
 import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.simulation.process.PartitionProxy;
+import io.tidemark.simulation.process.PartitionProxy.Partition;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;

@@ -2,8 +2,6 @@ package io.tidemark.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cli.cluster.PartitionProxy;
-import io.tidemark.cli.cluster.PartitionProxy.Partition;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.client.Order;
@@ -13,6 +11,8 @@ import io.tidemark.client.core.SessionOptions;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.simulation.process.PartitionProxy;
+import io.tidemark.simulation.process.PartitionProxy.Partition;
 import io.tidemark.systemtests.TestCluster;
 import java.math.BigDecimal;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package io.tidemark.cli.cluster;
+package io.tidemark.simulation.process;
 
 import java.io.IOException;
 import java.util.ArrayList;

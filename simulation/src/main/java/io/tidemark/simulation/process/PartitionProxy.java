@@ -1,4 +1,4 @@
-package io.tidemark.cli.cluster;
+package io.tidemark.simulation.process;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.PeerHelloDecoder;
