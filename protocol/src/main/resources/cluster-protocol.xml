@@ -4,8 +4,8 @@
                    package="io.tidemark.protocol.wire" id="2" version="3" byteOrder="littleEndian">
   <xi:include href="protocol-types.xml"/>
 
-  <!-- Gateway to engine: an order. It is accepted already if gatewayQuantity covers it. Otherwise the first response is
-       OrderAdmitted, or OrderRemoved, which rejects it. -->
+  <!-- Gateway to engine: an order. It is accepted already if gatewayQuantity covers it. Otherwise a LotsReserved or
+       OrderAdmitted accepts it, or OrderRemoved rejects it. -->
   <sbe:message name="PlaceOrder" id="100">
     <field name="orderKey" id="1" type="int64" description="Chosen by the gateway and never reused"/>
     <field name="price" id="2" type="int64" description="The daily limit for a market order"/>
@@ -20,6 +20,7 @@
     <field name="gatewayQuantity" id="11" type="int32" sinceVersion="2" description="The order's first lots, which the gateway's limit slices cover. The engine's cover the rest. Null means all"/>
     <field name="refusal" id="12" type="Reason" sinceVersion="2" description="Unless NONE, the order has no funds, and ends for this reason or for a limit that it exceeds"/>
     <field name="cancelOnDisconnect" id="13" type="Flag" sinceVersion="2"/>
+    <field name="reservableRequestId" id="14" type="int64" sinceVersion="3" description="If a LotsReserved would accept the order, the id of its request. Otherwise 0"/>
   </sbe:message>
 
   <!-- Gateway to engine. Ignored if the order has ended, because its final report is already in the channel. -->
@@ -385,6 +386,38 @@
   <!-- Engine to gateway: the engine's limit slices cover the lots that the gateway's did not, so the order is accepted. -->
   <sbe:message name="OrderAdmitted" id="185" sinceVersion="2">
     <field name="orderKey" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- A gateway's leader to an engine's log, outside the channel: an uncommitted order will probably lack its lots. -->
+  <sbe:message name="ReservationRequest" id="187" sinceVersion="3">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="account" id="3" type="int32"/>
+    <field name="contract" id="4" type="int32"/>
+    <field name="quantity" id="5" type="int32"/>
+    <field name="side" id="6" type="Side"/>
+    <field name="gateway" id="7" type="int32"/>
+  </sbe:message>
+
+  <!-- Engine to gateway: the engine holds the lots for the next PlaceOrder with these terms and this reservableRequestId, which
+       gets no OrderAdmitted. The gateway accepts its oldest such undecided order, or else responds with ReservationRelease. -->
+  <sbe:message name="LotsReserved" id="188" sinceVersion="3">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="account" id="3" type="int32"/>
+    <field name="contract" id="4" type="int32"/>
+    <field name="quantity" id="5" type="int32"/>
+    <field name="side" id="6" type="Side"/>
+  </sbe:message>
+
+  <!-- Gateway to engine: no order matched a LotsReserved. -->
+  <sbe:message name="ReservationRelease" id="189" sinceVersion="3">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="account" id="3" type="int32"/>
+    <field name="contract" id="4" type="int32"/>
+    <field name="quantity" id="5" type="int32"/>
+    <field name="side" id="6" type="Side"/>
   </sbe:message>
 
   <!-- Engine to shard: the demand for one position limit since the last report. It has no response. -->

@@ -41,8 +41,9 @@ final class PoliciesCommand implements Runnable {
         PrintWriter output = spec.commandLine().getOut();
         output.println(
                 "| Commit, us | False rejects per 100,000 | The same, worst market maker | Forwarded, % | The same, second half "
-                        + "| Requests per 1,000 | The same, second half | Messages per 1,000 | p99, ms | p99.9, ms |");
-        output.println("|---:".repeat(10) + "|");
+                        + "| Requests per 1,000 | The same, second half | Messages per 1,000 | Unreserved, % "
+                        + "| Reservation messages per 1,000 | p99, ms | p99.9, ms |");
+        output.println("|---:".repeat(12) + "|");
         for (long commitTimeUs : commitTimesUs) {
             PolicyTrial trial =
                     PolicyTrial.runTrial(workload, Duration.of(commitTimeUs, ChronoUnit.MICROS), event -> {});
@@ -69,7 +70,7 @@ final class PoliciesCommand implements Runnable {
         PolicyTrial.Counts counts = trial.getCounts();
         return String.format(
                 Locale.ROOT,
-                "%.2f | %.2f | %.2f | %.2f | %.1f | %.1f | %.1f | %.1f | %.1f",
+                "%.2f | %.2f | %.2f | %.2f | %.1f | %.1f | %.1f | %.2f | %.1f | %.1f | %.1f",
                 1e5 * report.getTotal().getFalseRejectRatio(),
                 1e5 * marketMakerRatio,
                 100 * counts.getForwardedRatio(),
@@ -77,6 +78,8 @@ final class PoliciesCommand implements Runnable {
                 counts.getRequestsPerThousandOrders(),
                 trial.getLaterCounts().getRequestsPerThousandOrders(),
                 1_000.0 * counts.messageCount() / counts.orderCount(),
+                100 * trial.getUnreservedRatio(),
+                trial.getReservationMessagesPerThousandOrders(),
                 trial.getResponseLatency(99).toNanos() / 1e6,
                 trial.getResponseLatency(99.9).toNanos() / 1e6);
     }

@@ -14,6 +14,7 @@ import io.tidemark.margin.OrderSelection;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.LotReservation;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.OrderLots;
@@ -50,6 +51,8 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
 import io.tidemark.protocol.wire.RemoveOrdersDecoder;
+import io.tidemark.protocol.wire.ReservationReleaseDecoder;
+import io.tidemark.protocol.wire.ReservationRequestDecoder;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.StepAckDecoder;
@@ -84,6 +87,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final Reporter reporter;
     private final MarkPublisher marks;
     private final EngineLots lots;
+    private final LotReservations reservations;
     private final Matcher matcher;
     private final LimitCheck limitCheck;
     private final StepPacer pacer;
@@ -129,6 +133,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         lots = new EngineLots(
                 settings, pool, deferredOrders, holder, new DemandReporter(layout, opening, holder, outbox));
         firstUnfencedEpoch = new int[layout.gatewayCount()];
+        reservations = new LotReservations(settings, lots, firstUnfencedEpoch, outbox);
         pacer = new StepPacer(
                 policy.stepSize(),
                 layout.getGroupCount(),
@@ -180,6 +185,10 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 .toList();
     }
 
+    public List<LotReservation> listReservations() {
+        return reservations.listReservations();
+    }
+
     public int getLiveOrderCount() {
         return orders.getOrderCount();
     }
@@ -223,6 +232,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         switch (Messages.getTemplateId(buffer, offset)) {
             case ForwardedCancelDecoder.TEMPLATE_ID ->
                 onRemove(Messages.wrapDecoder(cancelDecoder, buffer, offset).gateway(), cancelDecoder.orderKey());
+            case ReservationRequestDecoder.TEMPLATE_ID -> reservations.onRequest(buffer, offset);
             case CancelAllDecoder.TEMPLATE_ID ->
                 directCancels.onCancelAll(Messages.wrapDecoder(new CancelAllDecoder(), buffer, offset));
             case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
@@ -259,6 +269,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                         Messages.wrapDecoder(removeDecoder, buffer, offset).orderKey());
             case AmendOrderDecoder.TEMPLATE_ID ->
                 onAmend(sourceGroup, Messages.wrapDecoder(amendDecoder, buffer, offset));
+            case ReservationReleaseDecoder.TEMPLATE_ID -> reservations.onRelease(sourceGroup, buffer, offset);
             case RemoveOrdersDecoder.TEMPLATE_ID ->
                 onRemoveOrders(sourceGroup, Messages.wrapDecoder(new RemoveOrdersDecoder(), buffer, offset));
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, writer);
@@ -318,6 +329,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         matcher.writeSnapshot(output);
         lots.writeSnapshot(output);
         directCancels.writeSnapshot(output);
+        reservations.writeSnapshot(output);
     }
 
     @Override
@@ -340,6 +352,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         matcher.readSnapshot(input);
         lots.readSnapshot(input, orders);
         directCancels.readSnapshot(input);
+        if (Snapshots.getVersion(input) >= 3) {
+            reservations.readSnapshot(input);
+        }
     }
 
     @Override
@@ -437,8 +452,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         order.setFilledQuantity(0);
         boolean isFromFirstRelease = message.gatewayQuantity() == PlaceOrderDecoder.gatewayQuantityNullValue();
         order.setGatewayQuantity(isFromFirstRelease ? message.quantity() : message.gatewayQuantity());
-        order.setUndecided(order.getGatewayQuantity() < order.getQuantity());
         order.setBuy(message.sideRaw() == Side.BUY.value());
+        order.setUndecided(order.getGatewayQuantity() < order.getQuantity()
+                && !reservations.tryAssignLots(order, message.reservableRequestId()));
         order.setOpening(message.effectRaw() == Effect.OPEN.value());
         order.setImmediateOrCancel(message.timeInForceRaw() == TimeInForce.IOC.value());
         order.setCancelsOnDisconnect(message.cancelOnDisconnectRaw() == Flag.TRUE.value());
@@ -494,6 +510,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         }
         firstUnfencedEpoch[gateway] = epoch + 1;
         reporter.reportFence(gateway, epoch);
+        reservations.releaseFencedEpochs(gateway);
         cancels.cancelFencedOrders(gateway, epoch);
     }
 

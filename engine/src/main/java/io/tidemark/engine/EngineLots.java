@@ -75,6 +75,42 @@ final class EngineLots {
         return true;
     }
 
+    /** Reserves {@code quantity} lots if every slice has them idle, and no order waits for that slice. */
+    boolean tryReserveLots(int account, int contract, boolean isBuy, int quantity) {
+        long weightedLots = toWeightedLots(contract, quantity);
+        for (int limit = 0; limit < countLimits(account); limit++) {
+            Slice slice = getDemand(account, contract, isBuy, limit).getSlice();
+            if (slice.getIdle() < weightedLots || holder.isAwaitingCredit(slice)) {
+                return false;
+            }
+        }
+        for (int limit = 0; limit < countLimits(account); limit++) {
+            Slice slice = getDemand(account, contract, isBuy, limit).getSlice();
+            holder.tryTake(slice, weightedLots);
+            holder.addProvisional(slice, weightedLots, holder.getEpoch());
+        }
+        return true;
+    }
+
+    /** Gives the lots of a reservation to {@code order}. */
+    void assignReservedLots(BookOrder order) {
+        long weightedLots = toWeightedLots(order, order.getQuantity());
+        for (int limit = 0; limit < countLimits(order); limit++) {
+            LimitDemand demand = getDemand(order, limit);
+            holder.addProvisional(demand.getSlice(), -weightedLots, holder.getEpoch());
+            reporter.recordMiss(demand, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
+        }
+    }
+
+    void releaseReservedLots(int account, int contract, boolean isBuy, int quantity) {
+        long weightedLots = toWeightedLots(contract, quantity);
+        for (int limit = 0; limit < countLimits(account); limit++) {
+            Slice slice = getDemand(account, contract, isBuy, limit).getSlice();
+            holder.addProvisional(slice, -weightedLots, holder.getEpoch());
+            holder.unreserveCredit(slice, weightedLots);
+        }
+    }
+
     /** Takes {@code lots} for the waiting order, counting what it has reserved. Returns false after claiming the rest. */
     boolean takeOrClaimLots(LotWait wait, int lots) {
         BookOrder order = wait.order;
@@ -189,7 +225,8 @@ final class EngineLots {
                 versions,
                 weightedLots + reservedLots,
                 weightedLots,
-                /* undecidedCents= */ 0);
+                /* undecidedCents= */ 0,
+                /* reservableRequestId= */ 0);
     }
 
     /** Includes the undecided orders, which are nowhere else. Between entries every wait has a claim. */
@@ -242,22 +279,31 @@ final class EngineLots {
     }
 
     private int countLimits(BookOrder order) {
-        return settings.getReferenceData().getAccountGroup(order.getAccount()) == ReferenceData.NO_GROUP ? 1 : 2;
+        return countLimits(order.getAccount());
+    }
+
+    private int countLimits(int account) {
+        return settings.getReferenceData().getAccountGroup(account) == ReferenceData.NO_GROUP ? 1 : 2;
     }
 
     private long toWeightedLots(BookOrder order, int lots) {
-        return (long) lots
-                * settings.getReferenceData().getContract(order.getContract()).weight();
+        return toWeightedLots(order.getContract(), lots);
+    }
+
+    private long toWeightedLots(int contract, int lots) {
+        return (long) lots * settings.getReferenceData().getContract(contract).weight();
     }
 
     private LimitDemand getDemand(BookOrder order, int limit) {
+        return getDemand(order.getAccount(), order.getContract(), order.isBuy(), limit);
+    }
+
+    private LimitDemand getDemand(int account, int contract, boolean isBuy, int limit) {
         ReferenceData referenceData = settings.getReferenceData();
-        int product = referenceData.getContract(order.getContract()).product();
+        int product = referenceData.getContract(contract).product();
         return reporter.getDemand(
                 limit == MEMBER_LIMIT
-                        ? ResourceIds.getMemberLimit(
-                                referenceData.getAccountMember(order.getAccount()), product, order.isBuy())
-                        : ResourceIds.getGroupLimit(
-                                referenceData.getAccountGroup(order.getAccount()), product, order.isBuy()));
+                        ? ResourceIds.getMemberLimit(referenceData.getAccountMember(account), product, isBuy)
+                        : ResourceIds.getGroupLimit(referenceData.getAccountGroup(account), product, isBuy));
     }
 }

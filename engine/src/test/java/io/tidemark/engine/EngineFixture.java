@@ -113,6 +113,7 @@ final class EngineFixture implements Outbox {
                         .quantity(quantity)
                         .gatewayQuantity(lacksGatewayLots ? 0 : quantity)
                         .refusal(Reason.NONE)
+                        .reservableRequestId(0)
                         .epoch(epoch)
                         .side(side)
                         .effect(Effect.OPEN)

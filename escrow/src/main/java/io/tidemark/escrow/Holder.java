@@ -195,8 +195,8 @@ public final class Holder {
     }
 
     /**
-     * Adds to the funds that are frozen for requests that an engine may still refuse for a limit. The ledger delays the
-     * denial of a claim that their release would cover.
+     * Adds to the funds that are frozen for requests that an engine may still refuse for a limit, or to an engine's reserved
+     * lots. The ledger delays the denial of a claim that their release would cover.
      */
     public void addProvisional(Slice slice, long amount, int creditEpoch) {
         if (creditEpoch == epoch && amount != 0) {
@@ -206,6 +206,11 @@ public final class Holder {
                 markDirty(slice);
             }
         }
+    }
+
+    /** Returns whether a claim is parked, or a request that states the idle amount is in flight. */
+    public boolean isAwaitingCredit(Slice slice) {
+        return slice.requestTimeNs != Slice.NO_REQUEST || parkedClaims.hasClaims(slice);
     }
 
     /** Makes the next miss ask the ledger, for a caller who knows that credit was freed there, as by a closing fill. */

@@ -87,10 +87,14 @@ final class LedgerChannels {
 
     void sendDueReturn(Slice slice, int epoch) {
         slice.enforceAllowance();
-        if (slice.returning == 0 && !slice.isReturnDue) {
+        // The ledger decides an engine's request for lots without a sweep of that engine, so a return precedes the
+        // request.
+        boolean hasContendedReservation =
+                slice.provisional > 0 && !ResourceIds.isFunds(slice.resource) && parkedClaims.hasClaims(slice);
+        if (slice.returning == 0 && !slice.isReturnDue && (!hasContendedReservation || slice.isProvisionalReported)) {
             return;
         }
-        slice.isProvisionalReported = slice.allowance == 0 && slice.provisional > 0;
+        slice.isProvisionalReported = hasContendedReservation || (slice.allowance == 0 && slice.provisional > 0);
         writer.begin(returnEncoder)
                 .resource(slice.resource)
                 .amount(slice.returning)

@@ -4,6 +4,7 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.protocol.GroupLayout;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Moves the lots of a position limit toward their {@link LimitTargets}, and decides the claims that missed at an engine.
@@ -15,6 +16,9 @@ final class LimitBalancer {
 
     /** An engine's reserve loses this fraction with each report of misses, unless its peak use needs it. */
     private static final int RESERVE_DECAY_DIVISOR = 4;
+
+    /** How long a denial waits for reservations to end. After it they count as live orders, as if their gateway were cut off. */
+    private static final long RESERVATION_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final Comparator<WaitingRequest> OLDEST_CLAIM_FIRST =
             Comparator.comparingLong(WaitingRequest::getClaimTimeNs);
@@ -73,6 +77,9 @@ final class LimitBalancer {
         long deadlineNs = Long.MAX_VALUE;
         for (WaitingRequest request : pool.requests) {
             deadlineNs = Math.min(deadlineNs, sweepForRequest(pool, request, nowNs));
+            if (awaitsReservations(pool, request, nowNs)) {
+                deadlineNs = Math.min(deadlineNs, request.getClaimTimeNs() + RESERVATION_WAIT_NS);
+            }
         }
         return pool.requests.isEmpty() && pool.getDeficit() == 0 ? moveTowardTargets(pool, nowNs) : deadlineNs;
     }
@@ -89,6 +96,7 @@ final class LimitBalancer {
             return true;
         }
         long otherLots = pool.getFree() - pool.getDeficit();
+        otherLots += awaitsReservations(pool, request, nowNs) ? pool.getProvisionalTotal() : 0;
         for (Loan other : pool.loans) {
             otherLots += other == loan && loan.allowance > 0 ? 0 : other.getRecoverable();
         }
@@ -101,6 +109,10 @@ final class LimitBalancer {
             return true;
         }
         return false;
+    }
+
+    private static boolean awaitsReservations(Pool pool, WaitingRequest request, long nowNs) {
+        return nowNs < request.getClaimTimeNs() + RESERVATION_WAIT_NS && pool.getProvisionalTotal() > 0;
     }
 
     private void raiseReserve(Pool pool, WaitingRequest request) {

@@ -46,7 +46,7 @@ final class Loan {
 
     boolean isFenced;
 
-    /** What the holder has frozen for requests that an engine may still refuse, as of its latest return. */
+    /** The holder's {@link Slice#provisional} amount, as of its latest return. */
     long provisional;
 
     /** For a position limit: a gateway's weight among the gateways, or an engine's reserve in weighted lots. */

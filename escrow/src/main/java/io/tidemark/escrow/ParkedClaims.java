@@ -60,6 +60,10 @@ final class ParkedClaims {
         return claims == null ? List.of() : List.copyOf(claims);
     }
 
+    boolean hasClaims(Slice slice) {
+        return claimsBySlice.containsKey(slice);
+    }
+
     /** Returns the sum of the slice's parked claims and of those that are queued behind parked ones. */
     long sumWaitingClaims(Slice slice) {
         return reduceClaims(slice, slice.queuedAmount, claim -> claim.amount, SaturatingMath::add);

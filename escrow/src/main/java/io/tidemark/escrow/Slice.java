@@ -52,7 +52,7 @@ public final class Slice {
     /** Credit that has left {@link #idle} and goes back to the ledger at the end of the entry. */
     long returning;
 
-    /** What is frozen for requests that an engine may still refuse. */
+    /** What is frozen for requests that an engine may still refuse, or reserved for orders that may never arrive. */
     long provisional;
 
     /** Whether the latest return stated a provisional amount, whose changes the ledger must therefore learn. */

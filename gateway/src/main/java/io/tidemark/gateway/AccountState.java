@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.LotsReservedDecoder;
 import org.jspecify.annotations.Nullable;
 
 /** An account whose home is this gateway. */
@@ -75,6 +76,22 @@ final class AccountState {
     /** Returns the id that a new order must exceed. An undecided order uses up its id until it is rejected. */
     long getHighestOrderId() {
         return lastUndecidedOrder == null ? lastOrderId : Math.max(lastOrderId, lastUndecidedOrder.orderId);
+    }
+
+    /** Returns the oldest undecided order that matches {@code reservation}. The engine gives its lots to the same one. */
+    @Nullable
+    Order findReservedOrder(LotsReservedDecoder reservation) {
+        Order oldest = null;
+        for (Order order = lastUndecidedOrder; order != null; order = order.previousUndecided) {
+            if (order.getReservableRequestId() == reservation.requestId()
+                    && order.epoch == reservation.epoch()
+                    && order.contract == reservation.contract()
+                    && order.quantity == reservation.quantity()
+                    && order.getSide() == reservation.side()) {
+                oldest = order;
+            }
+        }
+        return oldest;
     }
 
     void addUndecidedOrder(Order order) {

@@ -14,7 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Delays the report of a removal whose {@linkplain CancelForwarder forwarded} cancel was lost with a former leader, until the
+ * Delays the report of a removal whose {@linkplain RequestForwarder forwarded} cancel was lost with a former leader, until the
  * client has sent that cancel again. The client then gets the same response as without the failover.
  */
 final class EarlyRemovals {

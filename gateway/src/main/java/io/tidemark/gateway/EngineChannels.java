@@ -5,10 +5,12 @@ import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.PlaceOrderEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
 import io.tidemark.protocol.wire.RemoveOrdersEncoder;
+import io.tidemark.protocol.wire.ReservationReleaseEncoder;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
 import java.util.function.LongPredicate;
@@ -26,6 +28,7 @@ final class EngineChannels {
     private final FixedMessage<AmendOrderEncoder> amend;
     private final FixedMessage<RemoveOrderEncoder> remove;
     private final FixedMessage<RemoveOrdersEncoder> removeSelection;
+    private final FixedMessage<ReservationReleaseEncoder> release;
 
     EngineChannels(GroupLayout layout, Contracts contracts, Outbox outbox, LongPredicate cancelsOnDisconnect) {
         this.layout = layout;
@@ -36,6 +39,7 @@ final class EngineChannels {
         amend = new FixedMessage<>(new AmendOrderEncoder(), outbox);
         remove = new FixedMessage<>(new RemoveOrderEncoder(), outbox);
         removeSelection = new FixedMessage<>(new RemoveOrdersEncoder(), outbox);
+        release = new FixedMessage<>(new ReservationReleaseEncoder(), outbox);
     }
 
     boolean isResponsive(int contract) {
@@ -56,7 +60,8 @@ final class EngineChannels {
                 .timeInForce(order.canRest() ? TimeInForce.DAY : TimeInForce.IOC)
                 .cancelOnDisconnect(cancelsOnDisconnect.test(order.clientId) ? Flag.TRUE : Flag.FALSE)
                 .gatewayQuantity(order.gatewayQuantity)
-                .refusal(refusal);
+                .refusal(refusal)
+                .reservableRequestId(order.getReservableRequestId());
         place.sendTo(contracts.getEngineGroup(order.contract));
     }
 
@@ -74,6 +79,17 @@ final class EngineChannels {
     void sendRemove(Order order) {
         remove.getEncoder().orderKey(order.key);
         remove.sendTo(contracts.getEngineGroup(order.contract));
+    }
+
+    void sendRelease(LotsReservedDecoder reservation) {
+        release.getEncoder()
+                .requestId(reservation.requestId())
+                .epoch(reservation.epoch())
+                .account(reservation.account())
+                .contract(reservation.contract())
+                .quantity(reservation.quantity())
+                .side(reservation.side());
+        release.sendTo(contracts.getEngineGroup(reservation.contract()));
     }
 
     /** Returns false if an engine was left out because it is unresponsive. */

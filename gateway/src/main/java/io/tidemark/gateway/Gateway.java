@@ -37,6 +37,7 @@ import io.tidemark.protocol.wire.FixInputDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.LeaseGrantDecoder;
+import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
@@ -97,7 +98,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final Shortfalls shortfalls;
     private final CancelScan cancelScan;
     private final CancelOnDisconnect cancelOnDisconnect;
-    private final CancelForwarder cancelForwarder;
+    private final RequestForwarder forwarder;
     private final EarlyRemovals earlyRemovals;
     private final ExpiredPositions expiredPositions;
     private final Prefetcher prefetcher;
@@ -111,6 +112,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
 
     private final OrderFilledDecoder filled = new OrderFilledDecoder();
     private final OrderAdmittedDecoder admitted = new OrderAdmittedDecoder();
+    private final LotsReservedDecoder reserved = new LotsReservedDecoder();
     private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
     private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
     private final AllocationDecoder allocation = new AllocationDecoder();
@@ -157,7 +159,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         massCancels = new MassCancels(
                 settings, accounts, contracts, orders, lifecycle, parkedRequests, engines, cancelScan, pacer);
         cancelOnDisconnect = new CancelOnDisconnect(orders, cancellations);
-        cancelForwarder = new CancelForwarder(index, deduplicator, contracts, orders);
+        var missPredictor = new MissPredictor(accounts, contracts, positions, credit, leases, holder);
+        forwarder = new RequestForwarder(index, deduplicator, contracts, orders, holder, missPredictor);
         earlyRemovals = new EarlyRemovals(orders, lifecycle);
         expiredPositions = new ExpiredPositions(settings, accounts, positions, orders, reserves, listener);
         prefetcher = new Prefetcher(accounts, contracts, positions, orders);
@@ -281,6 +284,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 earlyRemovals.onRemoved(wrapDecoder(removed, buffer, offset), nowNs);
             case OrderAmendedDecoder.TEMPLATE_ID -> lifecycle.onAmended(wrapDecoder(amended, buffer, offset));
             case OrderAdmittedDecoder.TEMPLATE_ID -> lifecycle.onAdmitted(wrapDecoder(admitted, buffer, offset));
+            case LotsReservedDecoder.TEMPLATE_ID -> lifecycle.onLotsReserved(wrapDecoder(reserved, buffer, offset));
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
             case MarkDecoder.TEMPLATE_ID ->
                 contracts.setMark(wrapDecoder(mark, buffer, offset).contract(), mark.price());
@@ -295,7 +299,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
 
     @Override
     public void forwardCommand(DirectBuffer buffer, int offset, int length, MessageSink peers) {
-        cancelForwarder.forwardCancels(buffer, offset, length, peers);
+        forwarder.forwardRequests(buffer, offset, length, peers);
     }
 
     @Override

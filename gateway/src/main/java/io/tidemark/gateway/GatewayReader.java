@@ -140,7 +140,8 @@ public final class GatewayReader implements GroupView.GatewayView {
                 versions,
                 weightedLots,
                 weightedLots,
-                order.isUndecided ? order.frozen : 0);
+                order.isUndecided ? order.frozen : 0,
+                order.getReservableRequestId());
     }
 
     @Override

@@ -45,6 +45,18 @@ final class LimitSlices {
                         || getGroupSlice(account, product, isLong).getIdle() >= weightedLots);
     }
 
+    /** Returns the idle lots of the member's slice or of the group's, whichever has fewer. It creates no slice. */
+    long peekIdleLots(AccountState account, int product, boolean isLong) {
+        GatewayMember member = account.member;
+        long lots = peekIdle(
+                toIndex(member.limitRow, product, isLong), ResourceIds.getMemberLimit(member.index, product, isLong));
+        if (!account.hasGroup()) {
+            return lots;
+        }
+        long groupLimit = ResourceIds.getGroupLimit(account.group, product, isLong);
+        return Math.min(lots, peekIdle(toIndex(account.groupLimitRow, product, isLong), groupLimit));
+    }
+
     /** Returns whether {@code weightedLots} are more than the member's whole limit, so that nobody need be asked. */
     boolean exceedMemberLimit(AccountState account, int product, boolean isLong, long weightedLots) {
         return weightedLots > getMemberSlice(account, product, isLong).getIdle()
@@ -98,6 +110,11 @@ final class LimitSlices {
             sum += slice == null ? 0 : slice.loadFields() + slice.getResource();
         }
         return sum;
+    }
+
+    private long peekIdle(int index, long resource) {
+        Slice slice = slices[index];
+        return slice != null && slice.getResource() == resource ? slice.getIdle() : holder.getIdle(resource);
     }
 
     private Slice getSlice(int index, long resource) {

@@ -137,6 +137,11 @@ final class Order implements GatewayLookup.OrderState {
         cancelReason = reason.value();
     }
 
+    /** Returns the id of its request if a reservation would accept it, or 0. FIX orders and those without funds get none. */
+    long getReservableRequestId() {
+        return isUndecided && orderId > 0 && lotMargin > 0 ? requestId : 0;
+    }
+
     boolean isBeingCancelled() {
         return cancelReason != Reason.NONE.value();
     }

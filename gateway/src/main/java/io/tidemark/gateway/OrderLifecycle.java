@@ -4,6 +4,7 @@ import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
@@ -82,12 +83,13 @@ final class OrderLifecycle {
         order.gatewayLots = order.isOpening ? gatewayQuantity : 0;
         holdExposure(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
         reserves.addReserve(account, request.addedReserve);
-        engines.sendPlace(order, protectionPrice, refusal);
         if (gatewayQuantity == order.quantity) {
+            engines.sendPlace(order, protectionPrice, refusal);
             acceptOrder(order, account, request.requestId, order.frozen + request.addedReserve);
         } else {
             order.isUndecided = true;
             order.requestId = request.requestId;
+            engines.sendPlace(order, protectionPrice, refusal);
             account.addUndecidedOrder(order);
             addProvisional(order, account, order.frozen);
         }
@@ -173,6 +175,17 @@ final class OrderLifecycle {
         Order order = orders.getByKey(report.orderKey());
         AccountState account = accounts.getAccount(order.account);
         acceptOrder(order, account, order.requestId, endUndecidedState(order, account));
+    }
+
+    /** Accepts the order for which its engine has reserved lots, or has the engine release them. */
+    void onLotsReserved(LotsReservedDecoder reservation) {
+        AccountState account = accounts.getAccount(reservation.account());
+        Order order = account.findReservedOrder(reservation);
+        if (order == null) {
+            engines.sendRelease(reservation);
+        } else {
+            acceptOrder(order, account, order.requestId, endUndecidedState(order, account));
+        }
     }
 
     void onAmended(OrderAmendedDecoder report) {

@@ -8,6 +8,8 @@ public enum Property {
     WITHIN_CAPACITY,
     /** In a quiescent state, every unit is free, idle or committed, and the ledger agrees with the holders. */
     CONSERVATION,
+    /** No engine refuses an order for a lack of lots if its gateway accepts it. */
+    ACCEPTED_ORDER_HAS_LOTS,
     /** A gateway never holds a lease for an epoch that the lease's shard has reclaimed. */
     LEASE_ENDS_BEFORE_RECLAIM,
     /** Every engine refuses an order that the gateway accepts without a completed change. */

@@ -8,6 +8,7 @@ import java.util.List;
  * @param versions the confirmed version, then the replaces that the engine has not decided
  * @param memberLots the weighted lots that it holds of this holder's slice of the member's limit
  * @param undecidedCents what a gateway has frozen for it, if it is not accepted yet
+ * @param reservableRequestId at a gateway, the id of its request if a reservation would accept it; otherwise 0
  */
 public record OrderLots(
         int gateway,
@@ -21,7 +22,8 @@ public record OrderLots(
         List<Version> versions,
         long memberLots,
         long groupLots,
-        long undecidedCents) {
+        long undecidedCents,
+        long reservableRequestId) {
     /** The gateway's slices cover the first {@code gatewayQuantity} lots, and the engine's the rest. */
     public record Version(int quantity, int gatewayQuantity) {}
 }

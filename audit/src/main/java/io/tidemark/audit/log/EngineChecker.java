@@ -6,10 +6,12 @@ import io.tidemark.engine.Engine;
 import io.tidemark.engine.EngineListener;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.LotReservation;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EpochFencedDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.replication.Outbox;
@@ -85,6 +87,11 @@ final class EngineChecker extends GroupChecker {
                 firstUnfencedEpochs[barrier.gateway()] =
                         Math.max(firstUnfencedEpochs[barrier.gateway()], barrier.epoch() + 1);
             }
+            case EpochFencedDecoder.TEMPLATE_ID ->
+                lots.fenceEpoch(
+                        destinationGroup,
+                        Messages.wrapDecoder(new EpochFencedDecoder(), buffer, offset)
+                                .epoch());
             case MarkAnchorDecoder.TEMPLATE_ID -> {
                 MarkAnchorDecoder anchor = Messages.wrapDecoder(anchorDecoder, buffer, offset);
                 if (anchor.stamp() > lastAnchorStamps.get(anchor.contract())) {
@@ -109,6 +116,10 @@ final class EngineChecker extends GroupChecker {
     void restoreModel() {
         balances.restoreFrom(engine.getHolder());
         engine.listOrderLots().forEach(lots::restoreOrder);
+        for (int gateway = 0; gateway < firstUnfencedEpochs.length; gateway++) {
+            lots.fenceEpoch(gateway, engine.getFirstUnfencedEpoch(gateway) - 1);
+        }
+        engine.listReservations().forEach(lots::restoreReservation);
     }
 
     @Override
@@ -117,6 +128,10 @@ final class EngineChecker extends GroupChecker {
         for (OrderLots order : engine.listOrderLots()) {
             LotCoverage.visitHoldings(engine.getReferenceData(), order, frozenByResource::getAndAdd);
         }
+        for (LotReservation reservation : engine.listReservations()) {
+            LotCoverage.visitHoldings(engine.getReferenceData(), reservation, frozenByResource::getAndAdd);
+        }
+        lots.checkReservations(engine.listReservations());
         balances.checkConservation(engine.getHolder(), frozenByResource);
     }
 

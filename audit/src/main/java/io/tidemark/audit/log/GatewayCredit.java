@@ -134,6 +134,7 @@ final class GatewayCredit {
             }
         }
         visitCloseReserves(frozenByResource::getAndAdd);
+        lots.checkReservations(List.of());
         balances.checkConservation(gateway.getHolder(), frozenByResource);
         if (liveOrders.size() != commitments.size()) {
             throw new Violation(

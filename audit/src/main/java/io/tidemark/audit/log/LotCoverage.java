@@ -5,21 +5,26 @@ import io.tidemark.audit.promise.Promise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.LotReservation;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.OrderLots.Version;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReservationReleaseDecoder;
 import io.tidemark.protocol.wire.Side;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -52,6 +57,9 @@ final class LotCoverage {
         boolean isAccepted;
         private int chargedLots;
 
+        /** While it is undecided, the reservation that would cover it. */
+        private @Nullable LotReservation reservableTerms;
+
         CoveredOrder(int account, int contract, boolean isBuy, int epoch, Version version) {
             this.account = account;
             this.contract = contract;
@@ -65,6 +73,10 @@ final class LotCoverage {
     private final HolderBalances balances;
     private final Supplier<ReferenceData> referenceData;
     private final Map<OrderKey, CoveredOrder> orders = new HashMap<>();
+    private final ReservationBook reservations = new ReservationBook();
+    private final Map<Integer, Integer> firstUnfencedEpochsByGateway = new HashMap<>();
+    private final LotsReservedDecoder reserved = new LotsReservedDecoder();
+    private final ReservationReleaseDecoder release = new ReservationReleaseDecoder();
     private final PlaceOrderDecoder place = new PlaceOrderDecoder();
     private final AmendOrderDecoder amend = new AmendOrderDecoder();
     private final OrderAdmittedDecoder admitted = new OrderAdmittedDecoder();
@@ -90,6 +102,34 @@ final class LotCoverage {
                         resource, ResourceIds.isGroupLimit(resource) ? order.groupLots() : order.memberLots()));
     }
 
+    /** Passes each limit of {@code reservation} to {@code visitor}, with its weighted lots. */
+    static void visitHoldings(ReferenceData referenceData, LotReservation reservation, LongLongConsumer visitor) {
+        PositionResources.visitLimits(
+                referenceData,
+                reservation.account(),
+                reservation.contract(),
+                reservation.isBuy(),
+                (resource, weight) -> visitor.accept(resource, reservation.quantity() * weight));
+    }
+
+    /** Adds a reservation that was open in an engine's snapshot. */
+    void restoreReservation(LotReservation reservation) {
+        visitHoldings(
+                referenceData.get(), reservation, (resource, lots) -> balances.addAmounts(resource, 0, lots, lots));
+        reservations.addReservation(reservation);
+    }
+
+    /** Releases the reservations of {@code gateway} up to {@code epoch} at an engine. */
+    void fenceEpoch(int gateway, int epoch) {
+        firstUnfencedEpochsByGateway.put(gateway, epoch + 1);
+        reservations.listReservations(gateway, epoch).forEach(this::tryEndReservation);
+    }
+
+    /** A gateway has none between entries, because it uses or releases each one at once. */
+    void checkReservations(List<LotReservation> actualReservations) {
+        reservations.checkReservations(actualReservations);
+    }
+
     /** Adds an order that was live in the snapshot. */
     void restoreOrder(OrderLots lots) {
         var order = new CoveredOrder(
@@ -105,7 +145,11 @@ final class LotCoverage {
                 referenceData.get(),
                 lots,
                 (resource, amount) -> balances.addAmounts(resource, getCreditEpoch(order), amount, 0));
-        orders.put(new OrderKey(lots.gateway(), lots.orderKey()), order);
+        var key = new OrderKey(lots.gateway(), lots.orderKey());
+        orders.put(key, order);
+        if (lots.reservableRequestId() > 0) {
+            addUndecidedOrder(key, order, lots.reservableRequestId());
+        }
         chargeOrder(order, 0);
     }
 
@@ -122,17 +166,28 @@ final class LotCoverage {
                 return Messages.wrapDecoder(place, buffer, offset).effect() == Effect.OPEN ? placeOrder(gateway) : null;
             }
             case OrderAdmittedDecoder.TEMPLATE_ID -> {
-                CoveredOrder order = orders.get(new OrderKey(
+                return admitOrder(new OrderKey(
                         gateway, Messages.wrapDecoder(admitted, buffer, offset).orderKey()));
-                if (order == null || order.isAccepted) {
-                    throw new Violation(
-                            Promise.EXACTLY_ONCE,
-                            "order " + admitted.orderKey() + " is admitted, but is not undecided");
-                }
-                order.isAccepted = true;
-                chargeOrder(order, 0);
-                return order;
             }
+            case LotsReservedDecoder.TEMPLATE_ID -> {
+                return observeReservation(new LotReservation(
+                        gateway,
+                        Messages.wrapDecoder(reserved, buffer, offset).requestId(),
+                        reserved.epoch(),
+                        reserved.account(),
+                        reserved.contract(),
+                        reserved.side() == Side.BUY,
+                        reserved.quantity()));
+            }
+            case ReservationReleaseDecoder.TEMPLATE_ID ->
+                observeRelease(new LotReservation(
+                        gateway,
+                        Messages.wrapDecoder(release, buffer, offset).requestId(),
+                        release.epoch(),
+                        release.account(),
+                        release.contract(),
+                        release.side() == Side.BUY,
+                        release.quantity()));
             case AmendOrderDecoder.TEMPLATE_ID -> {
                 CoveredOrder order = orders.get(new OrderKey(
                         gateway, Messages.wrapDecoder(amend, buffer, offset).orderKey()));
@@ -159,6 +214,7 @@ final class LotCoverage {
                 CoveredOrder order = orders.remove(new OrderKey(
                         gateway, Messages.wrapDecoder(removed, buffer, offset).orderKey()));
                 if (order != null) {
+                    removeUndecidedOrder(removed.orderKey(), order);
                     order.version = new Version(order.filledQuantity, 0);
                     chargeOrder(order, 0);
                 }
@@ -172,10 +228,91 @@ final class LotCoverage {
         Version version = createVersion(place.quantity(), place.gatewayQuantity());
         var order =
                 new CoveredOrder(place.account(), place.contract(), place.side() == Side.BUY, place.epoch(), version);
+        var key = new OrderKey(gateway, place.orderKey());
         order.isAccepted = version.gatewayQuantity() == version.quantity();
-        orders.put(new OrderKey(gateway, place.orderKey()), order);
+        orders.put(key, order);
+        if (!order.isAccepted && place.reservableRequestId() > 0) {
+            order.isAccepted = isEngine && tryEndReservation(getTerms(key, order, place.reservableRequestId()));
+            if (!order.isAccepted) {
+                addUndecidedOrder(key, order, place.reservableRequestId());
+            }
+        }
         chargeOrder(order, 0);
         return order;
+    }
+
+    private CoveredOrder admitOrder(OrderKey key) {
+        CoveredOrder order = orders.get(key);
+        if (order == null || order.isAccepted) {
+            throw new Violation(Promise.EXACTLY_ONCE, "order " + key.key + " is admitted, but is not undecided");
+        }
+        removeUndecidedOrder(key.key, order);
+        order.isAccepted = true;
+        chargeOrder(order, 0);
+        return order;
+    }
+
+    /** Returns the order that the reservation admits at a gateway, if any. */
+    private @Nullable CoveredOrder observeReservation(LotReservation reservation) {
+        OptionalLong orderKey = reservations.findUndecidedOrder(reservation);
+        if (orderKey.isEmpty()) {
+            reservations.addReservation(reservation);
+            chargeReservation(reservation, 1);
+            return null;
+        }
+        if (isEngine) {
+            throw new Violation(
+                    Promise.POSITION_LIMITS,
+                    reservation + " would accept order " + orderKey.getAsLong() + ", which waits for lots");
+        }
+        return admitOrder(new OrderKey(reservation.gateway(), orderKey.getAsLong()));
+    }
+
+    private void observeRelease(LotReservation reservation) {
+        if (!tryEndReservation(reservation)
+                && reservation.epoch() >= firstUnfencedEpochsByGateway.getOrDefault(reservation.gateway(), 0)) {
+            throw new Violation(Promise.POSITION_LIMITS, reservation + " is released, but is not open");
+        }
+    }
+
+    private boolean tryEndReservation(LotReservation reservation) {
+        boolean isOpen = reservations.tryRemoveReservation(reservation);
+        if (isOpen) {
+            chargeReservation(reservation, -1);
+        }
+        return isOpen;
+    }
+
+    private void chargeReservation(LotReservation reservation, int sign) {
+        if (isEngine) {
+            visitHoldings(
+                    referenceData.get(),
+                    reservation,
+                    (resource, lots) -> balances.addAmounts(resource, 0, 0, sign * lots));
+        }
+    }
+
+    private void addUndecidedOrder(OrderKey key, CoveredOrder order, long requestId) {
+        order.reservableTerms = getTerms(key, order, requestId);
+        reservations.addUndecidedOrder(order.reservableTerms, key.key);
+    }
+
+    private void removeUndecidedOrder(long orderKey, CoveredOrder order) {
+        if (order.reservableTerms != null) {
+            reservations.removeUndecidedOrder(order.reservableTerms, orderKey);
+            order.reservableTerms = null;
+        }
+    }
+
+    private static LotReservation getTerms(OrderKey key, CoveredOrder order, long requestId) {
+        return new LotReservation(
+                key.gateway,
+                requestId,
+                order.epoch,
+                order.account,
+                order.contract,
+                order.isBuy,
+                order.version.quantity());
     }
 
     private void fillOrder(OrderKey key, int quantity) {

@@ -8,6 +8,7 @@ import static io.tidemark.model.escrow.Event.FENCE;
 import static io.tidemark.model.escrow.Event.FILL;
 import static io.tidemark.model.escrow.Event.HIGHER_MARGIN;
 import static io.tidemark.model.escrow.Event.INCREASE;
+import static io.tidemark.model.escrow.Event.RESERVE;
 import static io.tidemark.model.escrow.Event.TIMEOUT;
 import static io.tidemark.model.escrow.Event.WITHDRAWAL;
 
@@ -43,9 +44,12 @@ public record EscrowConfiguration(
             5);
     private static final EscrowConfiguration LIMITS = new EscrowConfiguration(
             "limits", false, 5, 3, List.of(1, 4), Set.of(CLAIM, CANCEL, FILL, CLOSE, INCREASE, DECREASE, FENCE), 3, 4);
+    private static final EscrowConfiguration RESERVATIONS = new EscrowConfiguration(
+            "reservations", false, 5, 3, List.of(1, 4), Set.of(CLAIM, RESERVE, CANCEL, DECREASE, TIMEOUT), 3, 4);
     private static final List<EscrowConfiguration> ALL = List.of(
             WITHDRAWALS,
             LIMITS,
+            RESERVATIONS,
             new EscrowConfiguration(
                     "denials", true, 5, 2, List.of(1, 3, 5), Set.of(CLAIM, CANCEL, INCREASE, TIMEOUT), 3, 5),
             new EscrowConfiguration(
@@ -79,7 +83,11 @@ public record EscrowConfiguration(
                     null));
         }
         for (EscrowRule rule : EscrowRule.values()) {
-            EscrowConfiguration configuration = rule == EscrowRule.AWAIT_RECALL_FOR_LIMIT ? LIMITS : WITHDRAWALS;
+            EscrowConfiguration configuration = switch (rule) {
+                case AWAIT_RECALL_FOR_LIMIT -> LIMITS;
+                case REPORT_RESERVED_LOTS -> RESERVATIONS;
+                default -> WITHDRAWALS;
+            };
             checks.add(new Check(
                     Check.formatName("escrow/without-", rule),
                     true,

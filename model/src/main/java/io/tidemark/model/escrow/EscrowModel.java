@@ -56,13 +56,16 @@ final class EscrowModel {
         HolderModel holder = holders.get(group);
         String description = Setup.LAYOUT.getGroupName(group) + " claims " + amount;
         environment.addEvent(Event.CLAIM, description, () -> holder.findFreeClaimId() >= 0, () -> {
-            environment.isGrantRequired.set(isQuiescent() && amount <= getAvailable());
+            environment.isGrantRequired.set(isQuiescent()
+                    && holders.stream().noneMatch(HolderModel::hasParkedOrder)
+                    && amount <= getAvailable() + getUsableReservedLots());
             holder.claimCredit(amount);
         });
     }
 
     private void assertWhenQuiescent(Property property, BooleanSupplier condition) {
-        environment.model.addAssertion(property, () -> !isQuiescent() || condition.getAsBoolean());
+        environment.model.addAssertion(
+                property, () -> !isQuiescent() || getReservedLots() > 0 || condition.getAsBoolean());
     }
 
     private boolean isQuiescent() {
@@ -89,6 +92,17 @@ final class EscrowModel {
 
     private long getAvailable() {
         return getPool().free() + sumOverHolders(HolderModel::getIdle);
+    }
+
+    private long getReservedLots() {
+        return sumOverHolders(HolderModel::getReservedLots);
+    }
+
+    /** Returns what the release of all reservations would add to the available lots. A lower limit takes the rest. */
+    private long getUsableReservedLots() {
+        return Math.max(
+                0,
+                getReservedLots() - Math.max(0, getPool().capacity() - getPool().capacityTarget()));
     }
 
     private boolean isLimitBinding() {

@@ -17,6 +17,8 @@ enum EscrowRule {
     REVOKE_DENIAL(Property.NO_STALE_DENIAL),
     /** A holder gives up its idle credit when the ledger sweeps, before anyone is denied. */
     SWEEP_BEFORE_DENIAL(Property.NO_FALSE_REJECT),
+    /** An engine states its reserved lots, so that the ledger denies no claim that their release would cover. */
+    REPORT_RESERVED_LOTS(Property.NO_FALSE_REJECT),
     /** A holder remembers a denial instead of asking again. */
     REMEMBER_DENIAL(Property.BOUNDED_REQUESTS),
     /** A holder answers a recall even if it has nothing to return. */
@@ -54,6 +56,8 @@ enum EscrowRule {
                     case NUMBER_RETURNS ->
                         message.withChange(
                                 new CreditReturnEncoder(), credit -> credit.allocationNumber(Integer.MAX_VALUE));
+                    case REPORT_RESERVED_LOTS ->
+                        message.withChange(new CreditReturnEncoder(), credit -> credit.provisionalAmount(0));
                     default -> message;
                 });
     }

@@ -5,6 +5,8 @@ enum Event {
     CLAIM,
     /** Of a live or a parked order. A parked order's timeout has the same effect. */
     CANCEL,
+    /** An engine reserves lots for an order that never arrives. It releases them at any later time. */
+    RESERVE,
     FILL,
     CLOSE,
     /** A deposit or a higher limit. */

@@ -16,7 +16,13 @@ final class HolderAdapter {
     private final Map<State, Map<Input, Step>> steps = new HashMap<>();
 
     /** @param smallestDeniedClaim the smallest claim that is denied without asking the ledger */
-    record State(Bytes snapshot, int epoch, long idle, long smallestDeniedClaim, long requestCount) {}
+    record State(
+            Bytes snapshot,
+            int epoch,
+            long idle,
+            long smallestDeniedClaim,
+            long requestCount,
+            boolean isAwaitingCredit) {}
 
     record Step(State state, List<WireMessage> messages, Map<Long, ClaimResult> resultsByClaimId) {}
 
@@ -27,6 +33,10 @@ final class HolderAdapter {
     record Abandon(long claimId) implements Input {}
 
     record Release(int amount, int epoch) implements Input {}
+
+    record Reserve(int lots) implements Input {}
+
+    record Unreserve(int lots) implements Input {}
 
     record ExpireDenial() implements Input {}
 
@@ -73,6 +83,12 @@ final class HolderAdapter {
             holder.abandonClaim(abandon.claimId);
         } else if (input instanceof Release release) {
             holder.releaseCredit(slice, release.amount, release.epoch);
+        } else if (input instanceof Reserve reserve) {
+            holder.tryTake(slice, reserve.lots);
+            holder.addProvisional(slice, reserve.lots, holder.getEpoch());
+        } else if (input instanceof Unreserve unreserve) {
+            holder.addProvisional(slice, -unreserve.lots, holder.getEpoch());
+            holder.unreserveCredit(slice, unreserve.lots);
         } else if (input instanceof ExpireDenial) {
             holder.expireDenial(slice);
         } else if (input instanceof AdvanceEpoch advance) {
@@ -88,6 +104,7 @@ final class HolderAdapter {
     private State captureState(Holder holder) {
         Bytes snapshot = Bytes.takeSnapshot(holder::writeSnapshot);
         Slice slice = holder.getSlice(setup.resource());
+        boolean isAwaitingCredit = holder.isAwaitingCredit(slice);
         long smallestDeniedClaim = Long.MAX_VALUE;
         for (long amount = maxClaim; amount > slice.getIdle(); amount--) {
             long unusedClaimId = -amount;
@@ -95,6 +112,12 @@ final class HolderAdapter {
                 smallestDeniedClaim = amount;
             }
         }
-        return new State(snapshot, holder.getEpoch(), slice.getIdle(), smallestDeniedClaim, holder.getRequestCount());
+        return new State(
+                snapshot,
+                holder.getEpoch(),
+                slice.getIdle(),
+                smallestDeniedClaim,
+                holder.getRequestCount(),
+                isAwaitingCredit);
     }
 }

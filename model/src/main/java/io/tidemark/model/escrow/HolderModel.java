@@ -10,8 +10,10 @@ import io.tidemark.model.escrow.HolderAdapter.ExpireDenial;
 import io.tidemark.model.escrow.HolderAdapter.Input;
 import io.tidemark.model.escrow.HolderAdapter.Receive;
 import io.tidemark.model.escrow.HolderAdapter.Release;
+import io.tidemark.model.escrow.HolderAdapter.Reserve;
 import io.tidemark.model.escrow.HolderAdapter.State;
 import io.tidemark.model.escrow.HolderAdapter.Step;
+import io.tidemark.model.escrow.HolderAdapter.Unreserve;
 import io.tidemark.model.escrow.LenderAdapter.ChangeTargets;
 import io.tidemark.model.escrow.LenderAdapter.Settle;
 import io.tidemark.model.search.Cell;
@@ -36,6 +38,7 @@ final class HolderModel {
     private final Cell<State> state;
     private final List<Cell<Order>> orders = new ArrayList<>();
     private final Variable heldLots;
+    private final Variable reservedLots;
 
     /** For each epoch that had credit when a withdrawal began, how many earlier messages it has yet to receive. */
     private final List<Variable> messagesBeforeRecall;
@@ -64,6 +67,14 @@ final class HolderModel {
                 name + " closes a lot",
                 () -> heldLots.get() > 0 && isLive(getState().epoch()),
                 this::closeLot);
+        reservedLots = model.createVariable(0);
+        if (group >= Setup.LAYOUT.gatewayCount()) {
+            environment.configuration.amounts().forEach(this::addReservation);
+        }
+        model.addAction(name + " releases its reservations", () -> getReservedLots() > 0, () -> {
+            applyInput(new Unreserve(getReservedLots()));
+            reservedLots.set(0);
+        });
         model.addReceiver(name, fromLedger, this::onMessage);
         model.addAction(name + " enters epoch 1", this::isUnawareOfFence, () -> applyInput(new AdvanceEpoch(1)));
     }
@@ -78,6 +89,21 @@ final class HolderModel {
                 () -> cancelOrder(claimId));
         environment.addEvent(
                 Event.FILL, name + " fills order " + claimId, () -> getFrozen(order.get()) > 0, () -> fillOrder(order));
+    }
+
+    private void addReservation(int lots) {
+        environment.addEvent(
+                Event.RESERVE,
+                name + " reserves " + lots,
+                () -> lots <= getIdle() && !getState().isAwaitingCredit(),
+                () -> {
+                    reservedLots.add(lots);
+                    applyInput(new Reserve(lots));
+                });
+    }
+
+    int getReservedLots() {
+        return reservedLots.get();
     }
 
     State getState() {
@@ -98,7 +124,7 @@ final class HolderModel {
     }
 
     long getFrozen() {
-        long frozen = 0;
+        long frozen = getReservedLots();
         for (Cell<Order> order : orders) {
             frozen += getFrozen(order.get());
         }

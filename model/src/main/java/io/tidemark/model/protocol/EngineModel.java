@@ -14,6 +14,7 @@ import io.tidemark.model.search.Channel;
 import io.tidemark.model.search.Variable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** An engine, which may fill one lot of a resting order or cancel it at any time. It is the authority on what is spent. */
 final class EngineModel {
@@ -21,6 +22,8 @@ final class EngineModel {
     final Variable idleLots;
 
     private final Context context;
+    private final ReservationModel reservations;
+    private final Cell<Optional<PlaceOrder>> waitingOrder;
     private final int index;
     private final Channel<Message> toGateway;
     private final List<Channel<Message>> toShards = new ArrayList<>();
@@ -41,7 +44,8 @@ final class EngineModel {
         }
     }
 
-    EngineModel(Context context, int index) {
+    EngineModel(Context context, int index, ReservationModel reservations) {
+        this.reservations = reservations;
         this.context = context;
         this.index = index;
         String name = Context.getEngineName(index);
@@ -58,6 +62,8 @@ final class EngineModel {
             toShards.add(context.getChannel(name, Context.getShardName(shard)));
             context.addReceiver(Context.getShardName(shard), name, this::onMessage);
         }
+        waitingOrder = context.model.createCell(Optional.empty());
+        context.model.addAction(name + " decides the waiting order", this::hasWaitingOrder, this::decideWaitingOrder);
         Channel<Message> toLimitShard = toShards.get(toShards.size() - 1);
         context.model.addAction(
                 name + " returns a lot",
@@ -95,6 +101,10 @@ final class EngineModel {
         return book.stream().anyMatch(order -> order.get().getOpenLots() > 0);
     }
 
+    boolean hasWaitingOrder() {
+        return waitingOrder.get().isPresent();
+    }
+
     int getFirstLiveEpoch() {
         return firstLiveEpoch.get();
     }
@@ -108,6 +118,8 @@ final class EngineModel {
             placeOrder(order);
         } else if (message instanceof AmendOrder amendment && isResting(amendment.orderKey())) {
             amendOrder(amendment.orderKey(), amendment.terms());
+        } else if (message instanceof Message.ReservationRelease release) {
+            reservations.onRelease(release.reservation(), this);
         } else if (message instanceof Message.Allocation allocation) {
             idleLots.add(allocation.amount());
         } else if (message instanceof Fence fence && fence.epoch() >= firstLiveEpoch.get()) {
@@ -118,11 +130,39 @@ final class EngineModel {
     private void placeOrder(PlaceOrder order) {
         if (order.epoch() < firstLiveEpoch.get() && context.hasRule(ProtocolRule.REFUSE_OLD_ORDER)) {
             removeOrder(order.orderKey());
-        } else if (!tryTakeLots(order.terms().getEngineLots(0), ProtocolRule.COVER_ORDER_AT_ENGINE)) {
+        } else if (reservations.tryAssignLots(order)) {
+            addToBook(order);
+        } else if (reservations.isEnabled()
+                && !hasWaitingOrder()
+                && order.terms().getEngineLots(0) > idleLots.get()) {
+            waitingOrder.set(Optional.of(order));
+        } else {
+            decideOrder(order);
+        }
+    }
+
+    private void decideWaitingOrder() {
+        PlaceOrder order = waitingOrder.get().orElseThrow();
+        waitingOrder.set(Optional.empty());
+        if (order.epoch() < firstLiveEpoch.get()) {
             removeOrder(order.orderKey());
         } else {
-            book.get(order.orderKey()).set(new RestingOrder(order.epoch(), order.isClose(), order.terms(), 0));
+            decideOrder(order);
         }
+    }
+
+    private void decideOrder(PlaceOrder order) {
+        if (tryTakeLots(order.terms().getEngineLots(0), ProtocolRule.COVER_ORDER_AT_ENGINE)) {
+            reservations.onOrderAdmitted(order);
+            addToBook(order);
+        } else {
+            reservations.onOrderRefused(order);
+            removeOrder(order.orderKey());
+        }
+    }
+
+    private void addToBook(PlaceOrder order) {
+        book.get(order.orderKey()).set(new RestingOrder(order.epoch(), order.isClose(), order.terms(), 0));
     }
 
     private void amendOrder(int orderKey, Terms terms) {
@@ -137,7 +177,7 @@ final class EngineModel {
         toGateway.send(new OrderAmended(orderKey, isApplied));
     }
 
-    /** Waiting for the ledger is the same as a later arrival of the message, so a miss is refused at once. */
+    /** Without reservations, waiting for the ledger is the same as a later arrival of the message. */
     private boolean tryTakeLots(int lots, ProtocolRule rule) {
         if (lots > idleLots.get()) {
             return !context.hasRule(rule);
@@ -171,6 +211,9 @@ final class EngineModel {
     private void fenceEpoch(int epoch) {
         firstLiveEpoch.set(epoch + 1);
         toGateway.send(new EpochFenced(epoch));
+        if (index == 0) {
+            reservations.onFence(this);
+        }
         for (int orderKey = 0; orderKey < book.size(); orderKey++) {
             boolean isFenced = isResting(orderKey) && book.get(orderKey).get().epoch <= epoch;
             if (isFenced && context.hasRule(ProtocolRule.CANCEL_FENCED_ORDERS)) {

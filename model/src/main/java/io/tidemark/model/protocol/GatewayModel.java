@@ -21,13 +21,15 @@ final class GatewayModel {
     final List<GatewaySlice> slices = new ArrayList<>();
     private final Context context;
     private final ChangeModel change;
+    private final ReservationModel reservations;
     private final List<Channel<Message>> toEngines = new ArrayList<>();
     private final List<Cell<GatewayOrder>> orders = new ArrayList<>();
     private final Variable nextOrderKey;
     private final Variable replaceCount;
     private final Variable unreservedLots;
 
-    GatewayModel(Context context, ChangeModel change) {
+    GatewayModel(Context context, ChangeModel change, ReservationModel reservations) {
+        this.reservations = reservations;
         this.context = context;
         this.change = change;
         epoch = context.model.createVariable(0);
@@ -65,7 +67,9 @@ final class GatewayModel {
         for (Terms terms : context.bounds.terms) {
             context.model.addAction(
                     "gateway accepts an opening order " + terms + " for " + engineName,
-                    () -> canAcceptOrder() && canFreeze(nextOrderKey.get(), createOrder(engine, false, terms)),
+                    () -> canAcceptOrder()
+                            && (engine == 0 || !reservations.isEnabled())
+                            && canFreeze(nextOrderKey.get(), createOrder(engine, false, terms)),
                     () -> acceptOrder(createOrder(engine, false, terms)));
         }
         context.model.addAction(
@@ -92,13 +96,10 @@ final class GatewayModel {
         change.onOrderAccepted(order.epoch());
         unreservedLots.add(order.isClose() ? -1 : 0);
         updateOrder(orderKey, order, order.epoch());
-        toEngines
-                .get(order.engine())
-                .send(new PlaceOrder(
-                        orderKey,
-                        order.epoch(),
-                        order.isClose(),
-                        order.versions().get(0)));
+        var message = new PlaceOrder(
+                orderKey, order.epoch(), order.isClose(), order.versions().get(0));
+        reservations.onOrderSent(message);
+        toEngines.get(order.engine()).send(message);
     }
 
     private boolean canReplaceOrder(int orderKey, Terms terms) {
@@ -127,6 +128,7 @@ final class GatewayModel {
     }
 
     private void onEngineMessage(Message message) {
+        reservations.onMessageAtGateway(message);
         if (message instanceof OrderFilled fill) {
             GatewayOrder order = getOrder(fill.orderKey());
             unreservedLots.add(order.isClose() ? 0 : 1);

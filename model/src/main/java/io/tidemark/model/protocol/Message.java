@@ -9,6 +9,12 @@ sealed interface Message {
     /** Always for one lot. */
     record OrderFilled(int orderKey, int frozenAmount) implements Message {}
 
+    record OrderAdmitted(int orderKey) implements Message {}
+
+    record LotsReserved(ReservationModel.Reservation reservation) implements Message {}
+
+    record ReservationRelease(ReservationModel.Reservation reservation) implements Message {}
+
     record OrderRemoved(int orderKey) implements Message {}
 
     record OrderAmended(int orderKey, boolean isApplied) implements Message {}

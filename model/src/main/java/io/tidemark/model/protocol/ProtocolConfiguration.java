@@ -98,6 +98,30 @@ public enum ProtocolConfiguration {
             bounds.fenceCount = isLarge ? 1 : 0;
         }
     },
+    /** Reservations that are right, wrong, late or repeated, across a fence. */
+    RESERVATIONS {
+        @Override
+        void setBounds(SearchBounds bounds, boolean isLarge) {
+            bounds.hasEngineSlices = true;
+            bounds.capacity = 2;
+            bounds.orderCount = isLarge ? 2 : 1;
+            bounds.reservationCount = 2;
+            bounds.terms = List.of(new Terms(1, 1, 0), new Terms(2, 1, 0));
+            bounds.fenceCount = 1;
+        }
+    },
+    /** A second engine tells the gateway of the fence, so a reservation can arrive in the next epoch. */
+    RESERVATION_EPOCHS {
+        @Override
+        void setBounds(SearchBounds bounds, boolean isLarge) {
+            bounds.hasEngineSlices = true;
+            bounds.engineCount = 2;
+            bounds.capacity = isLarge ? 2 : 1;
+            bounds.reservationCount = isLarge ? 2 : 1;
+            bounds.terms = List.of(new Terms(1, 1, 0));
+            bounds.fenceCount = 1;
+        }
+    },
     /** Leases that expire, are renewed and are given up, over three epochs. */
     LEASES {
         @Override

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProtocolModel {
     private final Context context;
+    private final ReservationModel reservations;
     private final GatewayModel gateway;
     private final List<EngineModel> engines;
     private final List<ShardModel> shards;
@@ -20,14 +21,17 @@ final class ProtocolModel {
     private ProtocolModel(Context context) {
         this.context = context;
         var change = new ChangeModel(context);
-        gateway = new GatewayModel(context, change);
+        reservations = new ReservationModel(context);
+        gateway = new GatewayModel(context, change, reservations);
         engines = IntStream.range(0, context.bounds.engineCount)
-                .mapToObj(index -> new EngineModel(context, index))
+                .mapToObj(index -> new EngineModel(context, index, reservations))
                 .toList();
         shards = IntStream.range(0, context.bounds.resources.size())
                 .mapToObj(index -> new ShardModel(context, index, gateway.epoch, change))
                 .toList();
         change.addActions(shards.get(0));
+        reservations.addActions(gateway.epoch, engines.get(0));
+        context.model.addAssertion(Property.ACCEPTED_ORDER_HAS_LOTS, reservations::areAcceptedOrdersCovered);
         context.model.addAction(
                 "the clock ticks",
                 () -> context.bounds.leaseTicks > 0 && context.bounds.canLeaseExpire,
@@ -82,7 +86,10 @@ final class ProtocolModel {
 
     private boolean isSpentOnce(ShardModel shard, GatewaySlice slice) {
         return slice.idle.get() >= 0
-                && getCommitted(shard.resource) + getEngineIdle(shard.resource) + shard.free.get()
+                && getCommitted(shard.resource)
+                                + getEngineIdle(shard.resource)
+                                + reservations.getReservedLots()
+                                + shard.free.get()
                         <= shard.capacity.get();
     }
 

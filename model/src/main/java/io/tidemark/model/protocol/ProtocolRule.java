@@ -1,5 +1,6 @@
 package io.tidemark.model.protocol;
 
+import static io.tidemark.model.Property.ACCEPTED_ORDER_HAS_LOTS;
 import static io.tidemark.model.Property.CHANGE_BINDS_WHEN_COMPLETE;
 import static io.tidemark.model.Property.CONSERVATION;
 import static io.tidemark.model.Property.LEASE_ENDS_BEFORE_RECLAIM;
@@ -11,6 +12,7 @@ import static io.tidemark.model.protocol.ProtocolConfiguration.FENCE;
 import static io.tidemark.model.protocol.ProtocolConfiguration.LEASES;
 import static io.tidemark.model.protocol.ProtocolConfiguration.REPLACES;
 import static io.tidemark.model.protocol.ProtocolConfiguration.REPLACE_AND_FENCE;
+import static io.tidemark.model.protocol.ProtocolConfiguration.RESERVATIONS;
 
 import io.tidemark.model.Property;
 
@@ -53,6 +55,22 @@ enum ProtocolRule {
     BOOK_FILL_TO_ITS_SOURCE(ProtocolConfiguration.ENGINE_SLICES, CONSERVATION),
     /** The lots that a fenced order took from an engine's slice go back to that slice. */
     RELEASE_ENGINE_LOTS_AT_FENCE(ProtocolConfiguration.ENGINE_SLICES, CONSERVATION),
+    /** A reservation never ends by a timeout. */
+    KEEP_RESERVATION(RESERVATIONS, ACCEPTED_ORDER_HAS_LOTS),
+    /** An engine reserves no lots while an order waits for them, because the gateway would accept that order. */
+    RESERVE_AFTER_WAITING_ORDERS(RESERVATIONS, ACCEPTED_ORDER_HAS_LOTS),
+    /** A reservation accepts only an order of its own epoch. */
+    MATCH_RESERVED_EPOCH(ProtocolConfiguration.RESERVATION_EPOCHS, ACCEPTED_ORDER_HAS_LOTS),
+    /** A client may repeat a lost request with other terms, so the id of the request is not enough. */
+    MATCH_RESERVED_TERMS(RESERVATIONS, ACCEPTED_ORDER_HAS_LOTS),
+    /** A gateway releases a reservation that matches no undecided order. */
+    RELEASE_UNUSED_RESERVATION(RESERVATIONS, CONSERVATION),
+    /** A fence releases the reservations of its epoch. */
+    RELEASE_RESERVATION_AT_FENCE(RESERVATIONS, CONSERVATION),
+    /** An engine ignores a late request of a fenced epoch. */
+    REFUSE_FENCED_RESERVATION(RESERVATIONS, CONSERVATION),
+    /** An engine ignores a late release of a fenced epoch. */
+    DROP_FENCED_RELEASE(RESERVATIONS, NO_DOUBLE_SPENDING),
     /** A shard reclaims only after its lease to the epoch has expired or been given up. */
     AWAIT_LEASE_EXPIRY(LEASES, LEASE_ENDS_BEFORE_RECLAIM),
 

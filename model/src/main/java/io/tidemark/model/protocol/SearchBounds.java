@@ -24,6 +24,9 @@ final class SearchBounds {
     int orderCount = 1;
     int replaceCount;
 
+    /** The reservations of lots that engine 0 may grant. With any, it gets all opening orders, and one can wait there for lots. */
+    int reservationCount;
+
     /** The choices for an opening order and for a replace. */
     List<Terms> terms = List.of(Terms.ONE_LOT);
 

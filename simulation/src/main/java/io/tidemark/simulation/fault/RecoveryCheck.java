@@ -95,6 +95,10 @@ final class RecoveryCheck {
                     "live order count of engine " + engine,
                     exchange.getEngine(engine).getLiveOrderCount(),
                     0);
+            checkEqual(
+                    "reservations of engine " + engine,
+                    exchange.getEngine(engine).listReservations(),
+                    List.of());
         }
     }
 

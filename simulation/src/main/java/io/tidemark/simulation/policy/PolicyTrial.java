@@ -11,8 +11,11 @@ import io.tidemark.protocol.wire.CreditRequestDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.LimitDemandDecoder;
+import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReservationReleaseDecoder;
+import io.tidemark.protocol.wire.ReservationRequestDecoder;
 import io.tidemark.simulation.TapeRequests;
 import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.history.HistoryRow;
@@ -90,13 +93,26 @@ public final class PolicyTrial {
         long requestCount = exchange.countMessages(CreditRequestDecoder.TEMPLATE_ID, LimitDemandDecoder.TEMPLATE_ID);
         return new Counts(
                 orderCount,
-                exchange.countMessages(OrderAdmittedDecoder.TEMPLATE_ID),
+                exchange.countMessages(OrderAdmittedDecoder.TEMPLATE_ID, LotsReservedDecoder.TEMPLATE_ID)
+                        - exchange.countMessages(ReservationReleaseDecoder.TEMPLATE_ID),
                 requestCount,
                 requestCount
                         + exchange.countMessages(
                                 AllocationDecoder.TEMPLATE_ID,
                                 CreditReturnDecoder.TEMPLATE_ID,
                                 DenialDecoder.TEMPLATE_ID));
+    }
+
+    /** Returns the part of the orders that an engine accepted without a reservation, which takes three commits or more. */
+    public double getUnreservedRatio() {
+        return (double) exchange.countMessages(OrderAdmittedDecoder.TEMPLATE_ID) / orderCount;
+    }
+
+    /** Returns the messages that reservations add. One that is used replaces the order's admission. */
+    public double getReservationMessagesPerThousandOrders() {
+        long messageCount = exchange.countMessages(ReservationRequestDecoder.TEMPLATE_ID)
+                + 2 * exchange.countMessages(ReservationReleaseDecoder.TEMPLATE_ID);
+        return 1_000.0 * messageCount / orderCount;
     }
 
     /** Returns the counts of the second half of the tape, when the slices have had time to follow the demand. */

@@ -12,6 +12,8 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
+import io.tidemark.protocol.wire.ReservationRequestDecoder;
+import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.simulation.SimulatedRequest;
@@ -98,10 +100,7 @@ final class UnreplicatedExchange {
 
         @Override
         public void send(int group, DirectBuffer buffer, int offset, int length) {
-            byte[] bytes = new byte[length];
-            buffer.getBytes(offset, bytes);
-            messageCountsByTemplate[Messages.getTemplateId(buffer, offset)]++;
-            groups.get(group).addInput(new Input(index, new UnsafeBuffer(bytes)));
+            groups.get(group).addInput(new Input(index, copyMessage(buffer, offset, length)));
         }
 
         @Override
@@ -186,7 +185,24 @@ final class UnreplicatedExchange {
             System.arraycopy(command, 0, batch, header.length, command.length);
             command = batch;
         }
-        group.addInput(new Input(CLIENT, new UnsafeBuffer(command)));
+        var buffer = new UnsafeBuffer(command);
+        group.addInput(new Input(CLIENT, buffer));
+        if (group.machine instanceof CommandForwarder forwarder) {
+            forwarder.forwardCommand(buffer, 0, command.length, this::forwardCommand);
+        }
+    }
+
+    private void forwardCommand(int group, DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == ReservationRequestDecoder.TEMPLATE_ID) {
+            groups.get(group).addInput(new Input(CLIENT, copyMessage(buffer, offset, length)));
+        }
+    }
+
+    private UnsafeBuffer copyMessage(DirectBuffer buffer, int offset, int length) {
+        byte[] bytes = new byte[length];
+        buffer.getBytes(offset, bytes);
+        messageCountsByTemplate[Messages.getTemplateId(buffer, offset)]++;
+        return new UnsafeBuffer(bytes);
     }
 
     void runUntil(long timeNs) {
