@@ -109,7 +109,7 @@
   <!-- Client to node, at least once a second while it sends nothing else. Answered by NodeStatus. -->
   <sbe:message name="Heartbeat" id="12"/>
 
-  <!-- Sent after the logon, at once when the leader or the readiness changes, and after 100 ms without another frame
+  <!-- Sent after the logon, at once when the leader, the readiness or a contract changes, and after 100 ms without another frame
        while a session is open. With isLeader FALSE it is the redirect: any session on this connection has ended, and
        its unanswered requests must be sent again to the leader. -->
   <sbe:message name="NodeStatus" id="13">
@@ -127,6 +127,7 @@
     <field name="ledgerRequestCount" id="11" type="int64"/>
     <field name="offersEvents" id="12" type="Flag" description="A follower that commits before its leader invites a Subscribe"/>
     <field name="release" id="13" type="ReleaseName" sinceVersion="2" description="Such as 0.2.0"/>
+    <field name="contractVersion" id="14" type="int64" sinceVersion="3" description="If it exceeds that of the Directory, a contract has changed"/>
   </sbe:message>
 
   <!-- To a leader, before any RequestBatch or Transfer. Answered by SessionOpened, or by the NodeStatus redirect. It
@@ -200,6 +201,7 @@
     <field name="gatewayCount" id="1" type="int32"/>
     <field name="engineCount" id="2" type="int32"/>
     <field name="shardCount" id="3" type="int32"/>
+    <field name="contractVersion" id="19" type="int64" sinceVersion="3" description="Rises with each change of the contracts. Shard 0 has the latest"/>
     <group name="nodes" id="4" dimensionType="GroupSize" description="Three for each group, in group order">
       <field name="port" id="5" type="int32"/>
       <data name="host" id="6" type="Text"/>
@@ -207,6 +209,10 @@
     <group name="contracts" id="7" dimensionType="GroupSize" description="In index order">
       <field name="tickSize" id="8" type="int64"/>
       <field name="engine" id="9" type="int32"/>
+      <field name="lowerLimit" id="20" type="int64" sinceVersion="3"/>
+      <field name="upperLimit" id="21" type="int64" sinceVersion="3"/>
+      <field name="halted" id="22" type="Flag" sinceVersion="3"/>
+      <field name="expired" id="23" type="Flag" sinceVersion="3"/>
       <data name="name" id="10" type="Text"/>
     </group>
     <group name="members" id="11" dimensionType="GroupSize">

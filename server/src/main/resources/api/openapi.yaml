@@ -436,6 +436,20 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /listings:
+    post:
+      operationId: addListings
+      summary: Add all of the products, contracts and spreads, or none
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/Listings' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /price-limits:
     post:
       operationId: setPriceLimits
@@ -1081,6 +1095,53 @@ components:
       required: [halted]
       properties:
         halted: { type: boolean }
+    Listings:
+      description: The fields are the columns of products.csv, contracts.csv and spreads.csv.
+      type: object
+      additionalProperties: false
+      properties:
+        products:
+          type: [array, 'null']
+          items:
+            type: object
+            additionalProperties: false
+            required: [product, margin_rate, calendar_charge, member_limit, group_limit]
+            properties:
+              product: { $ref: '#/components/schemas/Name' }
+              margin_rate: { $ref: '#/components/schemas/Decimal' }
+              calendar_charge: { $ref: '#/components/schemas/Decimal' }
+              member_limit: { type: integer, format: int64 }
+              group_limit: { type: integer, format: int64 }
+              max_order_quantity: { type: integer, format: int64 }
+        contracts:
+          type: [array, 'null']
+          items:
+            type: object
+            additionalProperties: false
+            required: [contract, product, engine, multiplier, tick_size, settlement_price, lower_limit, upper_limit, min_margin, weight]
+            properties:
+              contract: { $ref: '#/components/schemas/Name' }
+              product: { $ref: '#/components/schemas/Name' }
+              engine: { type: integer, format: int64 }
+              multiplier: { $ref: '#/components/schemas/Decimal' }
+              tick_size: { $ref: '#/components/schemas/Decimal' }
+              settlement_price: { $ref: '#/components/schemas/Decimal' }
+              lower_limit: { $ref: '#/components/schemas/Decimal' }
+              upper_limit: { $ref: '#/components/schemas/Decimal' }
+              min_margin: { $ref: '#/components/schemas/Decimal' }
+              weight: { type: integer, format: int64 }
+        spreads:
+          type: [array, 'null']
+          items:
+            type: object
+            additionalProperties: false
+            required: [product_a, ratio_a, product_b, ratio_b, credit_rate]
+            properties:
+              product_a: { $ref: '#/components/schemas/Name' }
+              ratio_a: { type: integer, format: int64 }
+              product_b: { $ref: '#/components/schemas/Name' }
+              ratio_b: { type: integer, format: int64 }
+              credit_rate: { $ref: '#/components/schemas/Decimal' }
     PriceLimits:
       type: object
       additionalProperties: false

@@ -16,7 +16,7 @@ public record AccountSnapshot(
             orders.add(new OpenOrder(
                     account,
                     order.orderId(),
-                    directory.getContractName(order.contract()),
+                    directory.getContractName(gateway, order.contract()),
                     order.side(),
                     order.effect(),
                     order.timeInForce(),
@@ -29,7 +29,7 @@ public record AccountSnapshot(
         for (var position : snapshot.positions()) {
             positions.add(new AccountPosition(
                     account,
-                    directory.getContractName(position.contract()),
+                    directory.getContractName(gateway, position.contract()),
                     position.longLots(),
                     position.shortLots()));
         }

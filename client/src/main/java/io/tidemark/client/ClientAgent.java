@@ -55,6 +55,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final EventListener listener;
     private final ClientCore core;
     private final GatewayMonitor monitor;
+    private final ContractWatcher contractWatcher;
     private int subscribedGatewayCount;
     private Set<Integer> awaitedGateways = Set.of();
     private volatile boolean isClosed;
@@ -68,6 +69,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
         submissions = new LinkedBlockingQueue<>(config.queueCapacity());
         core = new ClientCore(group -> config, options, directory.getDirectory(), this);
         monitor = new GatewayMonitor(core, listener);
+        contractWatcher = new ContractWatcher(directory, listener);
         if (options.resumePoint() != null) {
             eventPositions.putAll(options.resumePoint().positions());
         }
@@ -273,6 +275,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
                     orderRequests.expireRequests(nowNs, (group, requestId) -> {});
                     commands.expireRequests(nowNs, (group, requestId) -> {});
                     adminCalls.expireRequests(nowNs, core::abandonAdminCall);
+                    if (subscribedGatewayCount > 0) {
+                        contractWatcher.reportChanges(core.getContractVersion());
+                    }
                 }
             }
         } catch (IOException | RuntimeException | Error error) {

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves names, and reloads the directory on a miss, since members and accounts can be added. Thread-safe. */
+/** Resolves names, and reloads the directory on a miss, since contracts, members and accounts can be added. Thread-safe. */
 final class DirectoryCache {
     private final ClientConfig config;
     private final boolean omitsAccounts;
@@ -30,7 +30,7 @@ final class DirectoryCache {
     }
 
     Directory.Contract resolveContract(String name) {
-        return requireKnown(directory.findContract(name), "contract", name);
+        return requireKnown(findOrReload(getAuthorityGroup(), current -> current.findContract(name)), "contract", name);
     }
 
     Directory.Member resolveMember(String name) {
@@ -46,8 +46,26 @@ final class DirectoryCache {
         return Objects.requireNonNull(findOrReload(gateway, current -> current.findAccount(index)));
     }
 
-    String getContractName(int index) {
-        return directory.getContracts().get(index).name();
+    /** Resolves an index that {@code gateway} has sent. */
+    String getContractName(int gateway, int index) {
+        return Objects.requireNonNull(findOrReload(
+                        gateway,
+                        current -> index < current.getContracts().size()
+                                ? current.getContracts().get(index)
+                                : null))
+                .name();
+    }
+
+    /** Loads the contracts from a replica of shard 0 that has reached {@code minVersion}. It applies every change before any other group. */
+    void reloadContracts(long minVersion) throws IOException {
+        Directory reloaded = NodeProbe.fetchDirectory(
+                config,
+                directory.getReplicas(getAuthorityGroup()),
+                status -> status.contractVersion() >= minVersion,
+                /* omitsAccounts= */ true);
+        synchronized (this) {
+            directory = directory.withNewerContracts(reloaded);
+        }
     }
 
     private int getAuthorityGroup() {
@@ -62,7 +80,9 @@ final class DirectoryCache {
         try {
             Directory reloaded = NodeProbe.fetchDirectory(
                     config, directory.getReplicas(sourceGroup), NodeStatus::isLeader, omitsAccounts);
-            directory = reloaded;
+            synchronized (this) {
+                directory = reloaded.withNewerContracts(directory);
+            }
             return lookup.apply(reloaded);
         } catch (IOException error) {
             throw new UncheckedIOException(error);

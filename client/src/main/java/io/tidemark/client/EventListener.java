@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import io.tidemark.client.core.Directory;
+
 /**
  * Receives the events of a member's accounts, whichever session caused them: each once, and in sequence for each
  * account. It runs on the client's I/O thread, so it must not block. An exception closes the client.
@@ -17,6 +19,12 @@ public interface EventListener {
     }
 
     default void onSnapshot(AccountSnapshot snapshot) {}
+
+    /**
+     * Reports the new state of a contract after its listing, its expiry, a halt or a change of its price limits. It arrives while the change is
+     * rolled out, so a gateway may apply it a moment later. Changes in quick succession may be reported as one.
+     */
+    default void onContractChange(Directory.Contract contract) {}
 
     /**
      * Reports the first state of each gateway's session, and every change. A gateway is disconnected as soon as the

@@ -43,7 +43,7 @@ public record OrderEvent(
                 directory.resolveAccount(gateway, event.account()).name(),
                 event.sequence(),
                 event.orderId(),
-                event.contract() < 0 ? null : directory.getContractName(event.contract()),
+                event.contract() < 0 ? null : directory.getContractName(gateway, event.contract()),
                 event.side(),
                 event.effect(),
                 event.quantity(),

@@ -17,7 +17,7 @@ final class Books {
     private static final int LEVEL_CACHE_BITS = 13;
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-    private final BookSide[] sides;
+    private BookSide[] sides = {};
     private final BookOrder maker;
     private final BookOrder neighbour;
     private int orderCount;
@@ -28,9 +28,17 @@ final class Books {
     Books(BookOrderPool pool, int contractCount) {
         maker = new BookOrder(pool);
         neighbour = new BookOrder(pool);
-        sides = new BookSide[2 * contractCount];
-        Arrays.setAll(sides, BookSide::new);
+        addContracts(contractCount);
         Arrays.fill(cachedLevels, new PriceLevel(/* sideIndex= */ -1));
+    }
+
+    /** Adds empty books until there are {@code contractCount}. */
+    void addContracts(int contractCount) {
+        int knownCount = sides.length;
+        sides = Arrays.copyOf(sides, 2 * contractCount);
+        for (int index = knownCount; index < sides.length; index++) {
+            sides[index] = new BookSide(index);
+        }
     }
 
     void addOrder(BookOrder order) {

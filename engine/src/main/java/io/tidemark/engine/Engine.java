@@ -8,6 +8,7 @@ import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.StepPacer;
 import io.tidemark.escrow.Uptime;
+import io.tidemark.margin.EarlyMessages;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.OrderSelection;
@@ -98,6 +99,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final MarkRequests requests;
     private final int[] firstUnfencedEpoch;
     private final Uptime uptime = new Uptime();
+    private final EarlyMessages earlyMarks = new EarlyMessages();
 
     private final PlaceOrderDecoder placeDecoder = new PlaceOrderDecoder();
     private final RemoveOrderDecoder removeDecoder = new RemoveOrderDecoder();
@@ -260,6 +262,10 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     @Override
     public void onMessage(int sourceGroup, DirectBuffer buffer, int offset, int length) {
         prefetcher.beforeInput();
+        dispatchMessage(sourceGroup, buffer, offset);
+    }
+
+    private void dispatchMessage(int sourceGroup, DirectBuffer buffer, int offset) {
         switch (Messages.getTemplateId(buffer, offset)) {
             case PlaceOrderDecoder.TEMPLATE_ID ->
                 onPlace(sourceGroup, Messages.wrapDecoder(placeDecoder, buffer, offset));
@@ -279,7 +285,16 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 directCancels.onNoticeAcknowledged(
                         sourceGroup, Messages.wrapDecoder(new CancelNoticeAckDecoder(), buffer, offset));
             case MarkTradeDecoder.TEMPLATE_ID -> marks.onRemoteTrade(buffer, offset);
-            case MarkAnchorDecoder.TEMPLATE_ID -> marks.onRemoteAnchor(buffer, offset);
+            case MarkAnchorDecoder.TEMPLATE_ID -> {
+                if (!deferIfUnlisted(
+                        Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset)
+                                .contract(),
+                        sourceGroup,
+                        buffer,
+                        offset)) {
+                    marks.onRemoteAnchor(buffer, offset);
+                }
+            }
             case CarriedLotsDecoder.TEMPLATE_ID -> marks.onCarriedLots(buffer, offset);
             case FeedProbeDecoder.TEMPLATE_ID -> marks.onProbe(sourceGroup);
             case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
@@ -322,6 +337,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         requests.writeSnapshot(output);
         holder.writeSnapshot(output);
         marks.writeSnapshot(output);
+        earlyMarks.writeSnapshot(output);
         reporter.writeSnapshot(output);
         pacer.writeSnapshot(output);
         selected.scan.writeSnapshot(output);
@@ -345,6 +361,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         requests.readSnapshot(input);
         holder.readSnapshot(input);
         marks.readSnapshot(input);
+        earlyMarks.readSnapshot(input);
         reporter.readSnapshot(input);
         pacer.readSnapshot(input);
         selected.scan.readSnapshot(input);
@@ -410,6 +427,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                     cancels.anticipateTopUps();
                 }
                 marks.onReferenceChange(updates);
+                earlyMarks.releaseMessages(getReferenceData().getContractCount(), this::dispatchMessage);
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {
                 OrderSelection selection = settings.applyKillSwitch(buffer, offset);
@@ -420,7 +438,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
             case SetMarkDecoder.TEMPLATE_ID -> {
                 SetMarkDecoder mark = Messages.wrapDecoder(setMarkDecoder, buffer, offset);
-                marks.recordOperatorMark(mark.contract(), mark.price());
+                if (!deferIfUnlisted(mark.contract(), sourceGroup, buffer, offset)) {
+                    marks.recordOperatorMark(mark.contract(), mark.price());
+                }
             }
             case CloseDayDecoder.TEMPLATE_ID ->
                 dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
@@ -437,6 +457,14 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                                 .changeNumber());
             default -> throw Invariant.createViolation("an engine cannot handle template " + templateId);
         }
+    }
+
+    private boolean deferIfUnlisted(int contract, int sourceGroup, DirectBuffer buffer, int offset) {
+        boolean isUnlisted = contract >= getReferenceData().getContractCount();
+        if (isUnlisted) {
+            earlyMarks.addMessage(contract, sourceGroup, buffer, offset);
+        }
+        return isUnlisted;
     }
 
     private void onPlace(int gateway, PlaceOrderDecoder message) {

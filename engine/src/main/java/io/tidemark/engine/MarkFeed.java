@@ -15,6 +15,7 @@ import io.tidemark.replication.Outbox;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
  * affects a mark when it returns.
  */
 final class MarkFeed {
+    private final int engine;
     private final GroupLayout layout;
     private final Outbox outbox;
     private final MessageWriter writer;
@@ -35,12 +37,12 @@ final class MarkFeed {
     private final BitSet ownContracts = new BitSet();
 
     /** The groups that receive the feed, and by group the products of this engine that it needs. */
-    private final int[] subscribers;
+    private int[] subscribers = {};
 
     private final BitSet[] productsByGroup;
 
     /** By product, the stamp of this engine's oldest unsent event. Valid for {@link #unsentProducts}. */
-    private final long[] firstUnsentStamps;
+    private long[] firstUnsentStamps = {};
 
     private final BitSet unsentProducts = new BitSet();
     private final BitSet skippedGroups = new BitSet();
@@ -58,9 +60,25 @@ final class MarkFeed {
         this.outbox = outbox;
         this.writer = writer;
         this.calculator = calculator;
-        firstUnsentStamps = new long[referenceData.getProductCount()];
+        this.engine = engine;
         productsByGroup =
                 Stream.generate(BitSet::new).limit(layout.getGroupCount()).toArray(BitSet[]::new);
+        selectSubscribers(referenceData);
+    }
+
+    /** An engine with which this one now shares another product needs all that affects its marks. */
+    void addContracts(ReferenceData referenceData) {
+        int[] productCounts =
+                Stream.of(productsByGroup).mapToInt(BitSet::cardinality).toArray();
+        selectSubscribers(referenceData);
+        IntStream.of(subscribers)
+                .filter(group -> layout.getRole(group) == Role.ENGINE
+                        && productsByGroup[group].cardinality() > productCounts[group])
+                .forEach(skippedGroups::set);
+    }
+
+    private void selectSubscribers(ReferenceData referenceData) {
+        firstUnsentStamps = Arrays.copyOf(firstUnsentStamps, referenceData.getProductCount());
         for (int contract = 0; contract < referenceData.getContractCount(); contract++) {
             int owner = referenceData.getContract(contract).engine();
             productsByGroup[layout.getEngineGroup(owner)].set(calculator.getProduct(contract));

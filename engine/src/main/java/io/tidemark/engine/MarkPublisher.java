@@ -51,10 +51,10 @@ final class MarkPublisher {
     private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
 
     /** Of this engine's contracts, including the trades that affect no mark. */
-    private final long[] openInterests;
+    private long[] openInterests;
 
     /** As last published. */
-    private final long[] marks;
+    private long[] marks;
 
     private final BitSet changedProducts = new BitSet();
     private final BitSet skippedGateways = new BitSet();
@@ -160,6 +160,9 @@ final class MarkPublisher {
 
     /** The daily limits bound the implied prices, so new limits can move a mark. */
     void onReferenceChange(List<ReferenceUpdate> updates) {
+        if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
+            addContracts();
+        }
         for (ReferenceUpdate update : updates) {
             if (update instanceof ReferenceUpdate.SetPriceLimits limits) {
                 changedProducts.set(calculator.getProduct(referenceData.get().requireContract(limits.contract())));
@@ -211,6 +214,7 @@ final class MarkPublisher {
     }
 
     void readSnapshot(DataInput input) throws IOException {
+        addContracts();
         nextPublicationNs = input.readLong();
         Snapshots.readLongs(input, marks);
         Snapshots.readBits(input, changedProducts);
@@ -220,6 +224,18 @@ final class MarkPublisher {
         Arrays.fill(openInterests, 0);
         if (Snapshots.getVersion(input) >= 3) {
             Snapshots.readLongs(input, openInterests);
+        }
+    }
+
+    private void addContracts() {
+        int knownCount = marks.length;
+        calculator.addContracts(referenceData.get(), closedDay);
+        feed.addContracts(referenceData.get());
+        openInterests = Arrays.copyOf(openInterests, referenceData.get().getContractCount());
+        marks = Arrays.copyOf(marks, openInterests.length);
+        for (int contract = knownCount; contract < marks.length; contract++) {
+            marks[contract] = calculator.getAnchorPrice(contract);
+            changedProducts.set(calculator.getProduct(contract));
         }
     }
 

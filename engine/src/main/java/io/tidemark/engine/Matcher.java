@@ -93,6 +93,7 @@ final class Matcher {
     }
 
     void setReferenceData(ReferenceData referenceData) {
+        books.addContracts(referenceData.getContractCount());
         this.referenceData = referenceData;
     }
 

@@ -162,7 +162,7 @@ public final class OpeningAllocation {
     /** Returns what the engine {@code holder} gets of the {@code enginePart} of a limit, by the size of its contracts. */
     long getEngineShare(long resource, int holder, long enginePart) {
         int product = ResourceIds.getProduct(resource);
-        int weight = engineWeights[product][layout.getIndexInRole(holder)];
+        int weight = hasProduct(resource) ? engineWeights[product][layout.getIndexInRole(holder)] : 0;
         return weight == 0 ? 0 : MarginMath.multiplyDivide(enginePart, weight, engineWeightTotals[product]);
     }
 
@@ -188,17 +188,24 @@ public final class OpeningAllocation {
         return weights;
     }
 
+    /** A product that was listed later has no opening slices. */
+    private boolean hasProduct(long resource) {
+        return ResourceIds.getProduct(resource) < engineWeights.length;
+    }
+
     private int[] getEngines(long resource) {
         if (ResourceIds.isFunds(resource)) {
             return allEngines;
         }
-        return enginePercent > 0 ? enginesByProduct[ResourceIds.getProduct(resource)] : NO_HOLDERS;
+        return enginePercent > 0 && hasProduct(resource)
+                ? enginesByProduct[ResourceIds.getProduct(resource)]
+                : NO_HOLDERS;
     }
 
     private int[] getGateways(long resource) {
         int[][] gatewaysByOwner = ResourceIds.isGroupLimit(resource) ? gatewaysByGroup : gatewaysByMember;
         int owner = ResourceIds.getOwner(resource);
-        return owner < gatewaysByOwner.length ? gatewaysByOwner[owner] : NO_HOLDERS;
+        return owner < gatewaysByOwner.length && hasProduct(resource) ? gatewaysByOwner[owner] : NO_HOLDERS;
     }
 
     private int[][] collectGateways(int ownerCount, IntUnaryOperator ownerOfAccount) {

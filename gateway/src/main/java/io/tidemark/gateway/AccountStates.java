@@ -96,6 +96,7 @@ final class AccountStates {
     /** Adds the accounts that are new in the settings, and copies the state of the kill switches. */
     void applySettings() {
         ReferenceData referenceData = settings.getReferenceData();
+        limits.setProductCount(referenceData.getProductCount());
         int knownCount = accountsByIndex.length;
         if (knownCount < referenceData.getAccountCount()) {
             accountsByIndex = Arrays.copyOf(accountsByIndex, referenceData.getAccountCount());

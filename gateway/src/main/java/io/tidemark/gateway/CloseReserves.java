@@ -114,6 +114,13 @@ final class CloseReserves {
         return hasReleased;
     }
 
+    /** A new spread can turn positions with a live close into a hedge. */
+    void scheduleHedgeSearches() {
+        accounts.getAccounts().stream()
+                .filter(account -> account.closingLots > 0 && account.holdsBothSides())
+                .forEach(searches::scheduleSearch);
+    }
+
     /** Follows an {@code Allocation} that the holder has applied. A sweep must find all that the closes do not need. */
     void onAllocation(AllocationDecoder allocation) {
         if (allocation.allowance() == 0 && ResourceIds.isFunds(allocation.resource())) {

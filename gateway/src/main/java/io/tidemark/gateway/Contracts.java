@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.CloseCalculator;
 import io.tidemark.margin.Contract;
+import io.tidemark.margin.EarlyMessages;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.MarginTerms;
 import io.tidemark.margin.OffMarketLoss;
@@ -10,16 +11,20 @@ import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import org.agrona.DirectBuffer;
 
 /** The current terms and marks of the contracts. The terms are not copied, because the replicas of a process share them. */
 final class Contracts {
     private final ExchangeSettings settings;
     private final GroupLayout layout;
-    private final int contractCount;
+    private final EarlyMessages earlyMarks = new EarlyMessages();
+    private final MarkDecoder markDecoder = new MarkDecoder();
+    private int contractCount;
     private ReferenceData terms;
     private PortfolioCalculator portfolio;
     private CloseCalculator closeCalculator;
@@ -27,7 +32,7 @@ final class Contracts {
     Contracts(ExchangeSettings settings, GroupLayout layout) {
         this.settings = settings;
         this.layout = layout;
-        contractCount = settings.getReferenceData().getContractCount();
+
         createCalculators();
     }
 
@@ -37,9 +42,21 @@ final class Contracts {
             return;
         }
         PortfolioCalculator previous = portfolio;
+        int previousCount = contractCount;
         createCalculators();
-        for (int contract = 0; contract < contractCount; contract++) {
+        for (int contract = 0; contract < previousCount; contract++) {
             setMark(contract, previous.getMark(contract));
+        }
+        earlyMarks.releaseMessages(contractCount, this::onMark);
+    }
+
+    /** Applies a {@code Mark}. */
+    void onMark(int engineGroup, DirectBuffer buffer, int offset) {
+        MarkDecoder mark = Messages.wrapDecoder(markDecoder, buffer, offset);
+        if (isKnown(mark.contract())) {
+            setMark(mark.contract(), mark.price());
+        } else {
+            earlyMarks.addMessage(mark.contract(), engineGroup, buffer, offset);
         }
     }
 
@@ -149,6 +166,7 @@ final class Contracts {
         for (int contract = 0; contract < contractCount; contract++) {
             output.writeLong(getMark(contract));
         }
+        earlyMarks.writeSnapshot(output);
     }
 
     /** The settings must be restored first. */
@@ -157,10 +175,12 @@ final class Contracts {
         for (int contract = 0; contract < contractCount; contract++) {
             setMark(contract, input.readLong());
         }
+        earlyMarks.readSnapshot(input);
     }
 
     private void createCalculators() {
         terms = settings.getReferenceData();
+        contractCount = terms.getContractCount();
         portfolio = new PortfolioCalculator(terms);
         closeCalculator = new CloseCalculator(terms, portfolio);
     }

@@ -13,6 +13,7 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.OrderSelection;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
@@ -116,7 +117,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
     private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
     private final AllocationDecoder allocation = new AllocationDecoder();
-    private final MarkDecoder mark = new MarkDecoder();
+
     private long nowNs;
     private long wallTimeUs;
 
@@ -286,8 +287,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case OrderAdmittedDecoder.TEMPLATE_ID -> lifecycle.onAdmitted(wrapDecoder(admitted, buffer, offset));
             case LotsReservedDecoder.TEMPLATE_ID -> lifecycle.onLotsReserved(wrapDecoder(reserved, buffer, offset));
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
-            case MarkDecoder.TEMPLATE_ID ->
-                contracts.setMark(wrapDecoder(mark, buffer, offset).contract(), mark.price());
+            case MarkDecoder.TEMPLATE_ID -> contracts.onMark(sourceGroup, buffer, offset);
             case AllocationDecoder.TEMPLATE_ID -> {
                 holder.onMessage(buffer, offset);
                 reserves.onAllocation(wrapDecoder(allocation, buffer, offset));
@@ -467,7 +467,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case ReferenceChangeDecoder.TEMPLATE_ID -> {
-                settings.applyReferenceChange(buffer, offset);
+                if (settings.applyReferenceChange(buffer, offset).stream()
+                        .anyMatch(ReferenceUpdate.AddSpread.class::isInstance)) {
+                    reserves.scheduleHedgeSearches();
+                }
                 contracts.applySettings();
                 accounts.applySettings();
             }

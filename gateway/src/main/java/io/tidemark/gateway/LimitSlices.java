@@ -19,7 +19,7 @@ final class LimitSlices {
 
     private final Holder holder;
     private final ExchangeSettings settings;
-    private final int rowLength;
+    private int rowLength;
     private @Nullable Slice[] slices = new Slice[1];
     private int rowCount;
 
@@ -31,11 +31,22 @@ final class LimitSlices {
 
     /** Returns the row for a further member or account group. */
     int addRow() {
-        long requiredLength = Math.min((rowCount + 1L) * rowLength, MAX_LENGTH);
+        rowCount++;
+        reserveLength();
+        return rowCount - 1;
+    }
+
+    /** A longer row moves the elements. Each is checked when it is read, so those at old indexes are only misses. */
+    void setProductCount(int productCount) {
+        rowLength = 2 * productCount;
+        reserveLength();
+    }
+
+    private void reserveLength() {
+        long requiredLength = Math.min((long) rowCount * rowLength, MAX_LENGTH);
         if (requiredLength > slices.length) {
             slices = Arrays.copyOf(slices, BitUtil.findNextPositivePowerOfTwo((int) requiredLength));
         }
-        return rowCount++;
     }
 
     /** Returns whether the slices of the account's member and group both have {@code weightedLots} idle. */

@@ -50,7 +50,11 @@ final class ChangeReceiver {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case ReferenceChangeDecoder.TEMPLATE_ID -> {
-                shard.settings.applyReferenceChange(buffer, offset).forEach(this::onReferenceUpdate);
+                List<ReferenceUpdate> updates = shard.settings.applyReferenceChange(buffer, offset);
+                if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
+                    corrector.onListing(settlement.getTradingDay() - 1);
+                }
+                updates.forEach(this::onReferenceUpdate);
                 members.adoptReferenceData();
             }
             case MemberTokenDecoder.TEMPLATE_ID -> shard.settings.applyMemberToken(buffer, offset);

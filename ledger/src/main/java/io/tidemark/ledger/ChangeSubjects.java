@@ -22,8 +22,13 @@ final class ChangeSubjects {
     /** The validity of a margin rate depends on the daily prices. */
     private static final String MARGIN_TERMS = "margin terms";
 
-    /** A settlement replaces the price limits of all contracts. */
+    /** A listing assigns the next index, and a settlement replaces the price limits of all contracts. */
     static final String CONTRACTS = "contracts";
+
+    // The name of a product follows.
+    private static final String ORDER_SIZE = "order size of ";
+    private static final String HALT = "halt of product ";
+    private static final String MARGIN_RATE = "margin rate of ";
 
     private ChangeSubjects() {}
 
@@ -45,13 +50,19 @@ final class ChangeSubjects {
     }
 
     private static List<String> listSubjects(ReferenceUpdate update) {
-        if (update instanceof ReferenceUpdate.SetMaxOrderQuantity) {
-            return List.of("order size");
+        if (update instanceof ReferenceUpdate.AddProduct addition) {
+            // Each setting has its own subject, so that a margin rate that waits for a settlement delays no halt.
+            String product = addition.product().name();
+            return List.of(CONTRACTS, PARTIES, ORDER_SIZE + product, HALT + product, MARGIN_RATE + product);
+        } else if (update instanceof ReferenceUpdate.SetMarginRate rate) {
+            return List.of(MARGIN_TERMS, MARGIN_RATE + rate.product());
+        } else if (update instanceof ReferenceUpdate.SetMaxOrderQuantity size) {
+            return List.of(ORDER_SIZE + size.product());
         } else if (update instanceof ReferenceUpdate.SetMarketHalt) {
             return List.of("halt of the market");
         } else if (update instanceof ReferenceUpdate.SetProductHalt halt) {
-            return List.of("halt of product " + halt.product());
-        } else if (update instanceof ReferenceUpdate.SetPriceLimits) {
+            return List.of(HALT + halt.product());
+        } else if (update instanceof ReferenceUpdate.SetPriceLimits || update.isListing()) {
             return List.of(CONTRACTS);
         } else if (update instanceof ReferenceUpdate.SetDailyPrices) {
             return List.of(CONTRACTS, MARGIN_TERMS);

@@ -6,6 +6,7 @@ import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -53,6 +54,8 @@ final class CommandDescriptions {
                             limits.limits(),
                             row -> formatName(row.contract()) + " from " + Prices.format(row.lowerLimit()) + " to "
                                     + Prices.format(row.upperLimit()));
+        } else if (command instanceof Command.AddListings listings) {
+            return describeListings(listings);
         } else if (command instanceof Command.AddMember addition) {
             return "Add member " + formatName(addition.member());
         } else if (command instanceof Command.SetMemberToken token) {
@@ -93,6 +96,18 @@ final class CommandDescriptions {
 
     static String describeUnlisted(int count) {
         return count > 0 ? " and " + count + " more" : "";
+    }
+
+    private static String describeListings(Command.AddListings command) {
+        List<String> rows = new ArrayList<>();
+        command.products().forEach(row -> rows.add("product " + formatName(row.product())));
+        command.contracts()
+                .forEach(row -> rows.add(
+                        "contract " + formatName(row.contract()) + " at " + Prices.format(row.settlementPrice())));
+        command.spreads()
+                .forEach(row ->
+                        rows.add("spread of " + formatName(row.productA()) + " and " + formatName(row.productB())));
+        return "List " + describeRows(rows, row -> row);
     }
 
     private static <T> String describeRows(List<T> rows, Function<T, String> describer) {

@@ -61,6 +61,8 @@ final class CommandPlanner {
             return planUpdates(ListingUpdates.createHalt(halt));
         } else if (command instanceof Command.SetPriceLimits limits) {
             return planUpdates(ListingUpdates.createPriceLimits(limits, shard.getReferenceData()));
+        } else if (command instanceof Command.AddListings listings) {
+            return planUpdates(ListingUpdates.createListings(listings, shard.getReferenceData()));
         } else if (command instanceof Command.AddMember addition) {
             byte[] token = encodeToken(shard.getReferenceData().getMemberCount(), addition.tokenHash());
             return planUpdates(List.of(new ReferenceUpdate.AddMember(addition.member(), 0)), token);
@@ -197,8 +199,9 @@ final class CommandPlanner {
                         Stream.of(trailingMessages))
                 .toList();
         boolean addsIndexes = updates.stream()
-                .anyMatch(update ->
-                        update instanceof ReferenceUpdate.AddMember || update instanceof ReferenceUpdate.AddAccount);
+                .anyMatch(update -> update instanceof ReferenceUpdate.AddMember
+                        || update instanceof ReferenceUpdate.AddAccount
+                        || update.isListing());
         return new ChangePlan(
                 addsIndexes ? ChangePlan.Kind.REFERENCE : ChangePlan.Kind.SETTING, messages, listOrderedStages());
     }

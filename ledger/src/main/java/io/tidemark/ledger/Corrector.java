@@ -119,6 +119,17 @@ final class Corrector {
         hasOperatorChange = true;
     }
 
+    /** A fill in a new contract can precede its member's revaluation, so every valuation in use learns of the contract at once. */
+    void onListing(int closedDay) {
+        marks.addContracts(closedDay);
+        members.listMembers().forEach(member -> member.valuation.addContracts(shard.getReferenceData()));
+        passValuation.addContracts(shard.getReferenceData());
+        if (revaluation != null) {
+            revaluation.target.addContracts(shard.getReferenceData());
+        }
+        onMarginRateChange();
+    }
+
     /** Starts an urgent pass in this entry. */
     void requestPass() {
         hasOperatorChange = true;

@@ -9,18 +9,20 @@ import io.tidemark.protocol.wire.MarkTradeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest mark of each contract, and a version that counts the changes of marks, anchors and margin rates. */
 final class Marks {
     private final Shard shard;
-    private final long[] prices;
+    private long[] prices;
     private final MarkCalculator calculator;
 
     /** The versions that the latest anchors started, by contract and by product. */
-    private final long[] anchorVersions;
+    private long[] anchorVersions;
 
-    private final long[] latestAnchorVersions;
+    private long[] latestAnchorVersions;
     private long version;
 
     /** A cache, so it is not in snapshots. */
@@ -38,6 +40,17 @@ final class Marks {
         return referenceData.getContracts().stream()
                 .mapToLong(Contract::settlementPrice)
                 .toArray();
+    }
+
+    /** Adds the products and contracts that are new in the reference data. */
+    void addContracts(int closedDay) {
+        int knownCount = prices.length;
+        calculator.addContracts(shard.getReferenceData(), closedDay);
+        prices = Arrays.copyOf(prices, shard.getReferenceData().getContractCount());
+        anchorVersions = Arrays.copyOf(anchorVersions, prices.length);
+        latestAnchorVersions =
+                Arrays.copyOf(latestAnchorVersions, shard.getReferenceData().getProductCount());
+        IntStream.range(knownCount, prices.length).forEach(this::updatePrice);
     }
 
     long getPrice(int contract) {
@@ -125,6 +138,8 @@ final class Marks {
     }
 
     void readSnapshot(DataInput input) throws IOException {
+        addContracts(/* closedDay= */ 0);
+        valuation = null;
         version = input.readLong();
         Snapshots.readLongs(input, prices);
         calculator.readSnapshot(input, shard.getReferenceData());

@@ -190,8 +190,11 @@ final class Members {
         member.unconfirmedGains.applyValuation(member, target, memberPositions, marks);
     }
 
-    /** Returns whether {@code target} changes the lot margin of a contract that the member holds. */
+    /** Returns whether {@code target} has a new spread, or changes the lot margin of a contract that the member holds. */
     boolean isRequirementAffected(LedgerMember member, Valuation target) {
+        if (target.spreadCount != member.valuation.spreadCount) {
+            return !member.accounts.isEmpty();
+        }
         for (int entry = 0; entry < memberPositions.getEntryCount(member.index); entry++) {
             int contract = memberPositions.getEntryContract(member.index, entry);
             if (target.getLotMargin(contract) != member.valuation.getLotMargin(contract)) {

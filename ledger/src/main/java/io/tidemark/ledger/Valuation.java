@@ -15,26 +15,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** One version of all marks and margin rates. It never changes, so figures computed from it are consistent. */
+/** One version of all marks, margin rates and spreads. A listing only extends it, so figures computed from it are consistent. */
 final class Valuation {
     final long version;
-    private final long[] marks;
-    private final long[] marginRates;
-    private final long[] minMargins;
-    private final PortfolioCalculator calculator;
+    final int spreadCount;
+    private long[] marks;
+    private long[] marginRates;
+    private long[] minMargins;
+    private PortfolioCalculator calculator;
 
     Valuation(long version, ReferenceData referenceData, long[] marks) {
         this.version = version;
-        this.marks = marks.clone();
-        marginRates = referenceData.getProducts().stream()
-                .mapToLong(Product::marginRate)
-                .toArray();
-        minMargins = referenceData.getContracts().stream()
-                .mapToLong(Contract::minMarginCents)
-                .toArray();
-        calculator = new PortfolioCalculator(referenceData);
-        for (int contract = 0; contract < marks.length; contract++) {
-            calculator.setMark(contract, marks[contract]);
+        spreadCount = referenceData.getSpreads().size();
+        setTerms(referenceData, marks.clone());
+    }
+
+    /** Adds the products and contracts that are new in {@code current}, at their settlement prices. */
+    void addContracts(ReferenceData current) {
+        if (marks.length < current.getContractCount() || marginRates.length < current.getProductCount()) {
+            long[] extendedMarks = Marks.listSettlementPrices(current);
+            System.arraycopy(marks, 0, extendedMarks, 0, marks.length);
+            setTerms(restoreTerms(current, marginRates, minMargins, spreadCount), extendedMarks);
         }
     }
 
@@ -61,6 +62,7 @@ final class Valuation {
             Snapshots.writeLongs(output, marks);
             Snapshots.writeLongs(output, marginRates);
             Snapshots.writeLongs(output, minMargins);
+            output.writeInt(spreadCount);
         }
     }
 
@@ -71,22 +73,50 @@ final class Valuation {
         if (valuation == null) {
             long[] marks = new long[current.getContractCount()];
             Snapshots.readLongs(input, marks);
-            List<ReferenceUpdate> olderTerms = new ArrayList<>();
-            for (Product product : current.getProducts()) {
-                long marginRate = input.readLong();
-                if (marginRate != product.marginRate()) {
-                    olderTerms.add(new ReferenceUpdate.SetMarginRate(product.name(), marginRate));
-                }
-            }
-            for (Contract contract : current.getContracts()) {
-                long minMargin = input.readLong();
-                if (minMargin != contract.minMarginCents()) {
-                    olderTerms.add(new ReferenceUpdate.SetMinMargin(contract.name(), minMargin));
-                }
-            }
-            valuation = new Valuation(version, olderTerms.isEmpty() ? current : current.applyAll(olderTerms), marks);
+            long[] marginRates = new long[current.getProductCount()];
+            Snapshots.readLongs(input, marginRates);
+            long[] minMargins = new long[marks.length];
+            Snapshots.readLongs(input, minMargins);
+            int spreadCount = Snapshots.getVersion(input) >= 3
+                    ? input.readInt()
+                    : current.getSpreads().size();
+            valuation = new Valuation(version, restoreTerms(current, marginRates, minMargins, spreadCount), marks);
             readVersions.put(version, valuation);
         }
         return valuation;
+    }
+
+    private void setTerms(ReferenceData referenceData, long[] newMarks) {
+        marks = newMarks;
+        marginRates = referenceData.getProducts().stream()
+                .mapToLong(Product::marginRate)
+                .toArray();
+        minMargins = referenceData.getContracts().stream()
+                .mapToLong(Contract::minMarginCents)
+                .toArray();
+        calculator = new PortfolioCalculator(referenceData);
+        for (int contract = 0; contract < marks.length; contract++) {
+            calculator.setMark(contract, marks[contract]);
+        }
+    }
+
+    /** Returns {@code current} with the given terms, which may omit its last products and contracts. */
+    private static ReferenceData restoreTerms(
+            ReferenceData current, long[] marginRates, long[] minMargins, int spreadCount) {
+        List<ReferenceUpdate> olderTerms = new ArrayList<>();
+        for (int product = 0; product < marginRates.length; product++) {
+            if (marginRates[product] != current.getProduct(product).marginRate()) {
+                olderTerms.add(new ReferenceUpdate.SetMarginRate(
+                        current.getProduct(product).name(), marginRates[product]));
+            }
+        }
+        for (int contract = 0; contract < minMargins.length; contract++) {
+            if (minMargins[contract] != current.getContract(contract).minMarginCents()) {
+                olderTerms.add(new ReferenceUpdate.SetMinMargin(
+                        current.getContract(contract).name(), minMargins[contract]));
+            }
+        }
+        ReferenceData restored = olderTerms.isEmpty() ? current : current.applyAll(olderTerms);
+        return spreadCount == current.getSpreads().size() ? restored : restored.withSpreadCount(spreadCount);
     }
 }

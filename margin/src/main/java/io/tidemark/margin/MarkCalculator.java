@@ -32,48 +32,64 @@ public final class MarkCalculator {
     private final WeightedMedian median = new WeightedMedian(2 * MAX_BASE_LOTS);
 
     // By product.
-    private final int[][] productContracts;
-    private final int[] leads;
-    private final long[] latestStamps;
+    private int[][] productContracts = {};
+    private int[] leads = {};
+    private long[] latestStamps = {};
 
     // By contract.
-    private final int[] products;
-    private final long[] weights;
-    private final long[] baseLots;
-    private final TradeWindow[] windows;
-    private final long[] anchorPrices;
-    private final long[] anchorDays;
-    private final long[] anchorStamps;
-    private final long[] anchorOpenInterests;
+    private int[] products = {};
+    private long[] weights = {};
+    private long[] baseLots = {};
+    private TradeWindow[] windows = {};
+    private long[] anchorPrices = {};
+    private long[] anchorDays = {};
+    private long[] anchorStamps = {};
+    private long[] anchorOpenInterests;
 
     /** Anchors every contract at its settlement price. */
     public MarkCalculator(Exchange exchange) {
-        List<Contract> contracts = exchange.referenceData().getContracts();
+        anchorOpenInterests = exchange.computeOpenInterests();
+        addContracts(exchange.referenceData(), /* closedDay= */ 0);
+    }
+
+    /**
+     * Anchors the contracts that are new in {@code referenceData} at their settlement prices, as of the end of {@code closedDay}. The
+     * others keep their least minimum volume, because the groups have already dropped the trades beyond it.
+     */
+    public void addContracts(ReferenceData referenceData, int closedDay) {
+        List<Contract> contracts = referenceData.getContracts();
+        int knownCount = products.length;
         products = contracts.stream().mapToInt(Contract::product).toArray();
         weights = contracts.stream().mapToLong(Contract::weight).toArray();
-        windows = contracts.stream().map(contract -> new TradeWindow()).toArray(TradeWindow[]::new);
-        anchorPrices = contracts.stream().mapToLong(Contract::settlementPrice).toArray();
-        anchorDays = new long[products.length];
-        anchorStamps = new long[products.length];
-        anchorOpenInterests = exchange.computeOpenInterests();
-        baseLots = new long[products.length];
-        leads = new int[exchange.referenceData().getProductCount()];
-        productContracts = new int[leads.length][];
-        latestStamps = new long[leads.length];
+        baseLots = Arrays.copyOf(baseLots, products.length);
+        windows = Arrays.copyOf(windows, products.length);
+        anchorPrices = Arrays.copyOf(anchorPrices, products.length);
+        anchorDays = Arrays.copyOf(anchorDays, products.length);
+        anchorStamps = Arrays.copyOf(anchorStamps, products.length);
+        anchorOpenInterests = Arrays.copyOf(anchorOpenInterests, products.length);
+        leads = Arrays.copyOf(leads, referenceData.getProductCount());
+        latestStamps = Arrays.copyOf(latestStamps, leads.length);
         Map<Integer, List<Integer>> contractsByProduct =
                 IntStream.range(0, products.length).boxed().collect(Collectors.groupingBy(index -> products[index]));
-        for (int product = 0; product < leads.length; product++) {
-            productContracts[product] = contractsByProduct.getOrDefault(product, List.of()).stream()
-                    .mapToInt(Integer::intValue)
-                    .toArray();
-            long maxWeight = Arrays.stream(productContracts[product])
-                    .mapToLong(contract -> weights[contract])
-                    .max()
-                    .orElse(1);
-            for (int contract : productContracts[product]) {
-                baseLots[contract] = Math.min(MAX_BASE_LOTS, -Math.floorDiv(-BASE_LOTS * maxWeight, weights[contract]));
-            }
-            selectLead(product);
+        productContracts = new int[leads.length][];
+        Arrays.setAll(
+                productContracts,
+                product -> contractsByProduct.getOrDefault(product, List.of()).stream()
+                        .mapToInt(Integer::intValue)
+                        .toArray());
+        long[] maxWeights = Arrays.stream(productContracts)
+                .mapToLong(indexes -> Arrays.stream(indexes)
+                        .mapToLong(contract -> weights[contract])
+                        .max()
+                        .orElse(1))
+                .toArray();
+        for (int contract = knownCount; contract < products.length; contract++) {
+            baseLots[contract] = Math.min(
+                    MAX_BASE_LOTS, -Math.floorDiv(-BASE_LOTS * maxWeights[products[contract]], weights[contract]));
+            windows[contract] = new TradeWindow();
+            anchorPrices[contract] = contracts.get(contract).settlementPrice();
+            anchorDays[contract] = closedDay;
+            offerLead(contract);
         }
     }
 
@@ -220,7 +236,8 @@ public final class MarkCalculator {
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
-        for (long[] values : List.of(anchorPrices, anchorDays, anchorStamps, latestStamps, anchorOpenInterests)) {
+        for (long[] values :
+                List.of(anchorPrices, anchorDays, anchorStamps, latestStamps, baseLots, anchorOpenInterests)) {
             Snapshots.writeLongs(output, values);
         }
         for (TradeWindow window : windows) {
@@ -234,6 +251,7 @@ public final class MarkCalculator {
         }
         Arrays.setAll(windows, contract -> new TradeWindow());
         if (Snapshots.getVersion(input) >= 3) {
+            Snapshots.readLongs(input, baseLots);
             Snapshots.readLongs(input, anchorOpenInterests);
             for (int index = 0; index < windows.length; index++) {
                 int contract = index;

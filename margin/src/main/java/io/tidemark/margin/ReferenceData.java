@@ -78,6 +78,9 @@ public final class ReferenceData {
     public ReferenceData applyAll(List<? extends ReferenceUpdate> updates) {
         ReferenceDataBuilder builder = toBuilder();
         updates.forEach(update -> update.applyTo(builder));
+        builder.tradingStatus.version += updates.stream()
+                .filter(ReferenceUpdate.ContractUpdate.class::isInstance)
+                .count();
         return builder.build();
     }
 
@@ -150,6 +153,11 @@ public final class ReferenceData {
             throw new InvalidInputException("contract '" + name + "' has expired");
         }
         return contract;
+    }
+
+    /** Rises with each {@link ReferenceUpdate.ContractUpdate}. */
+    public long getContractVersion() {
+        return tradingStatus.version;
     }
 
     public boolean isMarketHalted() {
@@ -233,6 +241,13 @@ public final class ReferenceData {
     /** Returns the inter-product spreads in priority order. */
     public List<Spread> getSpreads() {
         return spreads;
+    }
+
+    /** Returns this data with only its first {@code count} spreads. */
+    public ReferenceData withSpreadCount(int count) {
+        ReferenceDataBuilder builder = toBuilder();
+        builder.spreads.subList(count, spreads.size()).clear();
+        return builder.build();
     }
 
     public List<LimitOverride> getLimitOverrides() {

@@ -43,11 +43,7 @@ final class ReferenceDataCodec {
         }
         output.writeInt(data.getSpreads().size());
         for (Spread spread : data.getSpreads()) {
-            output.writeInt(spread.productA());
-            output.writeInt(spread.ratioA());
-            output.writeInt(spread.productB());
-            output.writeInt(spread.ratioB());
-            output.writeLong(spread.creditRate());
+            writeSpread(spread, output);
         }
         if (opening != null) {
             data.tradingStatus.writeTo(output);
@@ -70,10 +66,7 @@ final class ReferenceDataCodec {
                 input,
                 () -> builder.putOverride(
                         new LimitOverride(readScope(input), input.readInt(), input.readInt(), input.readLong())));
-        Snapshots.readEach(
-                input,
-                () -> builder.addSpread(new Spread(
-                        input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readLong())));
+        Snapshots.readEach(input, () -> builder.addSpread(readSpread(input)));
         if (opening != null && Snapshots.getVersion(input) >= 3) {
             builder.tradingStatus.restoreFrom(input);
         }
@@ -88,7 +81,19 @@ final class ReferenceDataCodec {
         return input.readBoolean() ? LimitScope.GROUP : LimitScope.MEMBER;
     }
 
-    private static void writeProduct(Product product, DataOutput output) throws IOException {
+    static void writeSpread(Spread spread, DataOutput output) throws IOException {
+        output.writeInt(spread.productA());
+        output.writeInt(spread.ratioA());
+        output.writeInt(spread.productB());
+        output.writeInt(spread.ratioB());
+        output.writeLong(spread.creditRate());
+    }
+
+    static Spread readSpread(DataInput input) throws IOException {
+        return new Spread(input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readLong());
+    }
+
+    static void writeProduct(Product product, DataOutput output) throws IOException {
         output.writeUTF(product.name());
         output.writeLong(product.marginRate());
         output.writeLong(product.calendarChargeCents());
@@ -97,7 +102,7 @@ final class ReferenceDataCodec {
         output.writeLong(product.maxOrderQuantity());
     }
 
-    private static Product readProduct(DataInput input) throws IOException {
+    static Product readProduct(DataInput input) throws IOException {
         return new Product(
                 input.readUTF(),
                 input.readLong(),
@@ -107,7 +112,7 @@ final class ReferenceDataCodec {
                 input.readLong());
     }
 
-    private static void writeContract(Contract contract, DataOutput output) throws IOException {
+    static void writeContract(Contract contract, DataOutput output) throws IOException {
         output.writeUTF(contract.name());
         output.writeInt(contract.product());
         output.writeInt(contract.engine());
@@ -120,7 +125,7 @@ final class ReferenceDataCodec {
         output.writeInt(contract.weight());
     }
 
-    private static Contract readContract(DataInput input) throws IOException {
+    static Contract readContract(DataInput input) throws IOException {
         return new Contract(
                 input.readUTF(),
                 input.readInt(),

@@ -24,6 +24,36 @@ public sealed interface ReferenceUpdate {
         return ReferenceUpdateCodec.read(input);
     }
 
+    /** An update of which connected clients are told. */
+    sealed interface ContractUpdate extends ReferenceUpdate {}
+
+    record AddProduct(Product product) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.addProduct(product);
+        }
+    }
+
+    /** Appends a contract on an existing engine. */
+    record AddContract(Contract contract) implements ContractUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.addContract(contract);
+        }
+    }
+
+    record AddSpread(Spread spread) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.addSpread(spread);
+        }
+    }
+
+    /** Returns whether the update adds a product, a contract or a spread. */
+    default boolean isListing() {
+        return this instanceof AddProduct || this instanceof AddContract || this instanceof AddSpread;
+    }
+
     /** Appends a member. */
     record AddMember(String name, long equityCents) implements ReferenceUpdate {
         @Override
@@ -83,7 +113,7 @@ public sealed interface ReferenceUpdate {
     }
 
     /** Halts or resumes one product. */
-    record SetProductHalt(String product, boolean isHalted) implements ReferenceUpdate {
+    record SetProductHalt(String product, boolean isHalted) implements ContractUpdate {
         @Override
         public void applyTo(ReferenceDataBuilder builder) {
             builder.tradingStatus.haltedProducts.set(builder.productNames.requireIndex(product), isHalted);
@@ -91,7 +121,7 @@ public sealed interface ReferenceUpdate {
     }
 
     /** Halts or resumes the whole market. The halts of single products stay as they are. */
-    record SetMarketHalt(boolean isHalted) implements ReferenceUpdate {
+    record SetMarketHalt(boolean isHalted) implements ContractUpdate {
         @Override
         public void applyTo(ReferenceDataBuilder builder) {
             builder.tradingStatus.isMarketHalted = isHalted;
@@ -99,7 +129,7 @@ public sealed interface ReferenceUpdate {
     }
 
     /** Sets a contract's price limits for the rest of the day. */
-    record SetPriceLimits(String contract, long lowerLimit, long upperLimit) implements ReferenceUpdate {
+    record SetPriceLimits(String contract, long lowerLimit, long upperLimit) implements ContractUpdate {
         @Override
         public void applyTo(ReferenceDataBuilder builder) {
             Contract current = builder.contracts.get(builder.contractNames.requireIndex(contract));
@@ -109,7 +139,7 @@ public sealed interface ReferenceUpdate {
     }
 
     /** Ends a contract at the settlement price that the same change sets. */
-    record ExpireContract(String contract) implements ReferenceUpdate {
+    record ExpireContract(String contract) implements ContractUpdate {
         @Override
         public void applyTo(ReferenceDataBuilder builder) {
             builder.tradingStatus.expiredContracts.set(builder.contractNames.requireIndex(contract));
@@ -117,7 +147,7 @@ public sealed interface ReferenceUpdate {
     }
 
     /** Sets the next day's prices of the listed contracts. The other contracts keep theirs. */
-    record SetDailyPrices(List<DailyPrices> prices) implements ReferenceUpdate {
+    record SetDailyPrices(List<DailyPrices> prices) implements ContractUpdate {
         public SetDailyPrices {
             prices = List.copyOf(prices);
         }

@@ -1,7 +1,10 @@
 package io.tidemark.margin;
 
 import io.tidemark.margin.ReferenceUpdate.AddAccount;
+import io.tidemark.margin.ReferenceUpdate.AddContract;
 import io.tidemark.margin.ReferenceUpdate.AddMember;
+import io.tidemark.margin.ReferenceUpdate.AddProduct;
+import io.tidemark.margin.ReferenceUpdate.AddSpread;
 import io.tidemark.margin.ReferenceUpdate.DailyPrices;
 import io.tidemark.margin.ReferenceUpdate.ExpireContract;
 import io.tidemark.margin.ReferenceUpdate.SetDailyPrices;
@@ -36,6 +39,9 @@ final class ReferenceUpdateCodec {
     private static final int SET_MARKET_HALT = 10;
     private static final int SET_PRICE_LIMITS = 11;
     private static final int EXPIRE_CONTRACT = 12;
+    private static final int ADD_PRODUCT = 13;
+    private static final int ADD_CONTRACT = 14;
+    private static final int ADD_SPREAD = 15;
 
     private ReferenceUpdateCodec() {}
 
@@ -88,6 +94,15 @@ final class ReferenceUpdateCodec {
         } else if (source instanceof ExpireContract update) {
             output.writeByte(EXPIRE_CONTRACT);
             output.writeUTF(update.contract());
+        } else if (source instanceof AddProduct update) {
+            output.writeByte(ADD_PRODUCT);
+            ReferenceDataCodec.writeProduct(update.product(), output);
+        } else if (source instanceof AddContract update) {
+            output.writeByte(ADD_CONTRACT);
+            ReferenceDataCodec.writeContract(update.contract(), output);
+        } else if (source instanceof AddSpread update) {
+            output.writeByte(ADD_SPREAD);
+            ReferenceDataCodec.writeSpread(update.spread(), output);
         } else {
             output.writeByte(SET_DAILY_PRICES);
             writePrices(((SetDailyPrices) source).prices(), output);
@@ -112,6 +127,9 @@ final class ReferenceUpdateCodec {
             case SET_MARKET_HALT -> new SetMarketHalt(input.readBoolean());
             case SET_PRICE_LIMITS -> new SetPriceLimits(input.readUTF(), input.readLong(), input.readLong());
             case EXPIRE_CONTRACT -> new ExpireContract(input.readUTF());
+            case ADD_PRODUCT -> new AddProduct(ReferenceDataCodec.readProduct(input));
+            case ADD_CONTRACT -> new AddContract(ReferenceDataCodec.readContract(input));
+            case ADD_SPREAD -> new AddSpread(ReferenceDataCodec.readSpread(input));
             case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
             default -> throw new IOException("unknown reference update type " + type);
         };

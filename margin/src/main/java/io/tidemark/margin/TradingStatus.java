@@ -14,11 +14,15 @@ final class TradingStatus {
     final BitSet expiredContracts = new BitSet();
     boolean isMarketHalted;
 
+    /** Counts the updates of contracts. Groups may apply two in different orders, and still reach the same count. */
+    long version;
+
     TradingStatus copy() {
         var copy = new TradingStatus();
         copy.haltedProducts.or(haltedProducts);
         copy.expiredContracts.or(expiredContracts);
         copy.isMarketHalted = isMarketHalted;
+        copy.version = version;
         return copy;
     }
 
@@ -35,11 +39,13 @@ final class TradingStatus {
         Snapshots.writeBits(output, haltedProducts);
         Snapshots.writeBits(output, expiredContracts);
         output.writeBoolean(isMarketHalted);
+        output.writeLong(version);
     }
 
     void restoreFrom(DataInput input) throws IOException {
         Snapshots.readBits(input, haltedProducts);
         Snapshots.readBits(input, expiredContracts);
         isMarketHalted = input.readBoolean();
+        version = input.readLong();
     }
 }

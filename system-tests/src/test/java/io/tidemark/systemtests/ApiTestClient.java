@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Calls one node's API as one user, and checks every response, and every accepted body, against the OpenAPI file. */
-record ApiTestClient(NodeReport node, String token, Map<String, String> headers) {
+public record ApiTestClient(NodeReport node, String token, Map<String, String> headers) {
     static final JsonNode OPEN_API =
             new YAMLMapper().readTree(ApiRouter.class.getResourceAsStream("/api/openapi.yaml"));
 
@@ -28,7 +28,7 @@ record ApiTestClient(NodeReport node, String token, Map<String, String> headers)
     private static final JsonMapper JSON = new JsonMapper();
     private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
 
-    static ApiTestClient create(TestCluster cluster, NodeReport node, UserRole role) {
+    public static ApiTestClient create(TestCluster cluster, NodeReport node, UserRole role) {
         return new ApiTestClient(node, cluster.getDirectory().readCredentials().getFirstToken(role), Map.of());
     }
 
@@ -36,12 +36,12 @@ record ApiTestClient(NodeReport node, String token, Map<String, String> headers)
         return new ApiTestClient(node, token, Map.of("Idempotency-Key", key));
     }
 
-    JsonNode readJson(String path) throws Exception {
+    public JsonNode readJson(String path) throws Exception {
         return expectStatus(200, "GET", path, "");
     }
 
     /** {@code body} is JSON with single quotes. */
-    JsonNode expectStatus(int expectedStatus, String method, String path, String body) throws Exception {
+    public JsonNode expectStatus(int expectedStatus, String method, String path, String body) throws Exception {
         String json = body.replace('\'', '"');
         HttpResponse<String> response = sendRequest(method, ApiRouter.PREFIX + path, json);
         assertThat(response.statusCode())

@@ -24,11 +24,14 @@ final class CreditCheck {
         }
     }
 
+    private record Expiry(Position position, long lots, long timeUs) {}
+
     private final ExchangeFiles exchange;
     private final Trades trades;
     private final long clockSkewUs;
     private final Map<String, Resource> funds = new HashMap<>();
     private final Map<LimitKey, Resource> limits = new HashMap<>();
+    private final List<Expiry> expiries = new ArrayList<>();
     private final Set<Exposure> exposures = new HashSet<>();
     private final Map<Contract, Long> minLotRequirements = new HashMap<>();
 
@@ -64,6 +67,10 @@ final class CreditCheck {
         getFunds(member).headroom.addChange(acknowledgedUs + clockSkewUs, -cents);
     }
 
+    void addExpiry(Position position, long lots, long earliestUs) {
+        expiries.add(new Expiry(position, lots, earliestUs));
+    }
+
     void checkResources(Findings findings) {
         Stream.concat(
                         exchange.carriedLots.keySet().stream(),
@@ -71,6 +78,7 @@ final class CreditCheck {
                 .forEach(position -> exposures.add(new Exposure(position, position.isLong())));
         exchange.carriedLots.forEach((position, lots) -> addHeldLots(position, lots, Long.MIN_VALUE));
         trades.streamFills().forEach(this::addFill);
+        expiries.forEach(expiry -> addHeldLots(expiry.position(), -expiry.lots(), expiry.timeUs()));
         funds.values().forEach(resource -> resource.checkCapacity(findings));
         limits.values().forEach(resource -> resource.checkCapacity(findings));
     }

@@ -25,6 +25,7 @@ final class OrderCheck {
     private final ExchangeFiles exchange;
     private final Trades trades;
     private final CreditCheck credit;
+    private final ContractChanges changes;
     private final Findings findings;
     private final Map<String, AccountState> accounts = new HashMap<>();
     private final Map<Position, Long> heldLots;
@@ -32,7 +33,8 @@ final class OrderCheck {
     private final Set<Account> longAccounts = new HashSet<>();
     private final Set<Account> shortAccounts = new HashSet<>();
 
-    OrderCheck(ExchangeFiles exchange, Trades trades, CreditCheck credit, Findings findings) {
+    OrderCheck(ExchangeFiles exchange, Trades trades, CreditCheck credit, ContractChanges changes, Findings findings) {
+        this.changes = changes;
         this.exchange = exchange;
         this.trades = trades;
         this.credit = credit;
@@ -210,7 +212,7 @@ final class OrderCheck {
                     freezePrice
                                     .abs()
                                     .compareTo(order.limitPrice
-                                            .orElse(contract.marketOrderPrice())
+                                            .orElseGet(() -> changes.getMinMarketOrderPrice(contract))
                                             .abs())
                             >= 0,
                     "freeze_price is at least the limit price, or the daily limit for a market order",

@@ -57,6 +57,13 @@ final class Trades {
         addPrice(contract, request.getDecimal("price"));
     }
 
+    /** The product's other marks follow their ratio to this price from then on, so the range of each is widened by the same move. */
+    void addSettlementPrice(Contract settled, BigDecimal price) {
+        listContracts(settled.product())
+                .forEach(contract -> addPrice(contract, ProductTrades.computeImpliedPrice(contract, settled, price)));
+        addPrice(settled, price);
+    }
+
     Stream<Fill> streamFills() {
         return fillsByTrade.values().stream().flatMap(List::stream);
     }

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * alone and shares no code with the system, so that the two are unlikely to share a mistake.
  *
  * <p>The history must start with the cluster, include all of its clients and end when it is idle. Of the operators'
- * actions it can follow transfers and marks.
+ * actions it can follow transfers, marks, and those of {@link #readChanges}.
  */
 public final class Verifier {
     private record TransferKey(String member, long transferId) {}
@@ -27,15 +27,23 @@ public final class Verifier {
     private final OrderCheck orders;
     private final DepositCheck deposits;
     private final FiguresCheck figures;
+    private final ContractChanges changes;
+    private boolean hasSettlement;
 
     /** {@code clockSkew} bounds the difference between the clocks of the clients that recorded the history. */
     public Verifier(Path exchangeDirectory, Duration clockSkew) throws IOException {
         exchange = new ExchangeFiles(exchangeDirectory);
         trades = new Trades(exchange);
         credit = new CreditCheck(exchange, trades, TimeUnit.MICROSECONDS.convert(clockSkew));
-        orders = new OrderCheck(exchange, trades, credit, findings);
+        changes = new ContractChanges(exchange, TimeUnit.MICROSECONDS.convert(clockSkew));
+        orders = new OrderCheck(exchange, trades, credit, changes, findings);
         deposits = new DepositCheck(exchange);
         figures = new FiguresCheck(exchange, trades, findings);
+    }
+
+    /** Reads the operators' changes of contracts, and the settlements. Must precede the histories. */
+    public void readChanges(Path file) throws IOException {
+        CsvRow.readFile(file, this::addChange);
     }
 
     /** Reads a history that continues those read before. */
@@ -45,7 +53,11 @@ public final class Verifier {
 
     /** Compares the final output of {@code tidemark members --json} with the histories. */
     public void checkFigures(String membersJson) {
-        figures.checkFigures(membersJson, orders);
+        if (hasSettlement) {
+            findings.addNote("the final figures are not checked, because the history has a settlement");
+        } else {
+            figures.checkFigures(membersJson, orders);
+        }
     }
 
     /** Checks the one promise about time. It does not hold while a gateway is cut off or a group has no majority. */
@@ -58,8 +70,25 @@ public final class Verifier {
         requests.checkAllAnswered();
         orders.finishOrders();
         trades.checkSides(findings);
+        trades.streamFills().forEach(fill -> changes.checkFill(fill, trades.getEarliestTradeUs(fill), findings));
+        orders.getHeldLots()
+                .forEach((position, lots) -> changes.findExpiryUs(position.contract())
+                        .ifPresent(timeUs -> credit.addExpiry(position, lots, timeUs)));
         credit.checkResources(findings);
         return findings;
+    }
+
+    private void addChange(CsvRow row) {
+        if (row.hasText("action", "profit")) {
+            // A loss is left out, as is one before a settlement, because it can legitimately exceed the free funds.
+            credit.addDeposit(row.getText("name"), Math.max(0, row.getCents("value")), row.getLong("sent_us"));
+            return;
+        }
+        changes.addChange(row);
+        if (row.hasText("action", "settle") || row.hasText("action", "expire")) {
+            hasSettlement = true;
+            trades.addSettlementPrice(row.resolveName("name", exchange.contracts), row.getDecimal("value"));
+        }
     }
 
     private void addRow(CsvRow row) {
@@ -87,6 +116,9 @@ public final class Verifier {
         }
         if (isAccountEvent(row)) {
             orders.addEvent(row, request);
+        }
+        if (row.hasText("type", "rejected")) {
+            changes.checkRejection(row, request, findings);
         }
         deposits.addReceivedRow(row, request);
     }

@@ -35,6 +35,13 @@ public final class VerifierCommand implements Callable<Integer> {
     List<Path> historyFiles;
 
     @Option(
+            names = "--changes",
+            paramLabel = "FILE",
+            description = "The listings, halts, price limits and settlements during the histories.")
+    @Nullable
+    Path changesFile;
+
+    @Option(
             names = "--members",
             paramLabel = "FILE",
             description = "The output of 'tidemark members --json' after the last history.")
@@ -74,6 +81,9 @@ public final class VerifierCommand implements Callable<Integer> {
     private Findings verifyHistories() throws IOException {
         var verifier =
                 new Verifier(exchangeDirectory, Duration.ofMillis(clockSkewMs).abs());
+        if (changesFile != null) {
+            verifier.readChanges(changesFile);
+        }
         for (Path file : historyFiles) {
             verifier.readHistory(file);
         }

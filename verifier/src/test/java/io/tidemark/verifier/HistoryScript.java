@@ -33,6 +33,8 @@ final class HistoryScript {
 
     private final List<Map<String, String>> rows = new ArrayList<>();
     private final Map<String, Long> lastSequences = new HashMap<>();
+    private final List<String> changes =
+            new ArrayList<>(List.of("sent_us,completed_us,action,name,value,lower_limit,upper_limit"));
     private long nowUs;
     private long lastId;
 
@@ -81,9 +83,13 @@ final class HistoryScript {
 
     /** Trades {@code lots} between a new order of {@code account} and one of {@code B1}. */
     void buyLots(String account, int lots) {
+        buyLots(account, lots, /* tradeId= */ 1);
+    }
+
+    void buyLots(String account, int lots, int tradeId) {
         Map<String, String> sell = placeOrder("B1", lots, "side=sell");
-        fillOrder(placeOrder(account, lots, ""), 1, lots);
-        fillOrder(sell, 1, lots);
+        fillOrder(placeOrder(account, lots, ""), tradeId, lots);
+        fillOrder(sell, tradeId, lots);
     }
 
     /** Deposits a positive {@code amount}, and withdraws a negative one. */
@@ -93,6 +99,12 @@ final class HistoryScript {
                 "type=%s member=%s order_id=%d amount=%d"
                         .formatted(amount > 0 ? "deposit" : "withdraw", member, transferId, Math.abs(amount)));
         receiveRow(request, amount > 0 ? "type=deposited" : "type=withdrawn");
+    }
+
+    /** Records a change that takes 1 ms. {@code fields} are those from {@code action} on. */
+    void applyChange(String fields) {
+        advanceTimeMs(2);
+        changes.add((nowUs - 1_000) + "," + nowUs + "," + fields);
     }
 
     void advanceTimeMs(long durationMs) {
@@ -107,6 +119,7 @@ final class HistoryScript {
         rows.forEach(row -> lines.add(
                 COLUMNS.stream().map(column -> row.getOrDefault(column, "")).collect(Collectors.joining(","))));
         var verifier = new Verifier(directory, clockSkew);
+        verifier.readChanges(Files.write(directory.resolve("changes.csv"), changes));
         verifier.readHistory(Files.write(directory.resolve("history.csv"), lines));
         return verifier;
     }

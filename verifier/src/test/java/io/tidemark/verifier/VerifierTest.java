@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test shows that a correct history passes, and then plants one violation in it. */
 class VerifierTest {
@@ -117,6 +118,41 @@ class VerifierTest {
         script.placeOrder("C2", 5, "contract=X2");
         script.placeOrder("C2", 15, "side=sell");
         assertPlantedViolation(() -> script.placeOrder("C2", 1, ""), Promise.POSITION_LIMITS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"halt,,,,", "halt,X,,,", "expire,X1,100,,", "price_limits,X1,,101,150"})
+    void tradeAfterAChangeThatForbidsItIsFound(String change) throws IOException {
+        script.buyLots("A1", 1);
+        script.applyChange(change);
+        assertPlantedViolation(() -> script.buyLots("A1", 1, /* tradeId= */ 3), Promise.MATCHING);
+    }
+
+    @Test
+    void tradeBeforeItsListingIsFound() throws IOException {
+        script.buyLots("A1", 1);
+        assertPlantedViolation(() -> script.applyChange("list,X1,,,"), Promise.MATCHING);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"halted, halt, resume, X", "unknown_contract, price_limits, list, X1"})
+    void rejectionAfterTheChangeThatEndsItsCauseIsFound(String reason, String start, String end, String name)
+            throws IOException {
+        script.applyChange(start + "," + name + ",,50,150");
+        script.receiveRow(script.sendOrder("A1", 1, ""), "type=rejected reason=" + reason);
+        script.applyChange(end + "," + name + ",,,");
+        assertPlantedViolation(
+                () -> script.receiveRow(script.sendOrder("A1", 1, ""), "type=rejected reason=" + reason),
+                Promise.MATCHING);
+    }
+
+    @Test
+    void expiryAndSettledGainFreeExactlyTheirFunds() throws IOException {
+        script.buyLots("A1", 10);
+        script.applyChange("expire,X1,102,,");
+        script.applyChange("profit,A,20,,");
+        script.placeOrder("A2", 12, "contract=X2");
+        assertPlantedViolation(() -> script.placeOrder("A2", 1, "contract=X2"), Promise.MARGIN_WITHIN_EQUITY);
     }
 
     @Test

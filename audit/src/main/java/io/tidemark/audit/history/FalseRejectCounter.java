@@ -260,6 +260,9 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         IdealOrder order = new IdealOrder(account, contract, request.row.side() == Side.BUY, !closing);
         if (response.type() == HistoryType.REJECTED) {
             return reviewRejection(order, request, response);
+        } else if (contract == ReferenceData.NOT_FOUND) {
+            // It was listed on the running cluster.
+            return markHistoryPartial();
         }
 
         boolean isIoc = request.row.timeInForce() == TimeInForce.IOC || request.row.price() == HistoryRow.ABSENT;

@@ -167,8 +167,8 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         if (account.events == null) {
             account.events = new AccountEventChecker(row.account(), Math.max(1, row.sequence()), row.sequence() <= 1);
         }
-        account.events.addEvent(
-                AuditedEvent.fromRow(row, ReferenceData.NOT_FOUND, referenceData.findContract(row.contract())));
+        account.events.addEvent(AuditedEvent.fromRow(
+                row, ReferenceData.NOT_FOUND, AuditedEvent.getContractId(referenceData, row.contract())));
         eventCount.increment();
     }
 

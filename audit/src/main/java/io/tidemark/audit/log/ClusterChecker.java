@@ -157,6 +157,7 @@ public final class ClusterChecker {
         ReferenceData current = getReferenceData();
         return !opening.getProducts().equals(current.getProducts())
                 || !opening.getContracts().equals(current.getContracts())
+                || !opening.getSpreads().equals(current.getSpreads())
                 || !opening.getLimitOverrides().equals(current.getLimitOverrides())
                 || getLedger(0).getStateMachine().getTradingDay() > 1;
     }

@@ -201,7 +201,13 @@ final class GatewayChecker extends GroupChecker {
 
     private void observeEvent(AccountEventDecoder message) {
         AuditedEvent event = AuditedEvent.fromMessage(message);
-        TrackedOrder order = getEventStream(event.account()).addEvent(event);
+        ReferenceData openingData = cluster.exchange().referenceData();
+        int contractId = event.contract() < openingData.getContractCount()
+                ? event.contract()
+                : AuditedEvent.getContractId(
+                        openingData,
+                        gateway.getReferenceData().getContract(event.contract()).name());
+        TrackedOrder order = getEventStream(event.account()).addEvent(event, contractId);
         boolean opening = event.effect() == Effect.OPEN;
         boolean isFill = event.type() == HistoryType.FILLED;
         if (isFill) {

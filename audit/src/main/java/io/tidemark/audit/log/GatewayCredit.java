@@ -8,7 +8,9 @@ import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.LiveOrder;
+import io.tidemark.margin.Product;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.workload.history.HistoryType;
@@ -28,7 +30,7 @@ final class GatewayCredit {
     private final Map<TrackedOrder, Commitment> commitments = new HashMap<>();
 
     /** By product, the version of the reference data that had the lowest margin rate. */
-    private final ReferenceData[] lowestRateVersions;
+    private ReferenceData[] lowestRateVersions;
 
     /** What the confirmed version of an order holds. Unconfirmed replaces hold more, so this is a lower bound. */
     private static final class Commitment {
@@ -41,7 +43,8 @@ final class GatewayCredit {
         this.gateway = gateway;
         balances = new HolderBalances(group, cluster.opening(), gateway::getReferenceData);
         lots = new LotCoverage(/* isEngine= */ false, balances, gateway::getReferenceData);
-        lowestRateVersions = new ReferenceData[gateway.getReferenceData().getProductCount()];
+        lowestRateVersions =
+                new ReferenceData[cluster.exchange().referenceData().getProductCount()];
         Arrays.fill(lowestRateVersions, cluster.exchange().referenceData());
     }
 
@@ -68,10 +71,19 @@ final class GatewayCredit {
 
     void observeMarginRates() {
         ReferenceData current = gateway.getReferenceData();
+        lowestRateVersions = Arrays.copyOf(lowestRateVersions, current.getProductCount());
         for (int product = 0; product < lowestRateVersions.length; product++) {
-            if (current.getProduct(product).marginRate()
-                    < lowestRateVersions[product].getProduct(product).marginRate()) {
+            ReferenceData lowest = lowestRateVersions[product];
+            if (lowest == null
+                    || current.getProduct(product).marginRate()
+                            < lowest.getProduct(product).marginRate()) {
                 lowestRateVersions[product] = current;
+            } else if (lowest.getContractCount() < current.getContractCount()) {
+                Product terms = lowest.getProduct(product);
+                lowestRateVersions[product] =
+                        terms.marginRate() == current.getProduct(product).marginRate()
+                                ? current
+                                : current.apply(new ReferenceUpdate.SetMarginRate(terms.name(), terms.marginRate()));
             }
         }
     }

@@ -265,10 +265,12 @@ final class LedgerChecker extends GroupChecker {
             }
         }
         if (!ResourceIds.isFunds(resource)) {
-            checkLimit(
-                    cluster.exchange().referenceData(),
-                    resource,
-                    cluster.opening().getCommitted(resource));
+            if (cluster.opening().getCommitted(resource) > 0) {
+                checkLimit(
+                        cluster.exchange().referenceData(),
+                        resource,
+                        cluster.opening().getCommitted(resource));
+            }
             if (pool.getSettled() - ledger.getEarlyExpiredLots().getOrDefault(resource, 0L) != loans.heldLots) {
                 throw Descriptions.createViolation(
                         ledger.getReferenceData(),

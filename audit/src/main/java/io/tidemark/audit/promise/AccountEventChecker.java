@@ -53,11 +53,16 @@ public final class AccountEventChecker {
 
     /** Checks the next event. Returns the order that it changed, or null for a rejection and for an unknown order. */
     public @Nullable TrackedOrder addEvent(AuditedEvent event) {
+        return addEvent(event, event.contract());
+    }
+
+    /** {@code contractId} is the {@link AuditedEvent#getContractId} of the event's contract. */
+    public @Nullable TrackedOrder addEvent(AuditedEvent event, int contractId) {
         if (event.sequence() != getNextSequence()) {
             throw createViolation(
                     Promise.EVENT_ORDER, event, "arrived where sequence " + getNextSequence() + " was expected");
         }
-        digests.addInt(event.computeDigest());
+        digests.addInt(event.computeDigest(contractId));
         return switch (event.type()) {
             case ACCEPTED -> acceptOrder(event);
             case REPLACED, FILLED, CANCELLED -> changeOrder(event);

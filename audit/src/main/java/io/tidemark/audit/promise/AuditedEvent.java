@@ -63,6 +63,15 @@ public record AuditedEvent(
                 row.freezePrice());
     }
 
+    /**
+     * Identifies a contract in a history as in a log. A history is checked before the logs have shown the listings, so a contract that is not in
+     * {@code openingData} is identified by its name. The result is then below {@link ReferenceData#NOT_FOUND}.
+     */
+    public static int getContractId(ReferenceData openingData, String contract) {
+        int index = openingData.findContract(contract);
+        return index != ReferenceData.NOT_FOUND || contract.isEmpty() ? index : -2 - (contract.hashCode() >>> 2);
+    }
+
     /** Adds this event, which must be a fill, to {@code positions}. */
     public void applyFill(PositionStore positions, ReferenceData data) {
         positions.applyFill(
@@ -75,13 +84,13 @@ public record AuditedEvent(
     }
 
     /** Hashes the fields that a history must reproduce. A rejection's other fields only repeat the request. */
-    int computeDigest() {
+    int computeDigest(int contractId) {
         // A client of release 0.2.0 receives KILL_SWITCH for a halt.
         Reason portableReason = reason == Reason.HALTED ? Reason.KILL_SWITCH : reason;
         long digest = mixDigest(mixDigest(type.name().hashCode(), orderId), portableReason.value());
         switch (type) {
             case ACCEPTED, REPLACED, FILLED, CANCELLED -> {
-                digest = mixDigest(mixDigest(mixDigest(digest, contract), side.value()), effect.value());
+                digest = mixDigest(mixDigest(mixDigest(digest, contractId), side.value()), effect.value());
                 digest = mixDigest(mixDigest(mixDigest(digest, tradeId), quantity), amount);
                 digest = mixDigest(digest, type == HistoryType.CANCELLED ? 0 : price);
             }

@@ -60,7 +60,7 @@ final class DeskFiles {
     }
 
     /** The first of {@code columns} identifies a row. */
-    private static <T> List<T> readRows(Path file, List<String> columns, Function<CsvReader, T> rowParser) {
+    static <T> List<T> readRows(Path file, List<String> columns, Function<CsvReader, T> rowParser) {
         String keyColumn = columns.get(0);
         Map<String, T> rowsByName = new LinkedHashMap<>();
         CsvReader.read(
@@ -79,7 +79,7 @@ final class DeskFiles {
         return List.copyOf(rowsByName.values());
     }
 
-    private static String readIdentifier(CsvReader csv, String column) {
+    static String readIdentifier(CsvReader csv, String column) {
         String name = csv.getColumn(column).getString();
         Bounds.checkIdentifier(column, name);
         return name;

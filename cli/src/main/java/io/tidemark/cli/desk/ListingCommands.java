@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that halt, change and list contracts. */
+/** The commands that halt contracts and change their limits. */
 final class ListingCommands {
     private ListingCommands() {}
 

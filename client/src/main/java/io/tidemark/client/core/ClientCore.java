@@ -100,6 +100,15 @@ public final class ClientCore implements Closeable {
         return isSessionOpen(group) && getSession(group).getTracker().isLeaderResponsive();
     }
 
+    /** Returns the highest {@link Directory#getContractVersion} that a connected node has reported. */
+    public long getContractVersion() {
+        long version = 0;
+        for (GroupSession session : sessions) {
+            version = Math.max(version, session.getTracker().getContractVersion());
+        }
+        return version;
+    }
+
     /** Returns whether the connections to most replicas have failed, or no replica has led for {@code leaderTimeout}. */
     public boolean isGroupUnavailable(int group, Duration leaderTimeout) {
         return getSession(group).getTracker().isUnavailable(leaderTimeout.toNanos());

@@ -1,8 +1,10 @@
 package io.tidemark.client.core;
 
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.DirectoryDecoder;
+import io.tidemark.protocol.wire.Flag;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,13 +19,22 @@ import org.jspecify.annotations.Nullable;
 public final class Directory {
     static final int REPLICA_COUNT = 3;
 
-    public record Contract(int index, String name, int engine, long tickSize) {}
+    /** Prices are in units of 10<sup>-9</sup>. */
+    public record Contract(
+            int index,
+            String name,
+            int engine,
+            long tickSize,
+            long lowerLimit,
+            long upperLimit,
+            ContractStatus status) {}
 
     public record Member(int index, String name) {}
 
     public record Account(int index, String name, Member member, int gateway) {}
 
     private final long clusterId;
+    private final long contractVersion;
     private final GroupLayout layout;
     private final List<Endpoint> nodes;
     private final List<Contract> contracts;
@@ -34,6 +45,7 @@ public final class Directory {
 
     Directory(long clusterId, DirectoryDecoder message) {
         this.clusterId = clusterId;
+        contractVersion = message.contractVersion();
         layout = new GroupLayout(message.gatewayCount(), message.engineCount(), message.shardCount());
         nodes = new ArrayList<>();
         contracts = new ArrayList<>();
@@ -45,7 +57,16 @@ public final class Directory {
             nodes.add(new Endpoint(row.host(), row.port()));
         }
         for (var row : message.contracts()) {
-            Contract contract = new Contract(contracts.size(), row.name(), row.engine(), row.tickSize());
+            ContractStatus unexpiredStatus = row.halted() == Flag.TRUE ? ContractStatus.HALTED : ContractStatus.OPEN;
+            ContractStatus status = row.expired() == Flag.TRUE ? ContractStatus.EXPIRED : unexpiredStatus;
+            Contract contract = new Contract(
+                    contracts.size(),
+                    row.name(),
+                    row.engine(),
+                    row.tickSize(),
+                    row.lowerLimit(),
+                    row.upperLimit(),
+                    status);
             contracts.add(contract);
             contractsByName.put(contract.name(), contract);
         }
@@ -63,12 +84,13 @@ public final class Directory {
         }
     }
 
-    private Directory(Directory source, List<Endpoint> nodes) {
+    private Directory(Directory source, List<Endpoint> nodes, Directory contractSource) {
         this.nodes = List.copyOf(nodes);
         clusterId = source.clusterId;
         layout = source.layout;
-        contracts = source.contracts;
-        contractsByName = source.contractsByName;
+        contractVersion = contractSource.contractVersion;
+        contracts = contractSource.contracts;
+        contractsByName = contractSource.contractsByName;
         membersByName = source.membersByName;
         accountsByName = source.accountsByName;
         accountsByIndex = source.accountsByIndex;
@@ -79,7 +101,20 @@ public final class Directory {
         if (addresses.size() != nodes.size()) {
             throw new IllegalArgumentException("expected " + nodes.size() + " addresses, got " + addresses.size());
         }
-        return new Directory(this, addresses);
+        return new Directory(this, addresses, this);
+    }
+
+    /** Returns a copy with the contracts of {@code other} if those are newer. It never drops a contract. */
+    public Directory withNewerContracts(Directory other) {
+        int order = Integer.compare(other.contracts.size(), contracts.size());
+        return order > 0 || (order == 0 && other.contractVersion > contractVersion)
+                ? new Directory(this, nodes, other)
+                : this;
+    }
+
+    /** Rises with each listing, expiry, halt and change of price limits. */
+    public long getContractVersion() {
+        return contractVersion;
     }
 
     public long getClusterId() {

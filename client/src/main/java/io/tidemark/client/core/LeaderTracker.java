@@ -52,6 +52,7 @@ final class LeaderTracker {
     private @Nullable Replica leader;
     private long leaderTerm;
     private long highestTerm;
+    private long contractVersion;
     private long leaderSeenNs = System.nanoTime();
     private long timerRunNs = System.nanoTime();
     private long leaderlessNs;
@@ -124,6 +125,10 @@ final class LeaderTracker {
         for (Replica replica : replicas) {
             replica.runTimers(nowNs);
         }
+    }
+
+    long getContractVersion() {
+        return contractVersion;
     }
 
     String describeState() {
@@ -204,6 +209,7 @@ final class LeaderTracker {
             isLeader = status.isLeader() == Flag.TRUE;
             term = status.term();
             highestTerm = Math.max(highestTerm, term);
+            contractVersion = Math.max(contractVersion, status.contractVersion());
             selectLeader();
             if (this == leader) {
                 leaderSilenceNs = 0;

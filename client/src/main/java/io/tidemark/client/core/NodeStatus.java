@@ -17,7 +17,8 @@ public record NodeStatus(
         long appliedIndex,
         long channelBacklogBytes,
         long eventPosition,
-        String release) {
+        String release,
+        long contractVersion) {
     static NodeStatus decode(NodeStatusDecoder status) {
         return new NodeStatus(
                 status.pid(),
@@ -27,6 +28,7 @@ public record NodeStatus(
                 status.appliedIndex(),
                 status.channelBacklogBytes(),
                 status.eventPosition(),
-                status.actingVersion() < NodeStatusDecoder.releaseSinceVersion() ? "0.1.0" : status.release());
+                status.actingVersion() < NodeStatusDecoder.releaseSinceVersion() ? "0.1.0" : status.release(),
+                status.contractVersion());
     }
 }

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The files of an exchange directory and their required columns. */
-enum ExchangeFile {
+public enum ExchangeFile {
     PRODUCTS("product,margin_rate,calendar_charge,member_limit,group_limit"),
     CONTRACTS(
             "contract,product,engine,multiplier,tick_size,settlement_price,lower_limit,upper_limit,min_margin,weight"),
@@ -24,7 +24,7 @@ enum ExchangeFile {
         this.header = header;
     }
 
-    List<String> getColumns() {
+    public List<String> getColumns() {
         return List.of(header.split(","));
     }
 

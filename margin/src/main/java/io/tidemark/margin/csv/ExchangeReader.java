@@ -49,6 +49,11 @@ public final class ExchangeReader {
         return new ExchangeReader(directory).readExchange();
     }
 
+    /** Returns whether a spreadsheet's total row could have this name. */
+    public static boolean isTotalLabel(String name) {
+        return TOTAL_LABEL.matcher(name).matches();
+    }
+
     private Exchange readExchange() {
         readFile(ExchangeFile.PRODUCTS, this::readProducts);
         readFile(ExchangeFile.CONTRACTS, this::readContracts);
@@ -203,7 +208,7 @@ public final class ExchangeReader {
         data.getContracts().forEach(contract -> usedProducts.set(contract.product()));
         for (int index = 0; index < data.getProductCount(); index++) {
             String name = data.getProduct(index).name();
-            if (!usedProducts.get(index) && TOTAL_LABEL.matcher(name).matches()) {
+            if (!usedProducts.get(index) && isTotalLabel(name)) {
                 throw CsvReader.createError(
                         ExchangeFile.PRODUCTS.getPath(directory),
                         productLineNumbers.get(index),
@@ -218,7 +223,7 @@ public final class ExchangeReader {
         IntStream.range(0, data.getAccountCount()).map(data::getAccountMember).forEach(usedMembers::set);
         for (int index = 0; index < data.getMemberCount(); index++) {
             String name = data.getMember(index).name();
-            if (!usedMembers.get(index) && TOTAL_LABEL.matcher(name).matches()) {
+            if (!usedMembers.get(index) && isTotalLabel(name)) {
                 throw CsvReader.createError(
                         ExchangeFile.MEMBERS.getPath(directory),
                         memberLineNumbers.get(index),

@@ -62,6 +62,16 @@ public sealed interface Command {
         }
     }
 
+    /** Adds all of the rows, or none. A contract or a spread may name a product of the same command. */
+    record AddListings(List<NewProduct> products, List<NewContract> contracts, List<NewSpread> spreads)
+            implements Command {
+        public AddListings {
+            checkRowCount("products", products);
+            checkRowCount("contracts", contracts);
+            checkRowCount("spreads", spreads);
+        }
+    }
+
     /** Adds a member without funds. {@code tokenHash} is the SHA-256 of its token in lower-case hexadecimal. */
     record AddMember(String member, String tokenHash) implements Command {}
 
@@ -152,6 +162,36 @@ public sealed interface Command {
 
     /** The positions in {@code contract} close at {@code finalPrice}, which may lie between ticks. */
     record Expiry(String contract, @Price long finalPrice) {}
+
+    /** A row of {@code products.csv}. */
+    record NewProduct(
+            String product,
+            @Rate long marginRate,
+            @Cents long calendarCharge,
+            long memberLimit,
+            long groupLimit,
+            @JsonInclude(Include.NON_NULL) @Nullable Long maxOrderQuantity) {}
+
+    /** A row of {@code contracts.csv}. {@code settlementPrice} stands for the price at the last settlement. */
+    record NewContract(
+            String contract,
+            String product,
+            int engine,
+            @Price long multiplier,
+            @Price long tickSize,
+            @Price long settlementPrice,
+            @Price long lowerLimit,
+            @Price long upperLimit,
+            @Cents long minMargin,
+            int weight) {}
+
+    /** A row of {@code spreads.csv}, with a lower priority than the existing ones. */
+    record NewSpread(
+            String productA,
+            int ratioA,
+            String productB,
+            int ratioB,
+            @Rate long creditRate) {}
 
     record PriceLimits(
             String contract, @Price long lowerLimit, @Price long upperLimit) {}

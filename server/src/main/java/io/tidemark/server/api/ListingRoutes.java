@@ -5,6 +5,7 @@ import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that halt, change and list contracts. The records are their bodies, which JSON parsing needs to be public. */
@@ -12,6 +13,11 @@ public final class ListingRoutes {
     public record HaltBody(boolean halted) {}
 
     public record PriceLimitsBody(List<Command.PriceLimits> limits) {}
+
+    public record ListingsBody(
+            @Nullable List<Command.NewProduct> products,
+            @Nullable List<Command.NewContract> contracts,
+            @Nullable List<Command.NewSpread> spreads) {}
 
     private ListingRoutes() {}
 
@@ -23,6 +29,17 @@ public final class ListingRoutes {
                 Access.OPERATOR,
                 call -> setHalt(call, call.getPathParameter("product")));
         api.addChange("POST", "/price-limits", ListingRoutes::setPriceLimits);
+        api.addChange("POST", "/listings", ListingRoutes::addListings);
+    }
+
+    private static Response addListings(ApiCall call) throws IOException {
+        ListingsBody body = call.readBody(ListingsBody.class);
+        return ChangeRoutes.executeCommand(
+                call,
+                new Command.AddListings(
+                        Objects.requireNonNullElse(body.products(), List.of()),
+                        Objects.requireNonNullElse(body.contracts(), List.of()),
+                        Objects.requireNonNullElse(body.spreads(), List.of())));
     }
 
     private static Response setHalt(ApiCall call, @Nullable String product) throws IOException {

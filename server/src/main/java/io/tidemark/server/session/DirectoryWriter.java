@@ -3,6 +3,7 @@ package io.tidemark.server.session;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.wire.DirectoryEncoder;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
@@ -15,7 +16,8 @@ record DirectoryWriter(Topology topology, ReferenceData referenceData, Identity 
             directory
                     .gatewayCount(topology.layout().gatewayCount())
                     .engineCount(topology.layout().engineCount())
-                    .shardCount(topology.layout().shardCount());
+                    .shardCount(topology.layout().shardCount())
+                    .contractVersion(referenceData.getContractVersion());
             writeNodes(directory);
             writeContracts(directory);
             writeMembers(directory);
@@ -32,8 +34,16 @@ record DirectoryWriter(Topology topology, ReferenceData referenceData, Identity 
 
     private void writeContracts(DirectoryEncoder directory) {
         var rows = directory.contractsCount(referenceData.getContractCount());
-        for (Contract contract : referenceData.getContracts()) {
-            rows.next().tickSize(contract.tickSize()).engine(contract.engine()).name(contract.name());
+        for (int index = 0; index < referenceData.getContractCount(); index++) {
+            Contract contract = referenceData.getContract(index);
+            rows.next()
+                    .tickSize(contract.tickSize())
+                    .engine(contract.engine())
+                    .lowerLimit(contract.lowerLimit())
+                    .upperLimit(contract.upperLimit())
+                    .halted(Messages.toFlag(referenceData.getStatus(index) == ContractStatus.HALTED))
+                    .expired(Messages.toFlag(referenceData.isExpired(index)))
+                    .name(contract.name());
         }
     }
 

@@ -16,6 +16,7 @@ final class StatusReporter {
     private final NodeStatusEncoder status = new NodeStatusEncoder();
     private final long pid = ProcessHandle.current().pid();
     private long term;
+    private long contractVersion;
     private int leaderReplica;
     private boolean isLeader;
     private boolean isReady;
@@ -25,12 +26,15 @@ final class StatusReporter {
         detectChange();
     }
 
-    /** Returns whether the leadership or the readiness differs from that at the previous call. */
+    /** Returns whether the leadership, the readiness or a contract differs from that at the previous call. */
     boolean detectChange() {
         Replica<?> replica = service.getReplica();
         boolean wasReady = isReady;
         isReady = service.isReady();
+        long previousVersion = contractVersion;
+        contractVersion = service.getReferenceData().getContractVersion();
         boolean hasChanged = isReady != wasReady
+                || contractVersion != previousVersion
                 || term != replica.getTerm()
                 || leaderReplica != replica.getLeaderReplica()
                 || isLeader != replica.isLeader();
@@ -50,6 +54,7 @@ final class StatusReporter {
                 .appliedIndex(replica.getAppliedIndex())
                 .pid(pid)
                 .release(Release.VERSION)
+                .contractVersion(service.getReferenceData().getContractVersion())
                 .leaderReplica(replica.getLeaderReplica())
                 .isLeader(Messages.toFlag(replica.isLeader()))
                 .isReady(Messages.toFlag(service.isReady()))

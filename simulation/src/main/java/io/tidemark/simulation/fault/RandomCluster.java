@@ -138,6 +138,7 @@ final class RandomCluster {
 
     private void countOutcomes() {
         addCount("requests", calls.size());
+        listingWorkload.countOutcomes();
         addCount(
                 "simulated seconds",
                 TimeUnit.NANOSECONDS.toSeconds(

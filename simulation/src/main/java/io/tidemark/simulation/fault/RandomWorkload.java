@@ -119,7 +119,7 @@ final class RandomWorkload {
     }
 
     private SimulatedRequest drawOrder() {
-        int contract = random.nextInt(data.getContractCount());
+        int contract = random.nextInt(exchange.getReferenceData().getContractCount());
         Effect closingEffect = random.nextBoolean() ? Effect.CLOSE : Effect.AUTO;
         boolean isImmediate = random.nextDouble() < immediateProbability;
         int addedAccountCount =
@@ -152,7 +152,7 @@ final class RandomWorkload {
     }
 
     private SimulatedRequest drawMark() {
-        int contract = random.nextInt(data.getContractCount());
+        int contract = random.nextInt(exchange.getReferenceData().getContractCount());
         return new SimulatedRequest.SetMark(contract, drawPrice(contract, 80));
     }
 
@@ -195,7 +195,9 @@ final class RandomWorkload {
     }
 
     private long drawPrice(int contractIndex, int rangeTicks) {
-        Contract contract = data.getContract(contractIndex);
-        return contract.settlementPrice() + contract.tickSize() * random.nextInt(-rangeTicks, rangeTicks + 1);
+        Contract contract = (contractIndex < data.getContractCount() ? data : exchange.getReferenceData())
+                .getContract(contractIndex);
+        return contract.roundToward(contract.settlementPrice(), contract.lowerLimit())
+                + contract.tickSize() * random.nextInt(-rangeTicks, rangeTicks + 1);
     }
 }

@@ -16,6 +16,8 @@ class FaultSimulationTest {
                 .as("replay with ./tidemark simulate --seed N")
                 .isEmpty();
         assertThat(sweep.counts().get("fenced epochs")).isPositive();
+        assertThat(sweep.counts().get("fills in listed contracts")).isPositive();
+        assertThat(sweep.counts().get("fills in contracts that later expired")).isPositive();
         assertThat(sweep.counts().get("orders that a change in force forbade")).isPositive();
         assertThat(sweep.counts())
                 .containsKeys(
@@ -33,6 +35,7 @@ class FaultSimulationTest {
                         "rejected: member_position_limit",
                         "rejected: group_position_limit",
                         "rejected: margin_call",
+                        "rejected: halted",
                         "rejected: credit_unavailable",
                         "rejected: engine_unavailable");
     }

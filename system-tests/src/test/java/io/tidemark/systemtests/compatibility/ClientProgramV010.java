@@ -76,6 +76,25 @@ final class ClientProgramV010 implements ThrowingConsumer<TestCluster> {
             assertThat(desk.listChanges(Long.MAX_VALUE, 10))
                     .extracting(Change::key)
                     .contains("day-1", "halt");
+            tradeAListedContract(cluster, buyer);
+        }
+    }
+
+    /** A client that is connected goes on with the contracts that it knows, and one that connects later has the new one. */
+    private static void tradeAListedContract(TestCluster cluster, MemberClient connected) throws Exception {
+        cluster.runCommand("desk", "add-contract", "X9", 100, 50, 150, "--like", "X1")
+                .assertSuccess();
+        cluster.runCommand("desk", "settle", 2, "--expire", "X1=101", "--allow-missing-prices")
+                .assertSuccess();
+        assertThat(connected.placeOrder(createOrder("B", 3, Side.BUY, 1)).get().reason())
+                .isEqualTo(Reason.EXPIRED);
+        connected.close();
+        try (var later = MemberClient.connect(convertConfig(cluster.createMemberConfig("BUYER")), event -> {})) {
+            OrderEvent response = later.placeOrder(
+                            Order.createLimit("B", 4, "X9", Side.BUY, 1, BigDecimal.valueOf(100)))
+                    .get();
+            assertThat(response.type()).isEqualTo(EventType.ACCEPTED);
+            assertThat(response.contract()).isEqualTo("X9");
         }
     }
 

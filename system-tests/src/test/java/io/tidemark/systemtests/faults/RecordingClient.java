@@ -54,7 +54,7 @@ final class RecordingClient implements CoreListener, AutoCloseable {
     private final Map<String, Long> transferredCentsByMember = new HashMap<>();
     private final Set<List<Integer>> filledRoutes = new HashSet<>();
     private final IntFunction<ClientConfig> configByGroup;
-    private final Directory directory;
+    private Directory directory;
     private final PrintWriter history;
     private ClientCore core;
     private long progressStartUs;
@@ -81,6 +81,10 @@ final class RecordingClient implements CoreListener, AutoCloseable {
             core = connectCore(options);
         }
         TestCluster.waitUntil("the session with every gateway is open", this::areSessionsOpen);
+    }
+
+    synchronized void adoptContracts(Directory source) {
+        directory = directory.withNewerContracts(source);
     }
 
     synchronized void poll() throws IOException {
