@@ -18,7 +18,7 @@ final class ListingWorkload {
     private final RandomCluster cluster;
     private final SimulatedExchange exchange;
     private final SplittableRandom random;
-    private final boolean isEnabled;
+    private boolean isEnabled;
     private int lastKey;
 
     ListingWorkload(RandomCluster cluster) {
@@ -34,7 +34,7 @@ final class ListingWorkload {
         }
     }
 
-    /** Ends the halts, so that the final checks can trade. All faults must have ended. */
+    /** Ends the halts and drops the scheduled commands, so that the final checks can trade. All faults must have ended. */
     void resumeTrading() {
         if (isEnabled) {
             exchange.waitUntilQuiescent();
@@ -42,6 +42,7 @@ final class ListingWorkload {
             exchange.getReferenceData()
                     .getProducts()
                     .forEach(product -> sendCommand(new Command.SetHalt(product.name(), false)));
+            isEnabled = false;
         }
     }
 
@@ -148,6 +149,8 @@ final class ListingWorkload {
     }
 
     private void sendCommand(Command command) {
-        cluster.sendRequest(new SimulatedRequest.OperatorCommand("listing-" + ++lastKey, command));
+        if (isEnabled) {
+            cluster.sendRequest(new SimulatedRequest.OperatorCommand("listing-" + ++lastKey, command));
+        }
     }
 }

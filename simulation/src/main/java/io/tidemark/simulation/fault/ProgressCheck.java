@@ -90,7 +90,8 @@ final class ProgressCheck {
         }
         if (layout.listGroups(Role.LEDGER)
                 .allMatch(shard -> isConverged(shard) && topology.isConnected(authorityGroup, shard))) {
-            cluster.calls.stream()
+            // A scheduled command can join the calls during a wait.
+            List.copyOf(cluster.calls).stream()
                     .filter(call -> call.getRequest() instanceof SimulatedRequest.OperatorCommand)
                     .forEach(call -> waitUntil(call.getRequest() + " finishes", call::isAnswered));
             cluster.addCount("checks of commands during a fault", 1);
