@@ -65,11 +65,12 @@ public final class CsvReader {
         rows = CsvHeader.parseRows(wholeInput, header.separator(), row);
     }
 
-    private CsvReader(Path file, CsvHeader header, byte[] block, long precedingLineCount) {
-        this.file = file;
-        this.header = header;
-        this.precedingLineCount = precedingLineCount;
-        numberParser = new NumberParser(header.separator());
+    private CsvReader(CsvReader first, byte[] block, long precedingLineCount) {
+        file = first.file;
+        header = first.header;
+        // Carriage returns alone are not counted, but no row of a later block may pass for a title row.
+        this.precedingLineCount = Math.max(precedingLineCount, header.lineNumber());
+        numberParser = first.numberParser.copy();
         rows = CsvHeader.parseRows(new ByteArrayInputStream(block), header.separator(), row);
     }
 
@@ -97,7 +98,7 @@ public final class CsvReader {
 
     /** Returns a reader of later lines of the same file. */
     CsvReader openBlock(byte[] block, long precedingLineCount) {
-        return new CsvReader(file, header, block, precedingLineCount);
+        return new CsvReader(this, block, precedingLineCount);
     }
 
     /** Returns an error in the form {@code FILE:LINE: problem}. */

@@ -25,10 +25,19 @@ final class NumberParser {
     private static final Pattern MANTISSA = Pattern.compile("\\d[.,]\\d+");
 
     private final boolean pointMayGroupDigits;
-    private char decimalSeparator = UNKNOWN;
+    private char decimalSeparator;
 
     NumberParser(char fieldSeparator) {
-        pointMayGroupDigits = fieldSeparator == ';';
+        this(fieldSeparator == ';', UNKNOWN);
+    }
+
+    private NumberParser(boolean pointMayGroupDigits, char decimalSeparator) {
+        this.pointMayGroupDigits = pointMayGroupDigits;
+        this.decimalSeparator = decimalSeparator;
+    }
+
+    NumberParser copy() {
+        return new NumberParser(pointMayGroupDigits, decimalSeparator);
     }
 
     long parse(CharSequence text, int scale) {

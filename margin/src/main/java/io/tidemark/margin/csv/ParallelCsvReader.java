@@ -21,7 +21,7 @@ import java.util.function.Function;
 /** Parses a large file in blocks of whole lines, on several threads. No field may contain a line break. */
 public final class ParallelCsvReader {
     static final int BLOCK_SIZE = 4 << 20;
-    private static final int MAX_THREAD_COUNT = 12;
+    private static final int MAX_THREAD_COUNT = 24;
     private static final long EACH_BYTE = 0x0101010101010101L;
 
     private ParallelCsvReader() {}
@@ -40,15 +40,16 @@ public final class ParallelCsvReader {
                 byte[] block = readBlock(input);
                 var first = new CsvReader(file, new ByteArrayInputStream(block), requiredColumns);
                 Queue<CompletableFuture<T>> results = new ArrayDeque<>();
-                CsvReader next = first;
-                for (long lineCount = 0; block.length > 0; ) {
-                    results.add(CompletableFuture.completedFuture(next).thenApplyAsync(parser, executor));
+                // The first block shows the decimal separator, which the others inherit.
+                consumer.accept(parser.apply(first));
+                long lineCount = countLines(block);
+                for (block = readBlock(input); block.length > 0; block = readBlock(input)) {
+                    results.add(CompletableFuture.completedFuture(first.openBlock(block, lineCount))
+                            .thenApplyAsync(parser, executor));
                     if (results.size() > threadCount) {
                         consumer.accept(results.remove().join());
                     }
                     lineCount += countLines(block);
-                    block = readBlock(input);
-                    next = first.openBlock(block, lineCount);
                 }
                 results.forEach(result -> consumer.accept(result.join()));
             });
@@ -66,7 +67,7 @@ public final class ParallelCsvReader {
         var lineEnd = new ByteArrayOutputStream();
         for (int next = input.read(); next >= 0; next = input.read()) {
             lineEnd.write(next);
-            if (next == '\n' || lineEnd.size() == BLOCK_SIZE) {
+            if (next == '\n' || next == '\r' || lineEnd.size() == BLOCK_SIZE) {
                 break;
             }
         }

@@ -36,6 +36,15 @@ class ParallelCsvReaderTest {
                 .hasMessageStartingWith(file + ":" + (ROW_COUNT + 2) + ": id");
     }
 
+    @Test
+    void laterBlocksKnowTheDecimalSeparatorOfTheFirstAndMayEndLinesWithCarriageReturns() throws IOException {
+        String text = "id;text\r1,0;\r" + ("1.234;" + PADDING + "\r").repeat(ROW_COUNT);
+
+        assertThat(readIds(Files.writeString(directory.resolve("rows.csv"), text)))
+                .hasSize(ROW_COUNT + 1)
+                .containsOnly(1, 1_234);
+    }
+
     private Path writeFile(String lastRow) throws IOException {
         String text = IntStream.range(0, ROW_COUNT)
                 .mapToObj(id -> id + "," + PADDING + "\r\n")

@@ -1,5 +1,6 @@
 package io.tidemark.workload.replay;
 
+import java.util.Arrays;
 import io.tidemark.workload.tape.Tape;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,12 +31,14 @@ final class ConnectionPlan {
     }
 
     static int[] countRowsByConnection(Tape tape, ReplayTarget target) {
-        int[] rowCounts = new int[target.getConnectionCount()];
-        IntStream.range(0, tape.getRowCount())
+        return IntStream.range(0, tape.getRowCount())
+                .parallel()
                 .map(target::getConnection)
                 .filter(connection -> connection != ReplayTarget.NO_CONNECTION)
-                .forEach(connection -> rowCounts[connection]++);
-        return rowCounts;
+                .collect(
+                        () -> new int[target.getConnectionCount()],
+                        (rowCounts, connection) -> rowCounts[connection]++,
+                        (sums, rowCounts) -> Arrays.setAll(sums, connection -> sums[connection] + rowCounts[connection]));
     }
 
     int getRowCount() {

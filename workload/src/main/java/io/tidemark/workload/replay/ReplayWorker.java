@@ -66,7 +66,7 @@ final class ReplayWorker implements ReplayTarget.Listener {
         report.addCount(Count.REQUESTS, rows.length);
         report.addCount(
                 Count.ORDERS,
-                IntStream.of(rows)
+                IntStream.of(rows).parallel()
                         .filter(row -> tape.getAction(row) == Action.NEW)
                         .count());
     }

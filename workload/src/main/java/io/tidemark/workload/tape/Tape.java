@@ -1,5 +1,6 @@
 package io.tidemark.workload.tape;
 
+import java.util.stream.IntStream;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.NameTable;
 import io.tidemark.margin.ReferenceData;
@@ -163,6 +164,34 @@ public final class Tape {
                 source.orderIds.get(row),
                 source.quantities.get(row),
                 source.pricesAndAmounts.get(row));
+    }
+
+    /** Appends the rows of {@code source}, and adds its names to this tape's tables. */
+    void addAll(Tape source) {
+        int[] accounts = addNames(source.accountNames, accountNames);
+        int[] members = addNames(source.memberNames, memberNames);
+        int[] contracts = addNames(source.contractNames, contractNames);
+        for (int row = 0; row < source.getRowCount(); row++) {
+            Action action = source.getAction(row);
+            long contract = action == Action.NEW || action == Action.MARK ? contracts[source.getContract(row)] : 0;
+            int owner = switch (action) {
+                case NEW, CANCEL, REPLACE -> accounts[source.getAccount(row)];
+                case DEPOSIT, WITHDRAW -> members[source.getMember(row)];
+                case MARK -> 0;
+            };
+            addRow(
+                    source.times.get(row),
+                    (contract << CONTRACT_SHIFT) | source.getBits(row, 0, CONTRACT_SHIFT),
+                    owner,
+                    source.orderIds.get(row),
+                    source.quantities.get(row),
+                    source.pricesAndAmounts.get(row));
+        }
+    }
+
+    /** Returns the index in {@code target} of each name of {@code source}. */
+    private static int[] addNames(NameTable source, NameTable target) {
+        return IntStream.range(0, source.size()).map(index -> target.findOrAdd(source.getName(index))).toArray();
     }
 
     private void addRow(long timeUs, long descriptor, int owner, long orderId, long quantity, long priceOrAmount) {

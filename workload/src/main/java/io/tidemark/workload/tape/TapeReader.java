@@ -1,5 +1,7 @@
 package io.tidemark.workload.tape;
 
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.margin.csv.ParallelCsvReader;
 import io.tidemark.margin.csv.CsvReader;
 import io.tidemark.margin.csv.CsvReader.Column;
 import io.tidemark.protocol.wire.Effect;
@@ -19,7 +21,9 @@ public final class TapeReader {
             List.of("time_us,action,account,member,order_id,contract,side,effect,quantity,price,time_in_force,amount"
                     .split(","));
 
-    private final Tape tape;
+    /** The rows of one block of the file. */
+    private final Tape tape = new Tape();
+
     private final Column time;
     private final Column action;
     private final Column account;
@@ -32,9 +36,9 @@ public final class TapeReader {
     private final Column price;
     private final Column timeInForce;
     private final Column amount;
+    private long firstLineNumber;
 
-    private TapeReader(CsvReader csv, Tape tape) {
-        this.tape = tape;
+    private TapeReader(CsvReader csv) {
         time = csv.getColumn("time_us");
         action = csv.getColumn("action");
         account = csv.getColumn("account");
@@ -52,8 +56,24 @@ public final class TapeReader {
     /** Returns the tape, or throws an {@code InvalidInputException} that names the file, line and column. */
     public static Tape read(Path file) {
         Tape tape = new Tape();
-        CsvReader.read(file, COLUMNS, csv -> csv.forEachRow(new TapeReader(csv, tape)::readRow));
+        ParallelCsvReader.read(file, COLUMNS, csv -> new TapeReader(csv).readBlock(csv), block -> {
+            try {
+                tape.addAll(block.tape);
+            } catch (InvalidInputException error) {
+                throw CsvReader.createError(file, block.firstLineNumber, String.valueOf(error.getMessage()));
+            }
+        });
         return tape;
+    }
+
+    private TapeReader readBlock(CsvReader csv) {
+        csv.forEachRow(() -> {
+            if (tape.getRowCount() == 0) {
+                firstLineNumber = csv.getLineNumber();
+            }
+            readRow();
+        });
+        return this;
     }
 
     private void readRow() {

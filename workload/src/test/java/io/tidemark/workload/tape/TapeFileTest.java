@@ -1,5 +1,6 @@
 package io.tidemark.workload.tape;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +52,27 @@ class TapeFileTest {
         assertThatThrownBy(() -> readTape("5,cancel,A,,1\n" + row))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("tape.csv:3: " + expectedMessage);
+    }
+
+    @Test
+    void namesKeepTheirIdentityAcrossTheBlocksOfALargeFile() throws IOException {
+        String rows = IntStream.range(0, 100_000)
+                .mapToObj(row -> row + ",new,A" + row % 977 + ",,1,C" + row % 31 + ",sell,auto,5,1,ioc,\n" + row
+                        + ",deposit,,M" + row % 13 + ",1,,,,,,,1.00\n")
+                .collect(Collectors.joining());
+        TapeWriter.write(readTape(rows), directory.resolve("copy.csv"));
+
+        assertThat(Files.mismatch(directory.resolve("copy.csv"), directory.resolve("tape.csv"))).isEqualTo(-1);
+    }
+
+    @Test
+    void refusesAnEarlierTimeAtTheStartOfABlock() {
+        // The header and these rows end just after the first 4 MiB.
+        String row = "5,cancel,A,,1" + " ".repeat(1_010) + "\n";
+
+        assertThatThrownBy(() -> readTape(row.repeat(4_096) + "4,cancel,A,,1\n"))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("tape.csv:4098: time_us 4 is before");
     }
 
     @Test
