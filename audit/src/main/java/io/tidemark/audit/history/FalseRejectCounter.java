@@ -38,15 +38,24 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     @SuppressWarnings("UnnecessaryLambda") // It is used as a value.
     private static final Runnable NO_EFFECT = () -> {};
 
+    private static final int MAX_PENDING_BATCH_COUNT = 4;
+    private static final int PREFETCH_COUNT = 128;
+
     private final ReferenceData referenceData;
+    private final MarkStage markStage;
     private final IdealExchange ideal;
     private final Queue<Step> steps = new ArrayDeque<>();
     private final AccountOrders[] accounts;
     private final MemberCounters[] members;
     private volatile boolean isHistoryPartial;
 
-    /** Applies the steps that the previous batch resolved. It alone uses the ideal exchange while it runs. */
+    // The stages behind addBatch, which each take the batches in turn. Only the second uses the ideal exchange.
+    private CompletableFuture<Void> markTask = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> applicationTask = CompletableFuture.completedFuture(null);
+    private final Queue<CompletableFuture<Void>> pendingTasks = new ArrayDeque<>();
+
+    /** Keeps the loads of {@link #applySteps} from being optimized away. */
+    long prefetchSum;
 
     private @Nullable HistoryRow firstUnusableDepositReject;
 
@@ -63,6 +72,36 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         Step(HistoryRow row) {
             this.row = row;
             timeUs = row.timeUs();
+        }
+    }
+
+    /** The effect of an {@code accepted}, {@code replaced} or {@code cancelled} row. It copies the fields to save a cache miss. */
+    private final class OrderChange implements Runnable {
+        final IdealOrder order;
+        final boolean isCancel;
+        final long orderId;
+        final long quantity;
+        final long amount;
+        final long price;
+        final long freezePrice;
+
+        OrderChange(IdealOrder order, HistoryRow row) {
+            this.order = order;
+            isCancel = row.type() == HistoryType.CANCELLED;
+            orderId = row.orderId();
+            quantity = row.quantity();
+            amount = row.amount();
+            price = row.price();
+            freezePrice = row.freezePrice();
+        }
+
+        @Override
+        public void run() {
+            if (isCancel) {
+                ideal.removeLots(order, quantity);
+            } else {
+                ideal.applyVersion(order, orderId, quantity, amount, price, freezePrice);
+            }
         }
     }
 
@@ -104,6 +143,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
 
     public FalseRejectCounter(Exchange exchange) {
         referenceData = exchange.referenceData();
+        markStage = new MarkStage(exchange);
         ideal = new IdealExchange(exchange);
         accounts = Stream.generate(AccountOrders::new)
                 .limit(referenceData.getAccountCount())
@@ -117,7 +157,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     public void accept(HistoryRow row) {
         if (!isHistoryPartial) {
             steps.add(createStep(row));
-            removeResolvedSteps().forEach(this::applyStep);
+            removeResolvedSteps().forEach(this::computeMarksAndApply);
         }
     }
 
@@ -128,8 +168,12 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
             batch.forEachByAccount((row, index) -> batchSteps[index] = createStep(row));
             Collections.addAll(steps, batchSteps);
             List<Step> resolvedSteps = removeResolvedSteps();
-            Tasks.awaitResult(applicationTask);
-            applicationTask = CompletableFuture.runAsync(() -> resolvedSteps.forEach(this::applyStep));
+            markTask = markTask.thenRunAsync(() -> markStage.computeMarksInParallel(listMarkUpdates(resolvedSteps)));
+            applicationTask = applicationTask.runAfterBothAsync(markTask, () -> applySteps(resolvedSteps));
+            pendingTasks.add(applicationTask);
+            if (pendingTasks.size() > MAX_PENDING_BATCH_COUNT) {
+                Tasks.awaitResult(pendingTasks.remove());
+            }
         }
     }
 
@@ -148,7 +192,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
             return Optional.empty();
         }
         while (!steps.isEmpty()) {
-            applyStep(steps.remove());
+            computeMarksAndApply(steps.remove());
         }
         long[] orderCounts = new long[members.length];
         long[] falseCancelCounts = new long[members.length];
@@ -196,6 +240,47 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         return NO_EFFECT;
     }
 
+    private static List<MarkStage.Update> listMarkUpdates(List<Step> resolvedSteps) {
+        List<MarkStage.Update> updates = new ArrayList<>();
+        for (Step step : resolvedSteps) {
+            if (step.effect instanceof MarkStage.Update update) {
+                updates.add(update);
+            }
+        }
+        return updates;
+    }
+
+    /** Other threads wrote the steps, so each level of references is loaded in a loop of its own, where cache misses overlap. */
+    private void applySteps(List<Step> resolvedSteps) {
+        IdealOrder[] orders = new IdealOrder[PREFETCH_COUNT];
+        for (int start = 0; start < resolvedSteps.size(); start += PREFETCH_COUNT) {
+            List<Step> window = resolvedSteps.subList(start, Math.min(resolvedSteps.size(), start + PREFETCH_COUNT));
+            int orderCount = 0;
+            long sum = 0;
+            for (int index = 0; index < window.size(); index++) {
+                if (window.get(index).effect instanceof OrderChange change) {
+                    orders[orderCount++] = change.order;
+                    sum += change.freezePrice;
+                }
+            }
+            for (int index = 0; index < orderCount; index++) {
+                sum += orders[index].account + (orders[index].closedPosition == null ? 0 : 1);
+            }
+            for (int index = 0; index < orderCount; index++) {
+                sum += ideal.getOwnLots(orders[index]).get();
+            }
+            prefetchSum += sum;
+            window.forEach(this::applyStep);
+        }
+    }
+
+    private void computeMarksAndApply(Step step) {
+        if (step.effect instanceof MarkStage.Update update) {
+            markStage.computeMarks(update);
+        }
+        applyStep(step);
+    }
+
     private void applyStep(Step step) {
         ideal.setTime(step.timeUs);
         Objects.requireNonNullElse(step.effect, NO_EFFECT).run();
@@ -205,7 +290,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         int contract = referenceData.findContract(row.contract());
         boolean isValid = contract != ReferenceData.NOT_FOUND
                 && referenceData.getContract(contract).isValidMark(row.price());
-        return isValid ? () -> ideal.setOperatorMark(contract, row.price()) : NO_EFFECT;
+        return isValid ? new MarkStage.Update(contract, marks -> marks.addOperatorMark(contract, row.price()), ideal::applyOperatorMark) : NO_EFFECT;
     }
 
     /** A deposit counts from its acknowledgement, and a withdrawal from its request. */
@@ -268,7 +353,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         boolean isIoc = request.row.timeInForce() == TimeInForce.IOC || request.row.price() == HistoryRow.ABSENT;
 
         orders.liveOrders.put(response.orderId(), new ReceivedOrder(order, isIoc ? request : null, response));
-        request.effect = isIoc ? null : createVersionEffect(order, response);
+        request.effect = isIoc ? null : new OrderChange(order, response);
         return NO_EFFECT;
     }
 
@@ -277,7 +362,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         switch (row.type()) {
             case REPLACED -> {
                 received.quantity = row.quantity();
-                return backdateEffect(request, createVersionEffect(order, row));
+                return backdateEffect(request, new OrderChange(order, row));
             }
             case REPLACE_REJECTED -> {
                 return request != null && request.row.quantity() > received.filledLots
@@ -289,15 +374,12 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
                 if (received.filledLots == received.quantity) {
                     endOrder(received, row.orderId());
                 }
-                return () -> ideal.applyFill(order, row.tradeId(), row.quantity(), row.price());
+                return createFillEffect(order, row.tradeId(), row.quantity(), row.price());
             }
             case CANCELLED -> {
                 endOrder(received, row.orderId());
                 accounts[order.account].falseCancelCount += row.reason() == Reason.CREDIT_UNAVAILABLE ? 1 : 0;
-                long lots = row.quantity();
-                return received.iocStep != null
-                        ? NO_EFFECT
-                        : backdateEffect(request, () -> ideal.removeLots(order, lots));
+                return received.iocStep != null ? NO_EFFECT : backdateEffect(request, new OrderChange(order, row));
             }
             default -> {
                 return NO_EFFECT;
@@ -305,14 +387,11 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         }
     }
 
-    /** Copies the fields of an {@code accepted} or a {@code replaced} row, so that the serial stage does not load the row. */
-    private Runnable createVersionEffect(IdealOrder order, HistoryRow version) {
-        long orderId = version.orderId();
-        long quantity = version.quantity();
-        long amount = version.amount();
-        long price = version.price();
-        long freezePrice = version.freezePrice();
-        return () -> ideal.applyVersion(order, orderId, quantity, amount, price, freezePrice);
+    private Runnable createFillEffect(IdealOrder order, long tradeId, long lots, long price) {
+        return new MarkStage.Update(
+                order.contract,
+                marks -> marks.addFill(tradeId, order.account, order.contract, order.opening, price, lots),
+                update -> ideal.applyFill(order, lots, price, update));
     }
 
     /** On the ideal exchange an ioc order holds, beyond the instant of its arrival, only the lots that fill. */
@@ -320,7 +399,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         accounts[received.order.account].liveOrders.remove(orderId);
         if (received.iocStep != null) {
             received.iocStep.effect = () -> {
-                createVersionEffect(received.order, received.acceptance).run();
+                new OrderChange(received.order, received.acceptance).run();
                 ideal.removeLots(received.order, received.quantity - received.filledLots);
             };
         }

@@ -21,7 +21,6 @@ final class IdealExchange {
 
     private final ReferenceData referenceData;
     private final PortfolioCalculator calculator;
-    private final IdealMarks marks;
     private final PositionStore positions;
     private final IdealCloses closes;
     private final IdealFunds[] funds;
@@ -44,7 +43,6 @@ final class IdealExchange {
     IdealExchange(Exchange exchange) {
         referenceData = exchange.referenceData();
         calculator = new PortfolioCalculator(referenceData);
-        marks = new IdealMarks(exchange, this::setMark);
         positions = exchange.createPositionStore(account -> true);
         closes = new IdealCloses(referenceData, calculator, positions);
         funds = referenceData.getMembers().stream()
@@ -70,8 +68,8 @@ final class IdealExchange {
         return calculator.getMark(contract);
     }
 
-    void setOperatorMark(int contract, long price) {
-        marks.addOperatorMark(contract, price);
+    void applyOperatorMark(MarkStage.Update marks) {
+        marks.publishMarks(this::setMark);
         Arrays.stream(funds).forEach(IdealFunds::expireValuation);
     }
 
@@ -140,7 +138,7 @@ final class IdealExchange {
         updateOrder(order, order.quantity, order.removedLots + lots, order.lotMarginCents);
     }
 
-    void applyFill(IdealOrder order, long tradeId, long lots, long price) {
+    void applyFill(IdealOrder order, long lots, long price, MarkStage.Update marks) {
         boolean longSide = order.buy == order.opening;
         long addedLots = order.opening ? lots : -lots;
         removeLots(order, lots);
@@ -153,7 +151,7 @@ final class IdealExchange {
                 lots,
                 referenceData.computeLotValue(order.contract, price));
         closes.addHeldLots(order.account, order.contract, longSide, addedLots);
-        marks.addFill(tradeId, order.account, order.contract, order.opening, price, lots);
+        marks.publishMarks(this::setMark);
         accounts[order.account].invalidatePortfolio();
         refreshIfWatched(getFunds(order.account));
     }
@@ -161,21 +159,31 @@ final class IdealExchange {
     /** Passes the limits or the position that {@code order} uses to {@code visitor}, each with its share of {@code lots}. */
     void visitLotResources(IdealOrder order, long lots, ResourceVisitor visitor) {
         if (!order.opening) {
-            visitor.visit(closes.getPosition(order).closableLots, lots);
+            visitor.visit(getOwnLots(order), lots);
             return;
         }
         Contract contract = referenceData.getContract(order.contract);
-        if (order.memberLimit == null) {
-            int member = referenceData.getAccountMember(order.account);
-            order.memberLimit = getLimit(ResourceIds.getMemberLimit(member, contract.product(), order.buy));
-        }
-        visitor.visit(order.memberLimit, lots * contract.weight());
+        visitor.visit(getOwnLots(order), lots * contract.weight());
         int group = referenceData.getAccountGroup(order.account);
         if (group != ReferenceData.NO_GROUP) {
             visitor.visit(
                     getLimit(ResourceIds.getGroupLimit(group, contract.product(), order.buy)),
                     lots * contract.weight());
         }
+    }
+
+    /** Returns the member's limit if {@code order} opens, and otherwise the closable lots of its position. */
+    Headroom getOwnLots(IdealOrder order) {
+        if (!order.opening) {
+            return closes.getPosition(order).closableLots;
+        }
+        if (order.memberLimit == null) {
+            order.memberLimit = getLimit(ResourceIds.getMemberLimit(
+                    referenceData.getAccountMember(order.account),
+                    referenceData.getContract(order.contract).product(),
+                    order.buy));
+        }
+        return order.memberLimit;
     }
 
     /** Gives an order new terms, and takes or releases the difference. */
