@@ -69,7 +69,7 @@ public final class LoadCommand implements Callable<Integer> {
                 if (leader != null && second == killSecond) {
                     leader.destroyForcibly();
                 }
-            });
+            }, unaudited -> spec.commandLine().getErr().println("before the audit: " + unaudited.formatLine()));
             if (reportFile != null) {
                 Files.writeString(reportFile, result.report().formatJson(/* includesHistograms= */ false));
             }

@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.load;
 
+import java.util.function.Consumer;
 import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.ClusterAudit;
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -124,6 +125,12 @@ public final class LoadRun implements AutoCloseable {
 
     /** Plays the workload's tape, and then audits the cluster. Throws a {@code Violation} if the audit fails. */
     public LoadResult playTape(Replay.ProgressListener listener) throws IOException, InterruptedException {
+        return playTape(listener, unaudited -> {});
+    }
+
+    /** Also passes the result so far to {@code beforeAudit}, unless the audit is skipped. */
+    LoadResult playTape(Replay.ProgressListener listener, Consumer<LoadResult> beforeAudit)
+            throws IOException, InterruptedException {
         ReplayOptions replayOptions = options.createReplayOptions();
         Tape tape = workload.tape();
         long endSecond = Math.round(tape.getTimeUs(tape.getRowCount() - 1) / 1e6 / replayOptions.speed());
@@ -138,10 +145,11 @@ public final class LoadRun implements AutoCloseable {
             });
             figures = monitor.collectFigures();
         }
+        var unaudited = new LoadResult(startDuration, Duration.ZERO, report, figures, OptionalLong.empty(), Optional.empty());
         if (history == null) {
-            return new LoadResult(
-                    startDuration, Duration.ZERO, report, figures, OptionalLong.empty(), Optional.empty());
+            return unaudited;
         }
+        beforeAudit.accept(unaudited);
         if (options.keepsFiles) {
             try (var writer = new HistoryWriter(cluster.path().resolve("history.csv"))) {
                 history.writeTo(writer);

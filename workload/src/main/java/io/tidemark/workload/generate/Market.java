@@ -16,7 +16,7 @@ import java.util.Arrays;
 final class Market {
     private final ReferenceData referenceData;
     private final Tape tape;
-    private final Usage usage;
+    private final UsagePipeline usage;
     private final LotTable unreservedLots;
     private final ModelBookSide[] bookSides;
     private final long[] referencePrices;
@@ -27,7 +27,7 @@ final class Market {
     Market(Exchange exchange, Usage usage, long firstOrderId) {
         referenceData = exchange.referenceData();
         tape = Tape.withNamesOf(referenceData);
-        this.usage = usage;
+        this.usage = new UsagePipeline(referenceData, usage);
         unreservedLots = new LotTable(exchange);
         bookSides = new ModelBookSide[2 * referenceData.getContractCount()];
         Arrays.setAll(bookSides, index -> new ModelBookSide(index % 2 == 0));
@@ -47,7 +47,7 @@ final class Market {
         return tape;
     }
 
-    Usage getUsage() {
+    UsagePipeline getUsage() {
         return usage;
     }
 
@@ -137,7 +137,7 @@ final class Market {
     }
 
     private void enterOrder(ModelOrder order, TimeInForce timeInForce) {
-        usage.freezeOrder(order);
+        usage.freezeOrder(order, referencePrices[order.contract]);
         unreserveLots(order, -order.openLots);
         matchOrder(order);
         if (order.openLots > 0 && timeInForce == TimeInForce.DAY) {

@@ -70,7 +70,7 @@ final class OrderFlow {
 
         void scheduleAfter(long timeUs) {
             double meanIntervalUs = (double) pattern.options.getQuoteLifetimeUs() / MEAN_REPLACES_PER_QUOTE;
-            long requoteTimeUs = timeUs + 1 + (long) (meanIntervalUs * -StrictMath.log(1 - random.nextDouble()));
+            long requoteTimeUs = timeUs + 1 + TrafficPattern.drawExponentialUs(meanIntervalUs, random);
             if (requoteTimeUs < cancelTimeUs) {
                 timeline.scheduleEvent(requoteTimeUs, this);
             }

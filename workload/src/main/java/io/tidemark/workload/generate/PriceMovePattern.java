@@ -42,7 +42,7 @@ final class PriceMovePattern extends TrafficPattern {
     @Override
     void scheduleScript(Timeline timeline, Market market, SplittableRandom random) {
         timeline.schedule(moveTimeUs, timeUs -> {
-            Arrays.setAll(peakUseBeforeMoveCents, market.getUsage()::getPeakFundsCents);
+            Arrays.setAll(peakUseBeforeMoveCents, market.getUsage().awaitUsage()::getPeakFundsCents);
             market.movePrices(timeUs, MOVE_PERCENT);
         });
     }

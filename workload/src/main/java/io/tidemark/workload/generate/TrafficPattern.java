@@ -63,10 +63,16 @@ class TrafficPattern {
 
     /** Returns when a resting order is cancelled. An order whose time lies beyond the tape stays on the book. */
     long drawCancelTimeUs(long timeUs, ModelOrder order, SplittableRandom random) {
-        double lifetimeUs = population.isMarketMakerAccount(order.account)
-                ? options.getQuoteLifetimeUs() * random.nextDouble(0.5, 1.5)
-                : MEAN_ORDER_LIFETIME_US * -StrictMath.log(1 - random.nextDouble());
-        return timeUs + (long) lifetimeUs;
+        return population.isMarketMakerAccount(order.account)
+                ? timeUs + (long) (options.getQuoteLifetimeUs() * random.nextDouble(0.5, 1.5))
+                : timeUs + drawExponentialUs(MEAN_ORDER_LIFETIME_US, random);
+    }
+
+    /** {@code Math.log} is several times faster, but may differ by platform in the last bit, which matters only near an integer. */
+    static long drawExponentialUs(double meanUs, SplittableRandom random) {
+        double quantile = 1 - random.nextDouble();
+        double valueUs = meanUs * -Math.log(quantile);
+        return (long) (Math.abs(valueUs - Math.rint(valueUs)) > 1e-4 ? valueUs : meanUs * -StrictMath.log(quantile));
     }
 
     /** Returns the opening equity of a member of the population, given the most that it uses during the tape. */

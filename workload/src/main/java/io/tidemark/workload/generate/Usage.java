@@ -1,5 +1,6 @@
 package io.tidemark.workload.generate;
 
+import java.util.function.Consumer;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
@@ -34,13 +35,17 @@ final class Usage {
 
     private final long fundsReleaseDelayUs;
     private final long lotsReleaseDelayUs;
-    private final Queue<FundsRelease> fundsReleases = new ArrayDeque<>();
-    private final Queue<LotsRelease> lotsReleases = new ArrayDeque<>();
-    private long nowUs;
+    private final Queue<Change> fundsReleases = new ArrayDeque<>();
+    private final Queue<Change> lotsReleases = new ArrayDeque<>();
 
-    private record FundsRelease(long timeUs, int member, long cents) {}
-
-    private record LotsRelease(long timeUs, int account, int contract, boolean longSide, long lots) {}
+    /** What an order freezes more than before. A negative amount is a release. */
+    record Change(long timeUs, int account, int contract, boolean buy, long cents, long lots, boolean recordsPeak)
+            implements Consumer<Usage> {
+        @Override
+        public void accept(Usage usage) {
+            usage.applyChange(this);
+        }
+    }
 
     /** Weighted lots held or on order, by owner, product and side. */
     private static final class LotCounters {
@@ -80,7 +85,7 @@ final class Usage {
         accountRequirements = new long[referenceData.getAccountCount()];
         accountProfits = new long[referenceData.getAccountCount()];
         staleAccounts.set(0, referenceData.getAccountCount());
-        revaluePortfolios();
+        revaluePortfolios(0);
     }
 
     /** Returns the peak of frozen margin plus portfolio requirement plus net loss. */
@@ -93,54 +98,18 @@ final class Usage {
         return (scope == LimitScope.MEMBER ? memberLots : groupLots).peaks[owner][product];
     }
 
-    void advanceTime(long timeUs) {
-        nowUs = timeUs;
-        while (!fundsReleases.isEmpty() && fundsReleases.element().timeUs() <= timeUs) {
-            FundsRelease release = fundsReleases.remove();
-            committedCents[release.member()] -= release.cents();
-        }
-        while (!lotsReleases.isEmpty() && lotsReleases.element().timeUs() <= timeUs) {
-            LotsRelease release = lotsReleases.remove();
-            addLots(release.account(), release.contract(), release.longSide(), -release.lots());
-        }
-    }
-
-    /** Freezes the open lots of an opening order or a quote at its current price, in place of its earlier freeze. */
-    void freezeOrder(ModelOrder order) {
-        if (!order.opening && !order.isQuote) {
-            return;
-        }
-        long freezePrice = referenceData
-                .getContract(order.contract)
-                .selectFreezePrice(order.price, calculator.getMark(order.contract));
-        setFreeze(order, order.openLots, referenceData.computeLotMargin(order.contract, freezePrice));
-        recordPeak(referenceData.getAccountMember(order.account));
-    }
-
-    void releaseOrder(ModelOrder order) {
-        setFreeze(order, 0, 0);
-    }
-
-    void applyFill(ModelOrder order, long lots, long price) {
-        if (order.frozenLots > 0) {
-            order.frozenLots -= lots;
-            addFrozenCents(order, -lots * order.lotFreezeCents);
-            addFrozenLots(order, -lots);
-        }
-        addLots(order.account, order.contract, order.isLongSide(), order.opening ? lots : -lots);
-
-        positions.applyFill(
-                order.account,
-                order.contract,
-                order.buy,
-                order.opening,
-                lots,
-                referenceData.computeLotValue(order.contract, price));
-        staleAccounts.set(order.account);
+    /** A fill releases its {@code freeze} without delay. */
+    void applyFill(Change freeze, boolean isOpening, long lots, long price) {
+        advanceTime(freeze.timeUs);
+        addFrozenCents(freeze);
+        addFrozenLots(freeze);
+        addLots(freeze.account, freeze.contract, freeze.buy == isOpening, isOpening ? lots : -lots);
+        long lotValue = referenceData.computeLotValue(freeze.contract, price);
+        positions.applyFill(freeze.account, freeze.contract, freeze.buy, isOpening, lots, lotValue);
+        staleAccounts.set(freeze.account);
     }
 
     void setMarks(long[] prices) {
-
         for (int contract = 0; contract < prices.length; contract++) {
             calculator.setMark(contract, prices[contract]);
         }
@@ -148,38 +117,46 @@ final class Usage {
     }
 
     /** Recomputes the requirement and the profit of the accounts whose positions or marks have changed. */
-    void revaluePortfolios() {
+    void revaluePortfolios(long timeUs) {
+        advanceTime(timeUs);
         staleAccounts.stream().forEach(this::revaluePortfolio);
         staleAccounts.clear();
         IntStream.range(0, peakFundsCents.length).forEach(this::recordPeak);
     }
 
-    private void setFreeze(ModelOrder order, long lots, long lotFreezeCents) {
-        long addedCents = lots * lotFreezeCents - order.frozenLots * order.lotFreezeCents;
-        long addedLots = lots - order.frozenLots;
-        order.frozenLots = lots;
-        order.lotFreezeCents = lotFreezeCents;
-        if (addedCents >= 0) {
-            addFrozenCents(order, addedCents);
+    private void applyChange(Change change) {
+        advanceTime(change.timeUs);
+        if (change.cents >= 0) {
+            addFrozenCents(change);
         } else {
-            fundsReleases.add(new FundsRelease(
-                    nowUs + fundsReleaseDelayUs, referenceData.getAccountMember(order.account), -addedCents));
+            fundsReleases.add(change);
         }
-        if (addedLots >= 0) {
-            addFrozenLots(order, addedLots);
-        } else if (order.opening) {
-            lotsReleases.add(
-                    new LotsRelease(nowUs + lotsReleaseDelayUs, order.account, order.contract, order.buy, -addedLots));
+        if (change.lots >= 0) {
+            addFrozenLots(change);
+        } else {
+            lotsReleases.add(change);
+        }
+        if (change.recordsPeak) {
+            recordPeak(referenceData.getAccountMember(change.account));
         }
     }
 
-    private void addFrozenCents(ModelOrder order, long cents) {
-        committedCents[referenceData.getAccountMember(order.account)] += cents;
+    private void advanceTime(long timeUs) {
+        while (!fundsReleases.isEmpty() && fundsReleases.element().timeUs + fundsReleaseDelayUs <= timeUs) {
+            addFrozenCents(fundsReleases.remove());
+        }
+        while (!lotsReleases.isEmpty() && lotsReleases.element().timeUs + lotsReleaseDelayUs <= timeUs) {
+            addFrozenLots(lotsReleases.remove());
+        }
     }
 
-    private void addFrozenLots(ModelOrder order, long lots) {
-        if (order.opening) {
-            addLots(order.account, order.contract, order.buy, lots);
+    private void addFrozenCents(Change change) {
+        committedCents[referenceData.getAccountMember(change.account)] += change.cents;
+    }
+
+    private void addFrozenLots(Change change) {
+        if (change.lots != 0) {
+            addLots(change.account, change.contract, change.buy, change.lots);
         }
     }
 

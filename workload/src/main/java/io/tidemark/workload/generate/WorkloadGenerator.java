@@ -33,7 +33,7 @@ public final class WorkloadGenerator {
         pattern.scheduleScript(timeline, market, random.split());
         new OrderFlow(unfunded, pattern, market, timeline, random.split()).generateOrders();
 
-        ReferenceData funded = Funding.fundPopulation(unfunded, pattern, usage, random.split());
+        ReferenceData funded = Funding.fundPopulation(unfunded, pattern, market.getUsage().awaitUsage(), random.split());
         return new Workload(new Exchange(funded, unfunded.positions()), market.getTape());
     }
 
