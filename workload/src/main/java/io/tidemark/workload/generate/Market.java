@@ -1,5 +1,7 @@
 package io.tidemark.workload.generate;
 
+import java.util.function.Consumer;
+import java.util.List;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
@@ -14,20 +16,26 @@ import java.util.Arrays;
  * tells the generator which orders still rest, how many have filled, and what each member needs at its peak.
  */
 final class Market {
+    /** A row's rank orders it among the new orders of its microsecond, in all partitions, so that order ids ascend. */
+    static final long RANKS_PER_US = 4_096;
+
     private final ReferenceData referenceData;
-    private final Tape tape;
-    private final UsagePipeline usage;
+    private final UsageLog usage;
     private final LotTable unreservedLots;
     private final ModelBookSide[] bookSides;
     private final long[] referencePrices;
     private final long[] nextOrderIds;
+    private Tape tape = new Tape();
+    private long rank;
     private long nextTransferId;
     private long fillCount;
 
-    Market(Exchange exchange, Usage usage, long firstOrderId) {
+    /** The output of a period. The times of {@code rows} are ranks. */
+    record Chunk(Tape rows, List<Usage.Update> updates, long endTimeUs) {}
+
+    Market(Exchange exchange, long firstOrderId) {
         referenceData = exchange.referenceData();
-        tape = Tape.withNamesOf(referenceData);
-        this.usage = new UsagePipeline(referenceData, usage);
+        usage = new UsageLog(referenceData);
         unreservedLots = new LotTable(exchange);
         bookSides = new ModelBookSide[2 * referenceData.getContractCount()];
         Arrays.setAll(bookSides, index -> new ModelBookSide(index % 2 == 0));
@@ -43,12 +51,11 @@ final class Market {
         return referenceData;
     }
 
-    Tape getTape() {
-        return tape;
-    }
-
-    UsagePipeline getUsage() {
-        return usage;
+    /** Returns the output since the previous call. */
+    Chunk takeChunk() {
+        var chunk = new Chunk(tape, usage.takeUpdates(), usage.getTimeUs());
+        tape = new Tape();
+        return chunk;
     }
 
     /** Returns the number of fills so far, two per trade. */
@@ -65,13 +72,19 @@ final class Market {
         return bookSides[2 * contract + (buy ? 0 : 1)];
     }
 
+    /** Must be called for the orders of other partitions too. */
+    long takeOrderId(long timeUs, int account) {
+        rank = advanceRank(timeUs) + 1;
+        return nextOrderIds[account]++;
+    }
+
     void submitOrder(long timeUs, ModelOrder order, Effect effect, TimeInForce timeInForce) {
         usage.advanceTime(timeUs);
-        order.orderId = nextOrderIds[order.account]++;
+        order.orderId = takeOrderId(timeUs, order.account);
         order.opening = effect == Effect.OPEN
                 || unreservedLots.getLots(order.account, order.contract, !order.buy) < order.openLots;
         tape.addOrder(
-                timeUs,
+                advanceRank(timeUs),
                 order.account,
                 order.orderId,
                 order.contract,
@@ -85,7 +98,7 @@ final class Market {
 
     /** Replaces a resting order, which loses its priority. {@code openLots} excludes the filled lots. */
     void replaceOrder(long timeUs, ModelOrder order, long openLots, long price) {
-        tape.addReplace(timeUs, order.account, order.orderId, order.filledLots + openLots, price);
+        tape.addReplace(advanceRank(timeUs), order.account, order.orderId, order.filledLots + openLots, price);
         usage.advanceTime(timeUs);
         getBookSide(order.contract, order.buy).remove(order);
         unreserveLots(order, order.openLots);
@@ -96,7 +109,7 @@ final class Market {
 
     /** Cancels an order even if it has filled in the model, since another order may take that fill in a cluster. */
     void cancelOrder(long timeUs, ModelOrder order) {
-        tape.addCancel(timeUs, order.account, order.orderId);
+        tape.addCancel(advanceRank(timeUs), order.account, order.orderId);
         usage.advanceTime(timeUs);
         if (order.openLots > 0) {
             getBookSide(order.contract, order.buy).remove(order);
@@ -107,7 +120,7 @@ final class Market {
     /** Adds an opening order for one lot at the reference price, which is not expected to trade and is not modelled. */
     void addScriptedBuy(long timeUs, int account, int contract, TimeInForce timeInForce) {
         tape.addOrder(
-                timeUs,
+                advanceRank(timeUs),
                 account,
                 nextOrderIds[account]++,
                 contract,
@@ -119,21 +132,33 @@ final class Market {
     }
 
     void addDeposit(long timeUs, int member, long amountCents) {
-        tape.addDeposit(timeUs, member, nextTransferId++, amountCents);
+        tape.addDeposit(advanceRank(timeUs), member, nextTransferId++, amountCents);
     }
 
     void addWithdrawal(long timeUs, int member, long amountCents) {
-        tape.addWithdrawal(timeUs, member, nextTransferId++, amountCents);
+        tape.addWithdrawal(advanceRank(timeUs), member, nextTransferId++, amountCents);
     }
 
-    /** Changes every reference price by {@code percent}, to the nearest tick, and marks the contracts there. */
-    void movePrices(long timeUs, int percent) {
+    /** Changes every reference price by {@code percent}, to the nearest tick. */
+    void movePrices(int percent) {
         for (int contract = 0; contract < referencePrices.length; contract++) {
             long tickSize = referenceData.getContract(contract).tickSize();
             referencePrices[contract] = (referencePrices[contract] / tickSize * (100 + percent) + 50) / 100 * tickSize;
-            tape.addMark(timeUs, contract, referencePrices[contract]);
         }
-        usage.setMarks(referencePrices);
+    }
+
+    /** Marks every contract at its reference price. {@code observer} sees the usage just before. */
+    void addMarks(long timeUs, Consumer<Usage> observer) {
+        long[] marks = referencePrices.clone();
+        for (int contract = 0; contract < marks.length; contract++) {
+            tape.addMark(advanceRank(timeUs), contract, marks[contract]);
+        }
+        usage.addCall(timeUs, observer.andThen(target -> target.setMarks(marks)));
+    }
+
+    private long advanceRank(long timeUs) {
+        rank = Math.max(rank, timeUs * RANKS_PER_US);
+        return rank;
     }
 
     private void enterOrder(ModelOrder order, TimeInForce timeInForce) {

@@ -40,11 +40,15 @@ final class PriceMovePattern extends TrafficPattern {
     }
 
     @Override
+    void schedulePriceChanges(Timeline timeline, Market market) {
+        timeline.schedule(moveTimeUs, timeUs -> market.movePrices(MOVE_PERCENT));
+    }
+
+    @Override
     void scheduleScript(Timeline timeline, Market market, SplittableRandom random) {
-        timeline.schedule(moveTimeUs, timeUs -> {
-            Arrays.setAll(peakUseBeforeMoveCents, market.getUsage().awaitUsage()::getPeakFundsCents);
-            market.movePrices(timeUs, MOVE_PERCENT);
-        });
+        timeline.schedule(
+                moveTimeUs,
+                timeUs -> market.addMarks(timeUs, usage -> Arrays.setAll(peakUseBeforeMoveCents, usage::getPeakFundsCents)));
     }
 
     @Override

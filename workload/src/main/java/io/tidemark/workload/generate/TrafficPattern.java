@@ -28,6 +28,9 @@ class TrafficPattern {
         return population.getPositions();
     }
 
+    /** Is called for every partition, unlike {@link #scheduleScript}. */
+    void schedulePriceChanges(Timeline timeline, Market market) {}
+
     /** Schedules rows on top of the random traffic. They draw from their own {@code random}, so they do not alter it. */
     void scheduleScript(Timeline timeline, Market market, SplittableRandom random) {}
 

@@ -38,11 +38,24 @@ final class Usage {
     private final Queue<Change> fundsReleases = new ArrayDeque<>();
     private final Queue<Change> lotsReleases = new ArrayDeque<>();
 
+    interface Update {
+        long timeUs();
+
+        void applyTo(Usage usage);
+    }
+
+    record Call(long timeUs, Consumer<Usage> action) implements Update {
+        @Override
+        public void applyTo(Usage usage) {
+            action.accept(usage);
+        }
+    }
+
     /** What an order freezes more than before. A negative amount is a release. */
     record Change(long timeUs, int account, int contract, boolean buy, long cents, long lots, boolean recordsPeak)
-            implements Consumer<Usage> {
+            implements Update {
         @Override
-        public void accept(Usage usage) {
+        public void applyTo(Usage usage) {
             usage.applyChange(this);
         }
     }

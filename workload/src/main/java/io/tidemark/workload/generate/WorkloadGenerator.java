@@ -1,5 +1,6 @@
 package io.tidemark.workload.generate;
 
+import io.tidemark.workload.tape.Tape;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
@@ -26,15 +27,11 @@ public final class WorkloadGenerator {
         pattern.extendReferenceData(builder);
         Exchange unfunded = new Exchange(builder.build(), pattern.createCarriedPositions());
 
-        long lotsReleaseDelayUs = options.limitRoomOrders().isPresent() ? 0 : TrafficPattern.RELEASE_DELAY_US;
-        Usage usage = new Usage(unfunded, pattern.getFundsReleaseDelayUs(), lotsReleaseDelayUs);
-        Market market = new Market(unfunded, usage, options.firstOrderId());
-        Timeline timeline = new Timeline();
-        pattern.scheduleScript(timeline, market, random.split());
-        new OrderFlow(unfunded, pattern, market, timeline, random.split()).generateOrders();
+        var traffic = new TrafficGenerator(unfunded, pattern, random.split(), random.split());
+        Tape tape = traffic.generateTape();
 
-        ReferenceData funded = Funding.fundPopulation(unfunded, pattern, market.getUsage().awaitUsage(), random.split());
-        return new Workload(new Exchange(funded, unfunded.positions()), market.getTape());
+        ReferenceData funded = Funding.fundPopulation(unfunded, pattern, traffic.getUsage(), random.split());
+        return new Workload(new Exchange(funded, unfunded.positions()), tape);
     }
 
     private static void checkHeapSize(long orderCount) {

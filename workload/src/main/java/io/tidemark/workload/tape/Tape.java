@@ -157,8 +157,13 @@ public final class Tape {
 
     /** Appends a row of {@code source}, whose names must have the same indexes here. */
     public void copyRow(Tape source, int row) {
+        copyRow(source, row, source.getTimeUs(row));
+    }
+
+    /** Like {@link #copyRow(Tape, int)}, at another time. */
+    public void copyRow(Tape source, int row, long timeUs) {
         addRow(
-                source.times.get(row),
+                timeUs,
                 source.descriptors.get(row),
                 source.getAccount(row),
                 source.orderIds.get(row),

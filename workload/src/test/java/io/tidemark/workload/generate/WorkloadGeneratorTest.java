@@ -1,5 +1,6 @@
 package io.tidemark.workload.generate;
 
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -123,6 +124,46 @@ class WorkloadGeneratorTest {
         assertThat(withoutSpreads.getMember(0).equityCents())
                 .isGreaterThan(
                         ExchangeReader.read(first).referenceData().getMember(0).equityCents());
+    }
+
+    @Test
+    void partitionedTapeIsReproducibleAndHasTheSharesOfAnUnpartitionedOne(@TempDir Path first, @TempDir Path second)
+            throws IOException {
+        var options = WorkloadOptions.builder(Preset.SMALL, Scenario.PRICE_MOVE).duration(Duration.ofSeconds(1));
+        Tape unpartitioned = WorkloadGenerator.generate(options.ordersPerSecond(99_999).build()).tape();
+        Workload partitioned = WorkloadGenerator.generate(options.ordersPerSecond(100_000).build());
+        partitioned.writeTo(first);
+        WorkloadGenerator.generate(options.build()).writeTo(second);
+
+        for (String file : List.of("tape.csv", "members.csv", "limits.csv")) {
+            assertThat(Files.mismatch(first.resolve(file), second.resolve(file))).isEqualTo(-1);
+        }
+        for (Action action : List.of(Action.NEW, Action.REPLACE, Action.CANCEL, Action.MARK)) {
+            assertThat(countRows(partitioned.tape(), action))
+                    .isCloseTo(countRows(unpartitioned, action), withinPercentage(2));
+        }
+    }
+
+    @Test
+    void partitionedTapeNumbersEachAccountsOrdersConsecutivelyBeforeTheirOtherRows() {
+        Tape tape = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.MARKET_MAKER_DRAIN)
+                        .ordersPerSecond(1_000_000)
+                        .quoteLifetime(Duration.ofMillis(1))
+                        .duration(Duration.ofMillis(200))
+                        .build())
+                .tape();
+        long[] lastOrderIds = new long[tape.getAccountNames().size()];
+
+        assertThat(IntStream.range(0, tape.getRowCount())
+                        .filter(row -> tape.getAction(row) == Action.NEW
+                                ? tape.getOrderId(row) != ++lastOrderIds[tape.getAccount(row)]
+                                : tape.getOrderId(row) > lastOrderIds[tape.getAccount(row)]))
+                .isEmpty();
+        assertThat(countRows(tape, Action.NEW)).isEqualTo(200_000);
+    }
+
+    private static long countRows(Tape tape, Action action) {
+        return IntStream.range(0, tape.getRowCount()).filter(row -> tape.getAction(row) == action).count();
     }
 
     @Test

@@ -1,0 +1,138 @@
+package io.tidemark.workload.generate;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.workload.tape.Tape;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Generates the tape and its peak use. At a high rate the products are divided among partitions, whose markets run concurrently.
+ * Their output is merged by time in chunks, so the result depends on the options alone.
+ */
+final class TrafficGenerator {
+    private static final int MIN_PARTITIONED_RATE = 100_000;
+    private static final int PARTITION_COUNT = 8;
+    private static final int MAX_PENDING_CHUNK_COUNT = 4;
+
+    private final Tape tape;
+    private final Usage usage;
+    private final List<OrderFlow> flows;
+
+    /** {@code pattern} runs the script. The other partitions get their own, because a pattern has state. */
+    TrafficGenerator(
+            Exchange exchange, TrafficPattern pattern, SplittableRandom scriptRandom, SplittableRandom flowRandom) {
+        WorkloadOptions options = pattern.options;
+        tape = Tape.withNamesOf(exchange.referenceData());
+        long lotsReleaseDelayUs = options.limitRoomOrders().isPresent() ? 0 : TrafficPattern.RELEASE_DELAY_US;
+        usage = new Usage(exchange, pattern.getFundsReleaseDelayUs(), lotsReleaseDelayUs);
+        List<OrderFlow.Partition> partitions = options.ordersPerSecond() < MIN_PARTITIONED_RATE
+                ? List.of(new OrderFlow.Partition(0, 1, flowRandom, flowRandom))
+                : createPartitions(flowRandom);
+        flows = partitions.parallelStream()
+                .map(partition -> {
+                    TrafficPattern ownPattern = partition.index() == 0
+                            ? pattern
+                            : options.scenario().createPattern(options, pattern.population);
+                    var market = new Market(exchange, options.firstOrderId());
+                    var timeline = new Timeline();
+                    ownPattern.schedulePriceChanges(timeline, market);
+                    if (partition.index() == 0) {
+                        pattern.scheduleScript(timeline, market, scriptRandom);
+                    }
+                    return new OrderFlow(exchange, ownPattern, market, timeline, partition);
+                })
+                .toList();
+    }
+
+    Usage getUsage() {
+        return usage;
+    }
+
+    /** Each partition, the tape and the usage take the chunks in turn, as a chain of tasks. */
+    Tape generateTape() {
+        List<CompletableFuture<Market.Chunk>> lastChunks = flows.stream()
+                .map(flow -> CompletableFuture.supplyAsync(flow::generateChunk))
+                .toList();
+        CompletableFuture<Void> tapeTask = CompletableFuture.completedFuture(null);
+        CompletableFuture<Void> usageTask = tapeTask;
+        Queue<CompletableFuture<Void>> pendingTasks = new ArrayDeque<>();
+        for (int remainingCount = flows.get(0).getChunkCount(); remainingCount > 0; remainingCount--) {
+            List<CompletableFuture<Market.Chunk>> parts = lastChunks;
+            CompletableFuture<List<Market.Chunk>> chunks = CompletableFuture.allOf(
+                            parts.toArray(CompletableFuture<?>[]::new))
+                    .thenApply(unused -> parts.stream().map(CompletableFuture::join).toList());
+            tapeTask = tapeTask.thenAcceptBothAsync(
+                    chunks.thenApplyAsync(this::sortRows), (unused, appendRows) -> appendRows.run());
+            usageTask = usageTask.thenAcceptBothAsync(
+                    chunks.thenApplyAsync(TrafficGenerator::sortUpdates),
+                    (unused, updates) -> updates.forEach(update -> update.applyTo(usage)));
+            pendingTasks.add(CompletableFuture.allOf(tapeTask, usageTask));
+            if (pendingTasks.size() > MAX_PENDING_CHUNK_COUNT) {
+                pendingTasks.remove().join();
+            }
+            if (remainingCount > 1) {
+                lastChunks = IntStream.range(0, flows.size())
+                        .mapToObj(index -> parts.get(index).thenApplyAsync(previous -> flows.get(index).generateChunk()))
+                        .toList();
+            }
+        }
+        pendingTasks.forEach(CompletableFuture::join);
+        return tape;
+    }
+
+    /** Every partition draws all arrivals from equal generators, and so agrees on the order ids. */
+    private static List<OrderFlow.Partition> createPartitions(SplittableRandom random) {
+        long arrivalSeed = random.nextLong();
+        return IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(index ->
+                        new OrderFlow.Partition(index, PARTITION_COUNT, new SplittableRandom(arrivalSeed), random.split()))
+                .toList();
+    }
+
+    /** Returns the task that appends the rows of {@code chunks} to the tape, by rank, partition and index. */
+    private Runnable sortRows(List<Market.Chunk> chunks) {
+        Tape[] sources = chunks.stream().map(Market.Chunk::rows).toArray(Tape[]::new);
+        int maxRowCount = Arrays.stream(sources).mapToInt(Tape::getRowCount).max().orElseThrow();
+        int rowBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(maxRowCount);
+        long firstRank = Arrays.stream(sources)
+                .filter(source -> source.getRowCount() > 0)
+                .mapToLong(source -> source.getTimeUs(0))
+                .min()
+                .orElse(0);
+        long[] keys = new long[Arrays.stream(sources).mapToInt(Tape::getRowCount).sum()];
+        int keyCount = 0;
+        for (int index = 0; index < sources.length; index++) {
+            for (int row = 0; row < sources[index].getRowCount(); row++) {
+                long prefix = (sources[index].getTimeUs(row) - firstRank) * PARTITION_COUNT + index;
+                keys[keyCount++] = Math.multiplyExact(prefix, 1L << rowBitCount) + row;
+            }
+        }
+        Arrays.sort(keys);
+        return () -> {
+            for (long key : keys) {
+                long prefix = key >> rowBitCount;
+                tape.copyRow(
+                        sources[(int) (prefix % PARTITION_COUNT)],
+                        (int) (key - (prefix << rowBitCount)),
+                        (firstRank + prefix / PARTITION_COUNT) / Market.RANKS_PER_US);
+            }
+        };
+    }
+
+    /** A chunk ends with a revaluation of the portfolios. */
+    private static List<Usage.Update> sortUpdates(List<Market.Chunk> chunks) {
+        List<Usage.Update> updates = new ArrayList<>();
+        chunks.forEach(chunk -> updates.addAll(chunk.updates()));
+        updates.sort(Comparator.comparingLong(Usage.Update::timeUs));
+        long endTimeUs = chunks.stream().mapToLong(Market.Chunk::endTimeUs).max().orElseThrow();
+        updates.add(new Usage.Call(endTimeUs, target -> target.revaluePortfolios(endTimeUs)));
+        return updates;
+    }
+}
