@@ -24,7 +24,7 @@ final class Market {
     private final LotTable unreservedLots;
     private final ModelBookSide[] bookSides;
     private final long[] referencePrices;
-    private final long[] nextOrderIds;
+    private final long[] nextScriptedOrderIds;
     private Tape tape = new Tape();
     private long rank;
     private long nextTransferId;
@@ -42,8 +42,8 @@ final class Market {
         referencePrices = referenceData.getContracts().stream()
                 .mapToLong(Contract::settlementPrice)
                 .toArray();
-        nextOrderIds = new long[referenceData.getAccountCount()];
-        Arrays.fill(nextOrderIds, firstOrderId);
+        nextScriptedOrderIds = new long[referenceData.getAccountCount()];
+        Arrays.fill(nextScriptedOrderIds, firstOrderId);
         nextTransferId = firstOrderId;
     }
 
@@ -72,15 +72,12 @@ final class Market {
         return bookSides[2 * contract + (buy ? 0 : 1)];
     }
 
-    /** Must be called for the orders of other partitions too. */
-    long takeOrderId(long timeUs, int account) {
-        rank = advanceRank(timeUs) + 1;
-        return nextOrderIds[account]++;
+    void setRank(long rank) {
+        this.rank = rank;
     }
 
     void submitOrder(long timeUs, ModelOrder order, Effect effect, TimeInForce timeInForce) {
         usage.advanceTime(timeUs);
-        order.orderId = takeOrderId(timeUs, order.account);
         order.opening = effect == Effect.OPEN
                 || unreservedLots.getLots(order.account, order.contract, !order.buy) < order.openLots;
         tape.addOrder(
@@ -117,12 +114,12 @@ final class Market {
         }
     }
 
-    /** Adds an opening order for one lot at the reference price, which is not expected to trade and is not modelled. */
+    /** Adds an opening order for one lot at the reference price, which is not expected to trade and is not modelled. The account must have no other orders. */
     void addScriptedBuy(long timeUs, int account, int contract, TimeInForce timeInForce) {
         tape.addOrder(
                 advanceRank(timeUs),
                 account,
-                nextOrderIds[account]++,
+                nextScriptedOrderIds[account]++,
                 contract,
                 Side.BUY,
                 Effect.OPEN,

@@ -7,7 +7,7 @@ final class ModelOrder {
     final int account;
     final int contract;
     final boolean buy;
-    long orderId;
+    final long orderId;
     boolean opening;
 
     /** A quote counts with its full margin even as a close, because a cluster's timing can make it an opening order. */
@@ -32,8 +32,9 @@ final class ModelOrder {
     @Nullable
     ModelOrder next;
 
-    ModelOrder(int account, int contract, boolean buy) {
+    ModelOrder(int account, long orderId, int contract, boolean buy) {
         this.account = account;
+        this.orderId = orderId;
         this.contract = contract;
         this.buy = buy;
     }

@@ -7,14 +7,8 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.workload.tape.Tape;
 import java.util.SplittableRandom;
 
-/** Draws the new orders of one partition of the products, and schedules their replaces and cancels. */
-final class OrderFlow {
-    /** The order rate is constant within an interval of this length. */
-    private static final long INTERVAL_US = 10_000;
-
-    private static final int INTERVALS_PER_CHUNK = 10;
-    private static final double BURST_PROBABILITY = 0.03;
-    private static final double BURST_FACTOR = 2;
+/** Draws the terms of the new orders in one {@link Market}, and schedules their replaces and cancels. */
+final class OrderFlow implements ArrivalFlow.Listener {
     private static final int ORDERS_PER_FILL = 10;
     private static final double AGGRESSIVE_SHARE_BELOW_FILL_TARGET = 0.07;
     private static final double AGGRESSIVE_SHARE_ABOVE_FILL_TARGET = 0.02;
@@ -28,22 +22,12 @@ final class OrderFlow {
     private final TrafficPattern pattern;
     private final Market market;
     private final Timeline timeline;
-    private final Partition partition;
     private final SplittableRandom random;
-    private final double[] cumulativeWeights;
 
     /** The carried lots that remain even if every order that may close has filled, whatever the cluster's timing. */
     private final PositionStore closableLots;
 
-    private int nextInterval;
-
-    /** The orders of all partitions so far. */
-    private long arrivalCount;
-
     private long orderCount;
-
-    /** {@code arrivalRandom} gives the times, accounts and contracts of all partitions' orders, and {@code random} the rest. */
-    record Partition(int index, int count, SplittableRandom arrivalRandom, SplittableRandom random) {}
 
     private abstract static class OrderEvent extends Timeline.Event {
         final ModelOrder order;
@@ -93,64 +77,28 @@ final class OrderFlow {
         }
     }
 
-    OrderFlow(Exchange exchange, TrafficPattern pattern, Market market, Timeline timeline, Partition partition) {
+    OrderFlow(Exchange exchange, TrafficPattern pattern, Market market, Timeline timeline, SplittableRandom random) {
         this.pattern = pattern;
         this.market = market;
         this.timeline = timeline;
-        this.partition = partition;
-        random = partition.random();
+        this.random = random;
         closableLots = exchange.createPositionStore(account -> true);
-        cumulativeWeights = drawCumulativeWeights((int) ((pattern.options.getDurationUs() + INTERVAL_US - 1) / INTERVAL_US));
     }
 
-    int getChunkCount() {
-        return (cumulativeWeights.length - 1) / INTERVALS_PER_CHUNK + 2;
+    Market getMarket() {
+        return market;
     }
 
-    /** The chunks have exactly the order count of the options, with everything on the timeline in between. */
-    Market.Chunk generateChunk() {
-        while (nextInterval < cumulativeWeights.length) {
-            generateInterval(nextInterval);
-            if (nextInterval++ % INTERVALS_PER_CHUNK == 0) {
-                return market.takeChunk();
-            }
-        }
-        timeline.runUntil(pattern.options.getDurationUs() - 1);
-        return market.takeChunk();
+    @Override
+    public void runUntil(long timeUs) {
+        timeline.runUntil(timeUs);
     }
 
-    private void generateInterval(int interval) {
-        double ordersPerWeight = pattern.options.getOrderCount() / cumulativeWeights[cumulativeWeights.length - 1];
-        long startUs = interval * INTERVAL_US;
-        long endUs = Math.min(pattern.options.getDurationUs(), startUs + INTERVAL_US);
-        long count = Math.round(cumulativeWeights[interval] * ordersPerWeight) - arrivalCount;
-        SplittableRandom arrivalRandom = partition.arrivalRandom();
-        for (long timeUs : arrivalRandom.longs(count, startUs, endUs).sorted().toArray()) {
-            timeline.runUntil(timeUs);
-            int account = pattern.selectAccount(timeUs, arrivalRandom);
-            int contract = pattern.selectContract(account, arrivalRandom);
-            if (market.getReferenceData().getContract(contract).product() % partition.count() == partition.index()) {
-                addOrder(timeUs, new ModelOrder(account, contract, random.nextBoolean()));
-            } else {
-                market.takeOrderId(timeUs, account);
-            }
-        }
-        arrivalCount += count;
-    }
-
-    private double[] drawCumulativeWeights(int intervalCount) {
-        SplittableRandom arrivalRandom = partition.arrivalRandom();
-        double[] weights = new double[intervalCount];
-        double total = 0;
-        for (int interval = 0; interval < intervalCount; interval++) {
-            double factor = arrivalRandom.nextDouble() < BURST_PROBABILITY ? BURST_FACTOR : arrivalRandom.nextDouble(0.75, 1.25);
-            total += factor * pattern.getIntensity(interval * INTERVAL_US);
-            weights[interval] = total;
-        }
-        return weights;
-    }
-
-    private void addOrder(long timeUs, ModelOrder order) {
+    @Override
+    public void addOrder(ArrivalFlow.Arrival arrival) {
+        long timeUs = arrival.timeUs();
+        var order = new ModelOrder(arrival.account(), arrival.orderId(), arrival.contract(), random.nextBoolean());
+        market.setRank(arrival.rank());
         double aggressiveShare = market.getFillCount() * ORDERS_PER_FILL < orderCount
                 ? AGGRESSIVE_SHARE_BELOW_FILL_TARGET
                 : AGGRESSIVE_SHARE_ABOVE_FILL_TARGET;

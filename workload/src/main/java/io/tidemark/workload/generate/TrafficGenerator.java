@@ -1,5 +1,7 @@
 package io.tidemark.workload.generate;
 
+import io.tidemark.margin.ReferenceData;
+import java.util.stream.Stream;
 import io.tidemark.margin.Exchange;
 import io.tidemark.workload.tape.Tape;
 import java.util.ArrayDeque;
@@ -23,30 +25,58 @@ final class TrafficGenerator {
 
     private final Tape tape;
     private final Usage usage;
+    private final ReferenceData referenceData;
+    private final ArrivalFlow arrivals;
     private final List<OrderFlow> flows;
 
-    /** {@code pattern} runs the script. The other partitions get their own, because a pattern has state. */
+    /** One chunk's arrivals, for partitions that run later. */
+    private final class ArrivalBuffer implements ArrivalFlow.Listener {
+        final List<List<ArrivalFlow.Arrival>> arrivalsByPartition =
+                Stream.<List<ArrivalFlow.Arrival>>generate(ArrayList::new).limit(PARTITION_COUNT).toList();
+        long endTimeUs;
+
+        @Override
+        public void runUntil(long timeUs) {
+            endTimeUs = timeUs;
+        }
+
+        @Override
+        public void addOrder(ArrivalFlow.Arrival arrival) {
+            arrivalsByPartition.get(referenceData.getContract(arrival.contract()).product() % PARTITION_COUNT).add(arrival);
+        }
+
+        Market.Chunk runPartition(int partition) {
+            OrderFlow flow = flows.get(partition);
+            for (ArrivalFlow.Arrival arrival : arrivalsByPartition.get(partition)) {
+                flow.runUntil(arrival.timeUs());
+                flow.addOrder(arrival);
+            }
+            flow.runUntil(endTimeUs);
+            return flow.getMarket().takeChunk();
+        }
+    }
+
     TrafficGenerator(
             Exchange exchange, TrafficPattern pattern, SplittableRandom scriptRandom, SplittableRandom flowRandom) {
         WorkloadOptions options = pattern.options;
-        tape = Tape.withNamesOf(exchange.referenceData());
+        referenceData = exchange.referenceData();
+        tape = Tape.withNamesOf(referenceData);
         long lotsReleaseDelayUs = options.limitRoomOrders().isPresent() ? 0 : TrafficPattern.RELEASE_DELAY_US;
         usage = new Usage(exchange, pattern.getFundsReleaseDelayUs(), lotsReleaseDelayUs);
-        List<OrderFlow.Partition> partitions = options.ordersPerSecond() < MIN_PARTITIONED_RATE
-                ? List.of(new OrderFlow.Partition(0, 1, flowRandom, flowRandom))
-                : createPartitions(flowRandom);
-        flows = partitions.parallelStream()
-                .map(partition -> {
-                    TrafficPattern ownPattern = partition.index() == 0
-                            ? pattern
-                            : options.scenario().createPattern(options, pattern.population);
+        List<SplittableRandom> randoms = options.ordersPerSecond() < MIN_PARTITIONED_RATE
+                ? List.of(flowRandom)
+                : Stream.generate(flowRandom::split).limit(PARTITION_COUNT).toList();
+        arrivals = new ArrivalFlow(pattern, flowRandom);
+        flows = IntStream.range(0, randoms.size())
+                .parallel()
+                .mapToObj(partition -> {
                     var market = new Market(exchange, options.firstOrderId());
                     var timeline = new Timeline();
-                    ownPattern.schedulePriceChanges(timeline, market);
-                    if (partition.index() == 0) {
+                    pattern.schedulePriceChanges(timeline, market);
+                    if (partition == 0) {
                         pattern.scheduleScript(timeline, market, scriptRandom);
                     }
-                    return new OrderFlow(exchange, ownPattern, market, timeline, partition);
+                    return new OrderFlow(exchange, pattern, market, timeline, randoms.get(partition));
                 })
                 .toList();
     }
@@ -57,14 +87,15 @@ final class TrafficGenerator {
 
     /** Each partition, the tape and the usage take the chunks in turn, as a chain of tasks. */
     Tape generateTape() {
-        List<CompletableFuture<Market.Chunk>> lastChunks = flows.stream()
-                .map(flow -> CompletableFuture.supplyAsync(flow::generateChunk))
+        List<CompletableFuture<Market.Chunk>> lastParts = flows.stream()
+                .map(flow -> CompletableFuture.completedFuture(flow.getMarket().takeChunk()))
                 .toList();
         CompletableFuture<Void> tapeTask = CompletableFuture.completedFuture(null);
         CompletableFuture<Void> usageTask = tapeTask;
         Queue<CompletableFuture<Void>> pendingTasks = new ArrayDeque<>();
-        for (int remainingCount = flows.get(0).getChunkCount(); remainingCount > 0; remainingCount--) {
-            List<CompletableFuture<Market.Chunk>> parts = lastChunks;
+        for (int chunk = 0; chunk < arrivals.getChunkCount(); chunk++) {
+            List<CompletableFuture<Market.Chunk>> parts = generateChunk(lastParts);
+            lastParts = parts;
             CompletableFuture<List<Market.Chunk>> chunks = CompletableFuture.allOf(
                             parts.toArray(CompletableFuture<?>[]::new))
                     .thenApply(unused -> parts.stream().map(CompletableFuture::join).toList());
@@ -77,22 +108,21 @@ final class TrafficGenerator {
             if (pendingTasks.size() > MAX_PENDING_CHUNK_COUNT) {
                 pendingTasks.remove().join();
             }
-            if (remainingCount > 1) {
-                lastChunks = IntStream.range(0, flows.size())
-                        .mapToObj(index -> parts.get(index).thenApplyAsync(previous -> flows.get(index).generateChunk()))
-                        .toList();
-            }
         }
         pendingTasks.forEach(CompletableFuture::join);
         return tape;
     }
 
-    /** Every partition draws all arrivals from equal generators, and so agrees on the order ids. */
-    private static List<OrderFlow.Partition> createPartitions(SplittableRandom random) {
-        long arrivalSeed = random.nextLong();
-        return IntStream.range(0, PARTITION_COUNT)
-                .mapToObj(index ->
-                        new OrderFlow.Partition(index, PARTITION_COUNT, new SplittableRandom(arrivalSeed), random.split()))
+    /** A single market shares its random generator with the arrivals, so it runs on their thread. */
+    private List<CompletableFuture<Market.Chunk>> generateChunk(List<CompletableFuture<Market.Chunk>> lastParts) {
+        if (flows.size() == 1) {
+            arrivals.generateChunk(flows.get(0));
+            return List.of(CompletableFuture.completedFuture(flows.get(0).getMarket().takeChunk()));
+        }
+        var buffer = new ArrivalBuffer();
+        arrivals.generateChunk(buffer);
+        return IntStream.range(0, flows.size())
+                .mapToObj(partition -> lastParts.get(partition).thenApplyAsync(last -> buffer.runPartition(partition)))
                 .toList();
     }
 

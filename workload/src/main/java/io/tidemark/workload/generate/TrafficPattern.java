@@ -6,7 +6,10 @@ import io.tidemark.margin.Member;
 import io.tidemark.margin.ReferenceDataBuilder;
 import java.util.SplittableRandom;
 
-/** Ordinary traffic. Every other scenario overrides the aspects in which it differs. */
+/**
+ * Ordinary traffic. Every other scenario overrides the aspects in which it differs. Markets call a pattern concurrently, so only
+ * {@link #selectAccount} may change its state.
+ */
 class TrafficPattern {
     /** For this long a cancelled order still counts toward the peak use, as it does until a cluster confirms the cancel. */
     static final long RELEASE_DELAY_US = 50_000;
