@@ -35,3 +35,18 @@ engines', and then until it has received each gateway's events up to the positio
 
 The first version always ran into its 5 s timeout: acknowledgements are logged only together with another entry, so an
 idle group's replicated backlog never reached zero. A leader now subtracts what it knows to be acknowledged.
+
+## Its CPU time
+
+3.4 µs a request at an eighth of the full size (6 gateways, 37,500 orders/s, 20 s), at a load average of 60. No collection ran during the tape.
+
+| Share | Where |
+|---|---|
+| 41% | `write`, which on loopback includes the delivery to the node |
+| 25% | Sleeping, `epoll_wait` and `read` |
+| 9% | Recording the history |
+| 5% | Histograms |
+
+Two thirds are system calls, whose number the client library's pacing sets. Fewer writes or wake-ups would add to the measured latency, so the
+time was not reduced. Storing only the fields of an event that differ from its request costs 4% of it, and cuts the memory
+that is reserved for a request from 80 to 34 bytes, so that ten minutes fit into a third of a 62 GB heap.

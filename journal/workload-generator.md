@@ -27,3 +27,31 @@ The first version took 122 s for the `tidemark` preset. The guess was garbage co
 | Clear a removed order's slot instead | not timed by itself |
 
 The full tape now takes 57 s, still on one thread apart from the writing. Huge pages gave nothing (60 s); with a 256 MB young generation too it was 51 s. Each is one run, so the launcher is unchanged. The next step would be to generate products in parallel and merge them.
+
+## Speed
+
+A full-size tape of 20 s, in memory. CPU seconds of the busiest thread or chain of tasks, with 3 s of set-up, at a load average of 25 to 110 on 32 cores.
+The first row takes about half as long on the idle machine. One run each; the first four ran at the same time as their predecessor.
+
+| Step | Seconds | All threads | Tape |
+|---|---|---|---|
+| Before | 69 | 69 | |
+| Linked price levels, a list for each microsecond in place of a heap, prefetched orders, dense lots for market makers | 31 | 31 | identical |
+| Transparent huge pages | 28 | 28 | identical |
+| Peak use on a second thread, and `Math.log` where it cannot change the result | 22, against 26 | 27 | identical |
+| Eight partitions of the products, which each draw all arrivals | about 9 | 55 | differs from 100,000 orders/s on |
+| The arrivals are drawn once | about 9 | 30 | the same statistics |
+
+The last two are the commit "Draw the arrivals once for all partitions" and its parent. A tape of 120 s took 55 s of wall time at a load average of 56.
+
+The profile of one thread was flat, and nearly all cache misses. It cannot be divided further with identical output, because the number of random draws
+depends on the fills. Lower rates keep one partition and their tapes: 40 combinations of scenario and options were compared byte for byte.
+Each partition steers its own fills to one for ten orders. Seeds 1 and 2, 5 s, with the same result on 2 and 32 cores:
+
+| | Replaces | Cancels | `ioc` | Market orders | `MAKER`'s equity, millions |
+|---|---|---|---|---|---|
+| One partition | 1,786,703; 1,788,418 | 1,419,472; 1,423,595 | 47,843; 47,224 | 4,756; 4,682 | 3,871; 3,804 |
+| Eight | 1,783,165; 1,786,270 | 1,420,773; 1,422,748 | 47,867; 47,517 | 4,611; 4,568 | 3,753; 3,938 |
+
+The peak use is now the longest chain (6 s). Packing each column's chunks into the fewest bytes cut a row from 27 to 19 bytes. Parsing
+`tape.csv` in blocks cut the reading thread from 7.9 to 3.1 s for 10 s of tape.
