@@ -49,4 +49,4 @@ idle group's replicated backlog never reached zero. A leader now subtracts what 
 
 Two thirds are system calls, whose number the client library's pacing sets. Fewer writes or wake-ups would add to the measured latency, so the
 time was not reduced. Storing only the fields of an event that differ from its request costs 4% of it, and cuts the memory
-that is reserved for a request from 80 to 34 bytes, so that ten minutes fit into a third of a 62 GB heap.
+that is reserved for a request from 80 to 32 bytes (21.5 were used in a run of 10 s), so that ten minutes fit into a third of a 62 GB heap. The spool now spills when it is 15/16 full.

@@ -290,7 +290,10 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         int contract = referenceData.findContract(row.contract());
         boolean isValid = contract != ReferenceData.NOT_FOUND
                 && referenceData.getContract(contract).isValidMark(row.price());
-        return isValid ? new MarkStage.Update(contract, marks -> marks.addOperatorMark(contract, row.price()), ideal::applyOperatorMark) : NO_EFFECT;
+        return isValid
+                ? new MarkStage.Update(
+                        contract, marks -> marks.addOperatorMark(contract, row.price()), ideal::applyOperatorMark)
+                : NO_EFFECT;
     }
 
     /** A deposit counts from its acknowledgement, and a withdrawal from its request. */

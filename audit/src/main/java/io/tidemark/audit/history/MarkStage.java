@@ -56,7 +56,9 @@ final class MarkStage {
 
     MarkStage(Exchange exchange) {
         referenceData = exchange.referenceData();
-        partitions = IntStream.range(0, PARTITION_COUNT).mapToObj(index -> new Partition(exchange)).toList();
+        partitions = IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(index -> new Partition(exchange))
+                .toList();
     }
 
     void computeMarks(Update update) {

@@ -65,11 +65,13 @@ public final class LoadCommand implements Callable<Integer> {
                 / options.schedule.createOptions().speed());
         try (LoadRun run = LoadRun.startCluster(workload, options)) {
             ProcessHandle leader = killedGroup == null ? null : run.findLeader(killedGroup);
-            LoadResult result = run.playTape((second, answeredCount) -> {
-                if (leader != null && second == killSecond) {
-                    leader.destroyForcibly();
-                }
-            }, unaudited -> spec.commandLine().getErr().println("before the audit: " + unaudited.formatLine()));
+            LoadResult result = run.playTape(
+                    (second, answeredCount) -> {
+                        if (leader != null && second == killSecond) {
+                            leader.destroyForcibly();
+                        }
+                    },
+                    unaudited -> spec.commandLine().getErr().println("before the audit: " + unaudited.formatLine()));
             if (reportFile != null) {
                 Files.writeString(reportFile, result.report().formatJson(/* includesHistograms= */ false));
             }

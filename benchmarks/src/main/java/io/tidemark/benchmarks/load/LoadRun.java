@@ -1,6 +1,5 @@
 package io.tidemark.benchmarks.load;
 
-import java.util.function.Consumer;
 import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.ClusterAudit;
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
@@ -145,7 +145,8 @@ public final class LoadRun implements AutoCloseable {
             });
             figures = monitor.collectFigures();
         }
-        var unaudited = new LoadResult(startDuration, Duration.ZERO, report, figures, OptionalLong.empty(), Optional.empty());
+        var unaudited =
+                new LoadResult(startDuration, Duration.ZERO, report, figures, OptionalLong.empty(), Optional.empty());
         if (history == null) {
             return unaudited;
         }

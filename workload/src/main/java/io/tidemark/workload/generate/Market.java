@@ -1,7 +1,5 @@
 package io.tidemark.workload.generate;
 
-import java.util.function.Consumer;
-import java.util.List;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
@@ -10,6 +8,8 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.workload.tape.Tape;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Writes requests to the tape and applies them to a model exchange that has no latency and accepts everything. The model

@@ -48,7 +48,8 @@ final class PriceMovePattern extends TrafficPattern {
     void scheduleScript(Timeline timeline, Market market, SplittableRandom random) {
         timeline.schedule(
                 moveTimeUs,
-                timeUs -> market.addMarks(timeUs, usage -> Arrays.setAll(peakUseBeforeMoveCents, usage::getPeakFundsCents)));
+                timeUs -> market.addMarks(
+                        timeUs, usage -> Arrays.setAll(peakUseBeforeMoveCents, usage::getPeakFundsCents)));
     }
 
     @Override

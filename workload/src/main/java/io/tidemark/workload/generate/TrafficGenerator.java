@@ -1,8 +1,7 @@
 package io.tidemark.workload.generate;
 
-import io.tidemark.margin.ReferenceData;
-import java.util.stream.Stream;
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.workload.tape.Tape;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Generates the tape and its peak use. At a high rate the products are divided among partitions, whose markets run concurrently.
@@ -31,8 +31,10 @@ final class TrafficGenerator {
 
     /** One chunk's arrivals, for partitions that run later. */
     private final class ArrivalBuffer implements ArrivalFlow.Listener {
-        final List<List<ArrivalFlow.Arrival>> arrivalsByPartition =
-                Stream.<List<ArrivalFlow.Arrival>>generate(ArrayList::new).limit(PARTITION_COUNT).toList();
+        final List<List<ArrivalFlow.Arrival>> arrivalsByPartition = Stream.<List<ArrivalFlow.Arrival>>generate(
+                        ArrayList::new)
+                .limit(PARTITION_COUNT)
+                .toList();
         long endTimeUs;
 
         @Override
@@ -42,7 +44,9 @@ final class TrafficGenerator {
 
         @Override
         public void addOrder(ArrivalFlow.Arrival arrival) {
-            arrivalsByPartition.get(referenceData.getContract(arrival.contract()).product() % PARTITION_COUNT).add(arrival);
+            arrivalsByPartition
+                    .get(referenceData.getContract(arrival.contract()).product() % PARTITION_COUNT)
+                    .add(arrival);
         }
 
         Market.Chunk runPartition(int partition) {
@@ -98,7 +102,8 @@ final class TrafficGenerator {
             lastParts = parts;
             CompletableFuture<List<Market.Chunk>> chunks = CompletableFuture.allOf(
                             parts.toArray(CompletableFuture<?>[]::new))
-                    .thenApply(unused -> parts.stream().map(CompletableFuture::join).toList());
+                    .thenApply(unused ->
+                            parts.stream().map(CompletableFuture::join).toList());
             tapeTask = tapeTask.thenAcceptBothAsync(
                     chunks.thenApplyAsync(this::sortRows), (unused, appendRows) -> appendRows.run());
             usageTask = usageTask.thenAcceptBothAsync(
@@ -117,7 +122,8 @@ final class TrafficGenerator {
     private List<CompletableFuture<Market.Chunk>> generateChunk(List<CompletableFuture<Market.Chunk>> lastParts) {
         if (flows.size() == 1) {
             arrivals.generateChunk(flows.get(0));
-            return List.of(CompletableFuture.completedFuture(flows.get(0).getMarket().takeChunk()));
+            return List.of(
+                    CompletableFuture.completedFuture(flows.get(0).getMarket().takeChunk()));
         }
         var buffer = new ArrivalBuffer();
         arrivals.generateChunk(buffer);
@@ -129,14 +135,16 @@ final class TrafficGenerator {
     /** Returns the task that appends the rows of {@code chunks} to the tape, by rank, partition and index. */
     private Runnable sortRows(List<Market.Chunk> chunks) {
         Tape[] sources = chunks.stream().map(Market.Chunk::rows).toArray(Tape[]::new);
-        int maxRowCount = Arrays.stream(sources).mapToInt(Tape::getRowCount).max().orElseThrow();
+        int maxRowCount =
+                Arrays.stream(sources).mapToInt(Tape::getRowCount).max().orElseThrow();
         int rowBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(maxRowCount);
         long firstRank = Arrays.stream(sources)
                 .filter(source -> source.getRowCount() > 0)
                 .mapToLong(source -> source.getTimeUs(0))
                 .min()
                 .orElse(0);
-        long[] keys = new long[Arrays.stream(sources).mapToInt(Tape::getRowCount).sum()];
+        long[] keys =
+                new long[Arrays.stream(sources).mapToInt(Tape::getRowCount).sum()];
         int keyCount = 0;
         for (int index = 0; index < sources.length; index++) {
             for (int row = 0; row < sources[index].getRowCount(); row++) {
@@ -161,7 +169,8 @@ final class TrafficGenerator {
         List<Usage.Update> updates = new ArrayList<>();
         chunks.forEach(chunk -> updates.addAll(chunk.updates()));
         updates.sort(Comparator.comparingLong(Usage.Update::timeUs));
-        long endTimeUs = chunks.stream().mapToLong(Market.Chunk::endTimeUs).max().orElseThrow();
+        long endTimeUs =
+                chunks.stream().mapToLong(Market.Chunk::endTimeUs).max().orElseThrow();
         updates.add(new Usage.Call(endTimeUs, target -> target.revaluePortfolios(endTimeUs)));
         return updates;
     }

@@ -1,6 +1,5 @@
 package io.tidemark.workload.generate;
 
-import java.util.function.Consumer;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
@@ -11,6 +10,7 @@ import io.tidemark.margin.ReferenceData;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Follows the funds and the position limits that the orders of a {@link Market} use, and records their peaks.

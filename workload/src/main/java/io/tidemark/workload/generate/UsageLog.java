@@ -2,11 +2,8 @@ package io.tidemark.workload.generate;
 
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ReferenceData;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Turns the changes of a {@link Market}'s orders into updates of its {@link Usage}, which is shared with other markets. */
@@ -38,7 +35,8 @@ final class UsageLog {
     void freezeOrder(ModelOrder order, long mark) {
         if (order.opening || order.isQuote) {
             Contract contract = referenceData.getContract(order.contract);
-            long lotCents = referenceData.computeLotMargin(order.contract, contract.selectFreezePrice(order.price, mark));
+            long lotCents =
+                    referenceData.computeLotMargin(order.contract, contract.selectFreezePrice(order.price, mark));
             updates.add(setFreeze(order, order.openLots, lotCents, /* recordsPeak= */ true));
         }
     }

@@ -1,10 +1,10 @@
 package io.tidemark.workload.generate;
 
-import io.tidemark.workload.tape.Tape;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.workload.tape.Tape;
 import java.util.SplittableRandom;
 
 /**

@@ -1,7 +1,7 @@
 package io.tidemark.workload.replay;
 
-import java.util.Arrays;
 import io.tidemark.workload.tape.Tape;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -38,7 +38,8 @@ final class ConnectionPlan {
                 .collect(
                         () -> new int[target.getConnectionCount()],
                         (rowCounts, connection) -> rowCounts[connection]++,
-                        (sums, rowCounts) -> Arrays.setAll(sums, connection -> sums[connection] + rowCounts[connection]));
+                        (sums, rowCounts) ->
+                                Arrays.setAll(sums, connection -> sums[connection] + rowCounts[connection]));
     }
 
     int getRowCount() {

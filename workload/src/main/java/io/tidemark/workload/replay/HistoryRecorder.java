@@ -55,8 +55,8 @@ final class HistoryRecorder implements Closeable {
     private static final int FREEZE_PRICE = 13;
     private static final int FIELD_COUNT = 14;
 
-    /** A request, its response and its share of the fills, divided by the spool's spill threshold. */
-    private static final int MEMORY_BYTES_PER_ROW = 34;
+    /** A request, its response and its share of the fills take 22 bytes in a short run, and more as the numbers grow. */
+    private static final int MEMORY_BYTES_PER_ROW = 32;
 
     private static final int CHUNK_LENGTH = 256 << 10;
 

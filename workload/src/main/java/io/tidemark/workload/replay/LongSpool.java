@@ -18,7 +18,7 @@ import java.util.concurrent.Executors;
 
 /**
  * A sequence of longs that one thread appends and any thread reads afterwards. Values are zigzag varints in a ring of
- * preallocated chunks. Only when the ring is three quarters full does a background thread spill the oldest chunks to a
+ * preallocated chunks. Only when the ring is nearly full does a background thread spill the oldest chunks to a
  * temporary file, because on one machine those writes would compete with the flushes that are being measured.
  */
 final class LongSpool implements Closeable {
@@ -73,7 +73,7 @@ final class LongSpool implements Closeable {
 
     private void startNextChunk() {
         writeChunkNumber++;
-        if (writeChunkNumber - spilledChunkCount >= chunks.length * 3L / 4) {
+        if (writeChunkNumber - spilledChunkCount >= chunks.length - Math.max(1, chunks.length / 16)) {
             int oldestIndex = getChunkIndex(spilledChunkCount++);
             spills[oldestIndex] = CompletableFuture.runAsync(() -> spillChunk(chunks[oldestIndex]), spillExecutor);
         }

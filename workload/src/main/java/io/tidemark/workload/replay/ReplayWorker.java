@@ -66,7 +66,8 @@ final class ReplayWorker implements ReplayTarget.Listener {
         report.addCount(Count.REQUESTS, rows.length);
         report.addCount(
                 Count.ORDERS,
-                IntStream.of(rows).parallel()
+                IntStream.of(rows)
+                        .parallel()
                         .filter(row -> tape.getAction(row) == Action.NEW)
                         .count());
     }

@@ -1,6 +1,5 @@
 package io.tidemark.workload.tape;
 
-import java.util.stream.IntStream;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.NameTable;
 import io.tidemark.margin.ReferenceData;
@@ -8,6 +7,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import java.util.stream.IntStream;
 
 /**
  * Requests sorted by time, at about 20 bytes a row. Once it is filled, any number of threads may read it.
@@ -196,7 +196,9 @@ public final class Tape {
 
     /** Returns the index in {@code target} of each name of {@code source}. */
     private static int[] addNames(NameTable source, NameTable target) {
-        return IntStream.range(0, source.size()).map(index -> target.findOrAdd(source.getName(index))).toArray();
+        return IntStream.range(0, source.size())
+                .map(index -> target.findOrAdd(source.getName(index)))
+                .toArray();
     }
 
     private void addRow(long timeUs, long descriptor, int owner, long orderId, long quantity, long priceOrAmount) {

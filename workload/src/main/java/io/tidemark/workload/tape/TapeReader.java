@@ -1,9 +1,9 @@
 package io.tidemark.workload.tape;
 
-import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.margin.csv.ParallelCsvReader;
 import io.tidemark.margin.csv.CsvReader;
 import io.tidemark.margin.csv.CsvReader.Column;
+import io.tidemark.margin.csv.ParallelCsvReader;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;

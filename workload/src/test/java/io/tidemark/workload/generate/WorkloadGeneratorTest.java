@@ -1,8 +1,8 @@
 package io.tidemark.workload.generate;
 
-import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
@@ -130,13 +130,17 @@ class WorkloadGeneratorTest {
     void partitionedTapeIsReproducibleAndHasTheSharesOfAnUnpartitionedOne(@TempDir Path first, @TempDir Path second)
             throws IOException {
         var options = WorkloadOptions.builder(Preset.SMALL, Scenario.PRICE_MOVE).duration(Duration.ofSeconds(1));
-        Tape unpartitioned = WorkloadGenerator.generate(options.ordersPerSecond(99_999).build()).tape();
-        Workload partitioned = WorkloadGenerator.generate(options.ordersPerSecond(100_000).build());
+        Tape unpartitioned = WorkloadGenerator.generate(
+                        options.ordersPerSecond(99_999).build())
+                .tape();
+        Workload partitioned =
+                WorkloadGenerator.generate(options.ordersPerSecond(100_000).build());
         partitioned.writeTo(first);
         WorkloadGenerator.generate(options.build()).writeTo(second);
 
         for (String file : List.of("tape.csv", "members.csv", "limits.csv")) {
-            assertThat(Files.mismatch(first.resolve(file), second.resolve(file))).isEqualTo(-1);
+            assertThat(Files.mismatch(first.resolve(file), second.resolve(file)))
+                    .isEqualTo(-1);
         }
         for (Action action : List.of(Action.NEW, Action.REPLACE, Action.CANCEL, Action.MARK)) {
             assertThat(countRows(partitioned.tape(), action))
@@ -163,7 +167,9 @@ class WorkloadGeneratorTest {
     }
 
     private static long countRows(Tape tape, Action action) {
-        return IntStream.range(0, tape.getRowCount()).filter(row -> tape.getAction(row) == action).count();
+        return IntStream.range(0, tape.getRowCount())
+                .filter(row -> tape.getAction(row) == action)
+                .count();
     }
 
     @Test

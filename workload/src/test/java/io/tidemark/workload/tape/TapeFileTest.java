@@ -1,6 +1,5 @@
 package io.tidemark.workload.tape;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,8 @@ class TapeFileTest {
                 .collect(Collectors.joining());
         TapeWriter.write(readTape(rows), directory.resolve("copy.csv"));
 
-        assertThat(Files.mismatch(directory.resolve("copy.csv"), directory.resolve("tape.csv"))).isEqualTo(-1);
+        assertThat(Files.mismatch(directory.resolve("copy.csv"), directory.resolve("tape.csv")))
+                .isEqualTo(-1);
     }
 
     @Test
