@@ -37,6 +37,11 @@ groups:
 
   - name: tidemark-orders
     rules:
+      - alert: TidemarkOrderCapacityNearlyUsed
+        expr: max by (group) ((tidemark_live_orders or tidemark_book_orders) / tidemark_order_capacity) > 0.7
+        for: 10s
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.group }} holds over 70% of the orders that its memory allows." }
       - alert: TidemarkAcceptLatencyHigh
         expr: histogram_quantile(0.99, sum by (group, le) (rate(tidemark_accept_latency_seconds_bucket[1m]))) > 0.05
         for: 2m

@@ -223,6 +223,10 @@
     <data name="tokenHash" id="2" type="Text"/>
   </sbe:message>
 
+  <sbe:message name="OrderCapacity" id="249" sinceVersion="3" description="A leader's command to its own gateway or engine, from the size of its heap">
+    <field name="maxOrderCount" id="1" type="int32"/>
+  </sbe:message>
+
   <sbe:message name="TokenStatus" id="250" sinceVersion="3" description="A leader's command to its own group, from its credentials file">
     <field name="revoked" id="1" type="Flag"/>
     <data name="tokenHash" id="2" type="Text" description="Empty behind the last token of the file"/>

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.warmup.HeapWarmUp;
 import io.tidemark.cli.warmup.WarmUp;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.ReplicaIds;
@@ -54,8 +55,7 @@ final class NodeCommand implements Callable<Integer> {
         WarmUp.warmUpProcess(topology, config);
         CompletableFuture<Boolean> isClosed = new CompletableFuture<>();
         try (Node node = new Node(topology, config, group -> lostReplicas.getOrDefault(group, LogConfig.NO_REPLICA))) {
-            // Moves the opening state to the old generation now, so that no collection copies it while orders wait.
-            System.gc();
+            HeapWarmUp.prepareHeap();
             Thread.setDefaultUncaughtExceptionHandler(NodeCommand::haltProcess);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 node.requestStop();

@@ -3,6 +3,7 @@ package io.tidemark.engine;
 import static io.tidemark.engine.BookOrderPool.NO_SLOT;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -35,6 +36,7 @@ final class BookOrderTable {
     private final int[][] bucketsByGateway;
 
     private final int[] orderCountsByGateway;
+    private int capacity = MAX_ORDER_COUNT;
     private int orderCount;
     private long lastSequence;
 
@@ -140,11 +142,13 @@ final class BookOrderTable {
 
     /** Precedes the orders, which those that queue them write. */
     void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(capacity);
         output.writeLong(lastSequence);
         pool.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
+        capacity = Snapshots.getVersion(input) >= 3 ? input.readInt() : MAX_ORDER_COUNT;
         lastSequence = input.readLong();
         pool.readSnapshot(input);
     }
@@ -155,7 +159,16 @@ final class BookOrderTable {
 
     /** A gateway's limit shrinks with the free slots, so that no gateway can leave the others without any. */
     boolean isBeyondCapacity(int gateway) {
-        return orderCountsByGateway[gateway] > MAX_ORDERS_PER_FREE_SLOT * (MAX_ORDER_COUNT - orderCount);
+        return orderCountsByGateway[gateway] > MAX_ORDERS_PER_FREE_SLOT * (capacity - orderCount);
+    }
+
+    int getCapacity() {
+        return capacity;
+    }
+
+    /** Orders beyond a lowered capacity stay. */
+    void setCapacity(int maxOrderCount) {
+        capacity = Math.min(maxOrderCount, MAX_ORDER_COUNT);
     }
 
     /** {@code visitor} may link the order to another bucket. */

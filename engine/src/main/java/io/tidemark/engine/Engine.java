@@ -59,6 +59,7 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PeerWatcher;
@@ -237,6 +238,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case ReservationRequestDecoder.TEMPLATE_ID -> reservations.onRequest(buffer, offset);
             case CancelAllDecoder.TEMPLATE_ID ->
                 directCancels.onCancelAll(Messages.wrapDecoder(new CancelAllDecoder(), buffer, offset));
+            case OrderCapacityDecoder.TEMPLATE_ID ->
+                orders.setCapacity(Messages.wrapDecoder(new OrderCapacityDecoder(), buffer, offset).maxOrderCount());
             case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
@@ -384,6 +387,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                         getTradeCount(),
                         "gateway_losses_total",
                         directCancels.sumLossCounts(),
+                        "order_capacity",
+                        (long) orders.getCapacity(),
                         "book_orders",
                         (long) getLiveOrderCount()),
                 Map.of());

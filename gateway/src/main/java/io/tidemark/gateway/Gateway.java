@@ -55,6 +55,7 @@ import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
+import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.Outbox;
@@ -259,6 +260,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case RequestBatchDecoder.TEMPLATE_ID -> dispatcher.dispatchBatch(buffer, offset, length);
+            case OrderCapacityDecoder.TEMPLATE_ID ->
+                orders.setCapacity(wrapDecoder(new OrderCapacityDecoder(), buffer, offset).maxOrderCount());
             case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
             case FixInputDecoder.TEMPLATE_ID -> {
                 fixAcceptor.onInput(buffer, offset);

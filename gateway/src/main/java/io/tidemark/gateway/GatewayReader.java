@@ -156,6 +156,7 @@ public final class GatewayReader implements GroupView.GatewayView {
                         Map.entry("accepted_orders_total", counters.acceptedCount),
                         Map.entry("order_fills_total", counters.fillCount),
                         Map.entry("live_orders", (long) getLiveOrderCount()),
+                        Map.entry("order_capacity", (long) orders.getCapacity()),
                         Map.entry("parked_requests", (long) getParkedRequestCount()),
                         Map.entry("epoch", (long) holder.getEpoch())),
                 counters.getRejectCountsByCode());

@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.KeyedHash;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -57,6 +58,7 @@ final class OrderTable {
     private int allocatedSlotCount;
     private int highestUsedSlot;
 
+    private int capacity = MAX_ORDER_COUNT;
     private int orderCount;
     private long lastOrderNumber;
 
@@ -89,7 +91,16 @@ final class OrderTable {
 
     /** A member's limit shrinks with the free slots, so that no member can leave the others without any. */
     boolean hasCapacity(GatewayMember member) {
-        return member.orderCount < MAX_ORDERS_PER_FREE_SLOT * (MAX_ORDER_COUNT - orderCount);
+        return member.orderCount < MAX_ORDERS_PER_FREE_SLOT * (capacity - orderCount);
+    }
+
+    int getCapacity() {
+        return capacity;
+    }
+
+    /** Orders beyond a lowered capacity stay. */
+    void setCapacity(int maxOrderCount) {
+        capacity = Math.min(maxOrderCount, MAX_ORDER_COUNT);
     }
 
     /** Adds an order with a new key. The caller sets the fields other than the key, the account and the order id. */
@@ -218,6 +229,7 @@ final class OrderTable {
 
     /** Includes the free list, because it decides the keys of later orders. */
     void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(capacity);
         output.writeLong(lastOrderNumber);
         output.writeInt(highestUsedSlot);
         output.writeInt(freeSlots.size());
@@ -232,6 +244,7 @@ final class OrderTable {
     }
 
     void readSnapshot(DataInput input) throws IOException {
+        capacity = Snapshots.getVersion(input) >= 3 ? input.readInt() : MAX_ORDER_COUNT;
         lastOrderNumber = input.readLong();
         highestUsedSlot = input.readInt();
         allocateChunks(highestUsedSlot);
@@ -273,10 +286,10 @@ final class OrderTable {
 
     private void allocateChunks(int lastSlot) {
         if (lastSlot >= orders.length) {
-            int capacity = Math.max(CHUNK_LENGTH, BitUtil.findNextPositivePowerOfTwo(lastSlot + 1));
-            orders = Arrays.copyOf(orders, capacity);
-            accountOrders.setCapacity(capacity);
-            freeSlots.ensureCapacity(capacity);
+            int length = Math.max(CHUNK_LENGTH, BitUtil.findNextPositivePowerOfTwo(lastSlot + 1));
+            orders = Arrays.copyOf(orders, length);
+            accountOrders.setCapacity(length);
+            freeSlots.ensureCapacity(length);
         }
         for (; allocatedSlotCount < BitUtil.align(lastSlot + 1, CHUNK_LENGTH); allocatedSlotCount++) {
             orders[allocatedSlotCount] = new Order();

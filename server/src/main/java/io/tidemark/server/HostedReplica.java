@@ -121,6 +121,9 @@ final class HostedReplica {
         var nodeListener = new NodeListener(agent, process.tlsContext(), loop.getConnections(), clients);
         Replica<?> replica = service.getReplica();
         agent.addPoller(nowNs -> replica.poll());
+        if (service.getRole() != Role.LEDGER) {
+            agent.addPoller(new OrderCapacityPublisher(replica, process.memory().getOrderCapacity(service.getRole())));
+        }
         agent.addPoller(clients);
         agent.addPoller(nodeListener);
         if (config.fixAddress() != null && service instanceof GatewayService gateway) {

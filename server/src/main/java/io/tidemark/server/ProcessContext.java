@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 record ProcessContext(
         Exchange exchange,
         OpeningAllocation opening,
+        MemoryBudget memory,
         NodeCredentials credentials,
         @Nullable SSLContext tlsContext,
         Optional<Instant> certificateExpiry,

@@ -10,14 +10,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The JVM options of a node. {@code journal/node-processes.md} has the measurements behind them. */
+/** The JVM options of a node. {@code journal/node-processes.md} and {@code memory.md} have the measurements. */
 public final class NodeJavaOptions {
     /** A whole cluster on so few cores serves development or tests. */
     public static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
 
     private static final int SHARED_HEAP_PERCENT = 66;
-    private static final long SHARED_BASE_HEAP_MIB = 768;
-    private static final long HEAP_MIB_PER_REPLICA = 112;
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
 
     private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
@@ -72,6 +70,9 @@ public final class NodeJavaOptions {
                 "-XX:-UseTypeSpeculation",
                 // The counters wake a thread 20 times a second, and their mapped file can stall a safepoint.
                 "-XX:-UsePerfData",
+                // JDK 17 would stop all threads up to once a second to clean inline caches.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:GuaranteedSafepointInterval=0",
                 "-XX:+ExitOnOutOfMemoryError"));
         return options;
     }
@@ -93,18 +94,26 @@ public final class NodeJavaOptions {
     private static List<String> listSharedOptions(Topology topology, ProcessConfig process) {
         int hostProcessCount =
                 topology.countProcessesOnHost(topology.listReplicas(process).get(0));
-        long heapMib = SHARED_BASE_HEAP_MIB
-                + HEAP_MIB_PER_REPLICA * process.listReplicaIds().size();
         return List.of(
-                // A concurrent collector's barriers cost more than these rare pauses (journal/shared-nodes.md).
-                "-XX:+UseParallelGC",
-                "-XX:-UseAdaptiveSizePolicy",
-                "-XX:MaxTenuringThreshold=1",
-                "-Xmn" + heapMib / 3 + "m",
+                // It grows the heap and frees old objects without a full collection, and has no barrier on reads.
+                "-XX:+UseG1GC",
                 "-XX:MaxRAMPercentage=" + Math.max(1, SHARED_HEAP_PERCENT / hostProcessCount),
-                // The first touch of a page would stall a loop, for long on a virtual machine.
-                "-Xms" + heapMib + "m",
-                "-XX:+AlwaysPreTouch",
+                "-Xms160m",
+                // A pause copies what the state has grown by, so a small young generation keeps it short.
+                "-XX:NewSize=8m",
+                "-XX:MaxNewSize=64m",
+                "-XX:MaxGCPauseMillis=3",
+                "-XX:MaxTenuringThreshold=0",
+                "-XX:G1HeapRegionSize=2m",
+                "-XX:ParallelGCThreads=4",
+                // The heap stays about twice the state, and only growth of the state or old garbage starts a marking.
+                "-XX:MinHeapFreeRatio=20",
+                "-XX:MaxHeapFreeRatio=50",
+                "-XX:-G1UseAdaptiveIHOP",
+                "-XX:InitiatingHeapOccupancyPercent=80",
+                // After a few slow collections, G1 would otherwise triple the heap inside one pause.
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:G1ExpandByPercentOfAvailable=0",
                 // One compiler thread for each loop finishes within the warm-up.
                 "-XX:CICompilerCount=" + (2 + process.loops().size()));
     }

@@ -1,0 +1,30 @@
+package io.tidemark.gateway;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.OrderCapacityEncoder;
+import org.junit.jupiter.api.Test;
+
+/** The fixture also applies each entry to a copy restored from a snapshot. */
+class OrderCapacityTest extends GatewayFixture {
+    @Test
+    void loggedCapacityRejectsNewOrdersAndKeepsLiveOnes() {
+        placeOrder(ACCOUNT, 1, 1, 100);
+        placeOrder(ACCOUNT, 2, 1, 100);
+
+        setCapacity(1);
+        sendOrder(ACCOUNT, 3, 1, 100);
+        expectEvents("rejected 3 overloaded");
+        sendCancel(ACCOUNT, 1);
+        runEngine();
+        skipEvents();
+        sendOrder(ACCOUNT, 3, 1, 100);
+        expectEvents("rejected 3 overloaded");
+
+        setCapacity(2);
+        placeOrder(ACCOUNT, 3, 1, 100);
+    }
+
+    private void setCapacity(int maxOrderCount) {
+        applyCommand(Messages.encode(new OrderCapacityEncoder(), command -> command.maxOrderCount(maxOrderCount)));
+    }
+}

@@ -1,0 +1,90 @@
+package io.tidemark.server;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.replication.ReplicaIds;
+import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.Setting;
+import io.tidemark.server.config.Topology;
+import io.tidemark.server.events.EventRing;
+import java.util.List;
+import org.agrona.BitUtil;
+
+/**
+ * Derives from a process's heap how many live orders its gateways and engines may hold. If the heap is too small for their
+ * full capacities, all shrink by the same factor. {@code journal/memory.md} has the measured sizes.
+ */
+final class MemoryBudget {
+    private static final long MIB = 1 << 20;
+    private static final long PROCESS_BYTES = 128 * MIB;
+    private static final long PROCESS_BYTES_PER_ACCOUNT = 512;
+    private static final long REPLICA_BYTES = 16 * MIB;
+
+    private static final int GATEWAY_CAPACITY = 1 << 20;
+    private static final int ENGINE_CAPACITY = 1 << 23;
+
+    /** The rest of the spare heap is for new positions, waiting requests, snapshots being loaded and garbage. */
+    private static final double ORDER_SHARE = 2.0 / 3;
+
+    private static final double MIN_CAPACITY_FACTOR = 1.0 / 64;
+
+    private final GroupLayout layout;
+    private final double capacityFactor;
+
+    /** Refuses a {@code maxHeapBytes} that would leave next to no capacity. */
+    MemoryBudget(Topology topology, ProcessConfig process, Exchange exchange, long maxHeapBytes) {
+        layout = topology.layout();
+        List<Role> roles = process.listReplicaIds().stream()
+                .map(id -> layout.getRole(ReplicaIds.getGroup(id)))
+                .toList();
+        long openingBytes = PROCESS_BYTES
+                + PROCESS_BYTES_PER_ACCOUNT * exchange.referenceData().getAccountCount()
+                + roles.stream()
+                        .mapToLong(role -> REPLICA_BYTES + estimateOpeningBytes(topology, exchange, role))
+                        .sum();
+        double fullCapacityBytes = roles.stream()
+                        .mapToLong(role -> getFullCapacity(role) * getOrderBytes(role))
+                        .sum()
+                / ORDER_SHARE;
+        long minHeapBytes = openingBytes + (long) (MIN_CAPACITY_FACTOR * fullCapacityBytes);
+        if (maxHeapBytes < minHeapBytes) {
+            throw new InvalidInputException(
+                    "%s needs a heap of at least %d MiB, but its limit is %d MiB; add memory or hosts, or set -Xmx"
+                            .formatted(process.name(), minHeapBytes / MIB + 1, maxHeapBytes / MIB));
+        }
+        capacityFactor = Math.min(1, (maxHeapBytes - openingBytes) / fullCapacityBytes);
+    }
+
+    /** Returns the live orders that one replica of {@code role} may hold. */
+    int getOrderCapacity(Role role) {
+        return (int) (capacityFactor * getFullCapacity(role));
+    }
+
+    private long estimateOpeningBytes(Topology topology, Exchange exchange, Role role) {
+        long accountCount = exchange.referenceData().getAccountCount();
+        long positionCount = exchange.positions().getRowCount();
+        long eventCount = BitUtil.findNextPositivePowerOfTwo(topology.tuning().getInt(Setting.EVENT_RING_CAPACITY));
+        return switch (role) {
+            case GATEWAY ->
+                (3_072 * accountCount + 256 * positionCount) / layout.gatewayCount()
+                        + eventCount * (EventRing.EVENT_LENGTH + Integer.BYTES);
+            case ENGINE -> 512 * accountCount / layout.engineCount();
+            case LEDGER -> 64 * (accountCount + positionCount) / layout.shardCount();
+        };
+    }
+
+    /** An engine with room for twice the gateways' orders never cancels one that they have accepted. */
+    private long getFullCapacity(Role role) {
+        return switch (role) {
+            case GATEWAY -> GATEWAY_CAPACITY;
+            case ENGINE -> Math.min(ENGINE_CAPACITY, 2L * GATEWAY_CAPACITY * layout.gatewayCount());
+            case LEDGER -> 0;
+        };
+    }
+
+    private static long getOrderBytes(Role role) {
+        return role == Role.GATEWAY ? 192 : 128;
+    }
+}
