@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Consecutive records of one trading day, in memory, by stream. Once it is sealed, any thread may read it. */
@@ -17,16 +18,28 @@ public final class ArchiveSegment {
     private static final int INITIAL_STREAM_CAPACITY = 64;
 
     private static final class RecordStream {
-        long[] fields = new long[INITIAL_STREAM_CAPACITY];
+        long[] fields;
         int fieldCount;
+
+        RecordStream(int capacity) {
+            fields = new long[capacity];
+        }
     }
 
     private final int number;
     private final Int2ObjectHashMap<RecordStream> streams = new Int2ObjectHashMap<>();
+    private final Int2IntHashMap previousFieldCounts = new Int2IntHashMap(/* missingValue= */ 0);
     private long byteCount;
 
     public ArchiveSegment(int number) {
         this.number = number;
+    }
+
+    /** Its streams start a little larger than these have ended, because growing them would triple the allocation. */
+    ArchiveSegment createSuccessor() {
+        var successor = new ArchiveSegment(number + 1);
+        streams.forEachInt((key, stream) -> successor.previousFieldCounts.put(key, stream.fieldCount));
+        return successor;
     }
 
     public int getNumber() {
@@ -52,7 +65,11 @@ public final class ArchiveSegment {
 
     /** Appends the {@code fields} of whole records to a stream. */
     public void addFields(int streamKey, long[] fields) {
-        RecordStream stream = streams.computeIfAbsent(streamKey, (int key) -> new RecordStream());
+        RecordStream stream = streams.get(streamKey);
+        if (stream == null) {
+            stream = new RecordStream(INITIAL_STREAM_CAPACITY + previousFieldCounts.get(streamKey) * 9 / 8);
+            streams.put(streamKey, stream);
+        }
         int fieldCount = stream.fieldCount + fields.length;
         if (fieldCount > stream.fields.length) {
             stream.fields = Arrays.copyOf(stream.fields, Math.max(fieldCount, 2 * stream.fields.length));

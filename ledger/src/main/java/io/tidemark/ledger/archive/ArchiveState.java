@@ -128,6 +128,6 @@ public final class ArchiveState {
 
     private void sealSegment() {
         pendingSegments.add(openSegment);
-        openSegment = new ArchiveSegment(openSegment.getNumber() + 1);
+        openSegment = openSegment.createSuccessor();
     }
 }

@@ -10,7 +10,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CheckedOutputStream;
+import org.agrona.ExpandableArrayBuffer;
 import java.nio.LongBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -63,17 +67,19 @@ public final class SegmentFile implements Closeable {
         var indexBytes = new ByteArrayOutputStream();
         var index = new DataOutputStream(indexBytes);
         var body = new ByteArrayOutputStream();
+        var columns = new ExpandableArrayBuffer();
         for (int key : segment.listStreamKeys()) {
             LongBuffer fields = segment.getFields(key);
             int fieldCount = RecordType.fromStreamKey(key).getFieldCount();
             for (int start = 0; start < fields.limit(); start += RECORDS_PER_BLOCK * fieldCount) {
                 int recordCount = Math.min(RECORDS_PER_BLOCK, (fields.limit() - start) / fieldCount);
-                byte[] block = compressBlock(fields.slice(start, recordCount * fieldCount), fieldCount);
+                int blockOffset = body.size();
+                var block = new CheckedOutputStream(body, new CRC32C());
+                compressBlock(fields.slice(start, recordCount * fieldCount), fieldCount, columns, block);
                 index.writeInt(key);
                 index.writeInt(recordCount);
-                index.writeInt(block.length);
-                index.writeInt(computeChecksum(ByteBuffer.wrap(block)));
-                body.writeBytes(block);
+                index.writeInt(body.size() - blockOffset);
+                index.writeInt((int) block.getChecksum().getValue());
             }
         }
         ByteBuffer content = ByteBuffer.allocate(HEADER_LENGTH + indexBytes.size() + body.size())
@@ -172,21 +178,21 @@ public final class SegmentFile implements Closeable {
     }
 
     /** Stores the first field of all records, then the second and so on, because similar neighbours compress better. */
-    private static byte[] compressBlock(LongBuffer fields, int fieldCount) throws IOException {
-        ByteBuffer columns = ByteBuffer.allocate(fields.limit() * Long.BYTES);
+    private static void compressBlock(
+            LongBuffer fields, int fieldCount, ExpandableArrayBuffer columns, OutputStream target) throws IOException {
+        int length = 0;
         for (int field = 0; field < fieldCount; field++) {
             for (int index = field; index < fields.limit(); index += fieldCount) {
-                columns.putLong(fields.get(index));
+                columns.putLong(length, fields.get(index), ByteOrder.BIG_ENDIAN);
+                length += Long.BYTES;
             }
         }
-        var compressed = new ByteArrayOutputStream();
         var deflater = new Deflater(Deflater.BEST_SPEED);
-        try (var output = new DeflaterOutputStream(compressed, deflater)) {
-            output.write(columns.array());
+        try (var output = new DeflaterOutputStream(target, deflater)) {
+            output.write(columns.byteArray(), 0, length);
         } finally {
             deflater.end();
         }
-        return compressed.toByteArray();
     }
 
     private long[] readBlock(Block block) throws IOException {
