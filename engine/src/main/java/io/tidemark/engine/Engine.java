@@ -46,6 +46,7 @@ import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -59,7 +60,6 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TimeInForce;
-import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PeerWatcher;
@@ -239,7 +239,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case CancelAllDecoder.TEMPLATE_ID ->
                 directCancels.onCancelAll(Messages.wrapDecoder(new CancelAllDecoder(), buffer, offset));
             case OrderCapacityDecoder.TEMPLATE_ID ->
-                orders.setCapacity(Messages.wrapDecoder(new OrderCapacityDecoder(), buffer, offset).maxOrderCount());
+                orders.setCapacity(Messages.wrapDecoder(new OrderCapacityDecoder(), buffer, offset)
+                        .maxOrderCount());
             case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));

@@ -44,6 +44,7 @@ import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
+import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
@@ -55,7 +56,6 @@ import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
-import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.Outbox;
@@ -261,7 +261,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         switch (templateId) {
             case RequestBatchDecoder.TEMPLATE_ID -> dispatcher.dispatchBatch(buffer, offset, length);
             case OrderCapacityDecoder.TEMPLATE_ID ->
-                orders.setCapacity(wrapDecoder(new OrderCapacityDecoder(), buffer, offset).maxOrderCount());
+                orders.setCapacity(
+                        wrapDecoder(new OrderCapacityDecoder(), buffer, offset).maxOrderCount());
             case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
             case FixInputDecoder.TEMPLATE_ID -> {
                 fixAcceptor.onInput(buffer, offset);

@@ -140,7 +140,8 @@ public final class Node implements AutoCloseable {
         return new ProcessContext(
                 exchange,
                 opening,
-                new MemoryBudget(topology, config, exchange, Runtime.getRuntime().maxMemory()),
+                new MemoryBudget(
+                        topology, config, exchange, Runtime.getRuntime().maxMemory()),
                 NodeCredentials.read(topology.nodeCredentialsFile()),
                 tlsContext,
                 Optional.ofNullable(topology.tlsDirectory())

@@ -13,8 +13,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.zip.CheckedOutputStream;
-import org.agrona.ExpandableArrayBuffer;
 import java.nio.LongBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -22,9 +20,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.agrona.ExpandableArrayBuffer;
 
 /**
  * The file of one sealed segment: a header, an index, and compressed blocks that each hold records of one stream. A reader
