@@ -2,7 +2,6 @@ package io.tidemark.cli.warmup;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.stream.LongStream;
 
 /** Prepares the heap for trading, once a node has built its opening state. The figures are in {@code journal/memory.md}. */
@@ -32,9 +31,10 @@ public final class HeapWarmUp {
         Runtime runtime = Runtime.getRuntime();
         long usedBytes = runtime.totalMemory() - runtime.freeMemory();
         long byteCount = Math.min(Math.max(usedBytes, MIN_FREE_BYTES), (runtime.maxMemory() - usedBytes) * 3 / 4);
-        Reference.reachabilityFence(LongStream.range(0, byteCount / BLOCK_BYTES)
+        // The list keeps every block alive, so that each gets pages of its own.
+        var unused = LongStream.range(0, byteCount / BLOCK_BYTES)
                 .parallel()
                 .mapToObj(index -> new byte[BLOCK_BYTES])
-                .toList());
+                .toList();
     }
 }
