@@ -48,14 +48,17 @@ final class StaleExposure {
         for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
             int index = positions.getEntryContract(member.index, entry);
             Contract contract = referenceData.getContract(index);
-            long netLots =
-                    positions.getEntryLongLots(member.index, entry) - positions.getEntryShortLots(member.index, entry);
-            long move =
-                    referenceData.computeLotValue(index, netLots > 0 ? contract.lowerLimit() : contract.upperLimit())
-                            - member.valuation.getLotValue(index);
-            // An operator's mark may already be beyond the limit.
-            if (staleProducts.get(contract.product()) && Long.signum(netLots) == -Long.signum(move)) {
-                gain.addProduct(netLots, move);
+            if (staleProducts.get(contract.product())) {
+                long longLots = positions.getEntryLongLots(member.index, entry);
+                long shortLots = positions.getEntryShortLots(member.index, entry);
+                // A stale engine may have closed either side of an offsetting pair.
+                long offsetLots = staleEngines.get(contract.engine()) ? 0 : Math.min(longLots, shortLots);
+                long value = member.valuation.getLotValue(index);
+                // An operator's mark may already be beyond a limit.
+                long fall = Math.max(0, value - referenceData.computeLotValue(index, contract.lowerLimit()));
+                long rise = Math.max(0, referenceData.computeLotValue(index, contract.upperLimit()) - value);
+                gain.addProduct(longLots - offsetLots, -fall);
+                gain.addProduct(shortLots - offsetLots, -rise);
             }
         }
         return WideSum.clampResult((long) Math.ceil(member.exposedCredit * maxLossRatio))

@@ -114,6 +114,21 @@ class StaleFeedTest {
     }
 
     @Test
+    void offsettingPositionsCountSeparatelyBecauseOneMayHaveBeenClosed() {
+        exchange.executeTrade("S0", "X1", Side.BUY, 3, "100");
+        exchange.executeTrade("S1", "X1", Side.SELL, 3, "100");
+        cutFeed();
+        exchange.placeBuyOrder("L", 3, "90");
+        long closeId = exchange.sendOrder("S0", "X1", Side.SELL, Effect.CLOSE, 3, "90");
+        cluster.runFor(Duration.ofMillis(100));
+        assertThat(exchange.getStatus(closeId)).startsWith("filled");
+        exchange.sendMark("X1", "130");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
+    }
+
+    @Test
     void idleSlicesCostNoCredit() {
         cutFeed();
         cluster.runFor(Duration.ofSeconds(5));
