@@ -6,7 +6,6 @@ import io.tidemark.replication.log.wal.WalWriter;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's only sources of non-determinism, real or simulated.
@@ -20,10 +19,4 @@ public record NodeEnvironment(
         Disk disk,
         RandomGenerator random,
         NanoClock threadCpuClock,
-        @Nullable WalWriter walWriter) {
-    /** For a simulated replica, which syncs its own files and uses no CPU time. */
-    public NodeEnvironment(
-            NanoClock clock, EpochMicroClock wallClock, Network network, Disk disk, RandomGenerator random) {
-        this(clock, wallClock, network, disk, random, () -> 0, null);
-    }
-}
+        WalWriter walWriter) {}

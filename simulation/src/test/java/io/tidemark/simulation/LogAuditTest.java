@@ -171,7 +171,7 @@ class LogAuditTest {
     }
 
     private static Optional<Disk> getDisk(SimulatedExchange exchange, int node) {
-        return Optional.of(exchange.getCluster().getNodes().get(node).getDisk());
+        return Optional.of(exchange.getCluster().getNodes().get(node).openLogView());
     }
 
     private AuditReport runAudit(SimulatedExchange exchange, IntFunction<Optional<Disk>> disks) {

@@ -2,18 +2,12 @@ package io.tidemark.replication.simulated;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.StoppedReplica;
 import io.tidemark.replication.io.StorageException;
-import io.tidemark.replication.log.wal.WalRecovery;
 import io.tidemark.replication.log.wal.WalWriter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class SharedProcess extends SimulatedProcess {
     private final List<? extends SimulatedNode<?>> clusterNodes;
     private final SimulatedDisk logDisk;
-    private final long logCapacity;
     private final Map<Integer, WalWriter> writers = new HashMap<>();
     private final Map<Integer, StoppedReplica> stoppedReplicas = new HashMap<>();
     private @Nullable SimulatedTransport transport;
-    private @Nullable SimulatedSharedLog log;
 
     SharedProcess(
             List<SimulatedNode<?>> nodes,
@@ -39,25 +31,14 @@ final class SharedProcess extends SimulatedProcess {
             long logCapacity) {
         super(nodes, network, random);
         this.clusterNodes = clusterNodes;
-        this.logCapacity = logCapacity;
+        setLogCapacity(logCapacity);
         logDisk = new SimulatedDisk(scheduler, random);
+        logDisk.setWakeUp(this::pollLogDisk);
     }
 
+    @Override
     SimulatedDisk getLogDisk() {
         return logDisk;
-    }
-
-    /** Returns the directory that {@code node} would have after a power loss now, and the recovery of the log. */
-    SimulatedDisk recoverSyncedState(SimulatedNode<?> node) {
-        SimulatedDisk copy = node.getDisk().copySyncedState();
-        try {
-            WalRecovery.emptyLog(
-                    logDisk.copySyncedState(),
-                    mapDisks(other -> other.getId() == node.getId() ? copy : new SimulatedDisk(scheduler, random)));
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
-        return copy;
     }
 
     @Override
@@ -69,17 +50,8 @@ final class SharedProcess extends SimulatedProcess {
     void startReplicas(SimulatedEndpoint endpoint) {
         var newTransport = new SimulatedTransport(clusterNodes, nodes, endpoint);
         transport = newTransport;
-        SimulatedSharedLog newLog;
-        try {
-            newLog = new SimulatedSharedLog(
-                    scheduler, logDisk, logCapacity, mapDisks(SimulatedNode::getDisk), random, this::onLogFailure);
-        } catch (IOException error) {
-            onLogFailure(new StorageException(logDisk, error));
-            return;
-        }
-        log = newLog;
         for (SimulatedNode<?> node : nodes) {
-            WalWriter writer = newLog.createWriter(node);
+            WalWriter writer = getLog().createWriter(node);
             writers.put(node.getId(), writer);
             node.startReplica(createEnvironment(node, newTransport.createNetwork(node.getId()), writer));
         }
@@ -99,7 +71,7 @@ final class SharedProcess extends SimulatedProcess {
         }
         currentTransport.readEvents(node.getId(), node.getReplica());
         long deadlineNs = node.getReplica().poll();
-        requireNonNull(log).flush();
+        getLog().flush();
         return deadlineNs;
     }
 
@@ -110,26 +82,20 @@ final class SharedProcess extends SimulatedProcess {
         stoppedReplicas.put(
                 node.getId(),
                 new StoppedReplica(node.getId(), requireNonNull(transport).createNetwork(node.getId()), scheduler));
-        requireNonNull(log).retireWriter(requireNonNull(writers.get(node.getId())), node.getDisk());
+        getLog().retireWriter(requireNonNull(writers.get(node.getId())), node.getDisk());
     }
 
     @Override
     void onEnded() {
         super.onEnded();
-        if (log != null) {
-            log.stop();
-        }
         stoppedReplicas.clear();
     }
 
-    private void onLogFailure(StorageException failure) {
-        nodes.forEach(node -> node.setStorageFailure(failure));
-        crash();
-    }
-
-    private Map<Integer, Disk> mapDisks(Function<SimulatedNode<?>, Disk> selector) {
-        Map<Integer, Disk> disks = new LinkedHashMap<>();
-        nodes.forEach(node -> disks.put(node.getId(), selector.apply(node)));
-        return disks;
+    private void pollLogDisk() {
+        try {
+            logDisk.pollCompletions();
+        } catch (StorageException failure) {
+            onLogFailure(failure);
+        }
     }
 }

@@ -52,6 +52,11 @@ public final class SimulatedCluster<S extends StateMachine> {
         }
     }
 
+    /** Sets the capacity of the write-ahead log of each process that starts from now on, a multiple of 32 KiB. */
+    public void setLogCapacity(long logCapacity) {
+        nodes.forEach(node -> node.getProcess().setLogCapacity(logCapacity));
+    }
+
     public Scheduler getScheduler() {
         return scheduler;
     }

@@ -36,6 +36,7 @@ public final class SimulatedDisk implements Disk {
     private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<Runnable> unsyncedDirectoryChanges = new ArrayList<>();
     private final Map<Queue, ArrayDeque<Task>> queues = new EnumMap<>(Queue.class);
+    private final ArrayDeque<Task> logTasks = new ArrayDeque<>();
     private final ArrayDeque<Task> finishedTasks = new ArrayDeque<>();
     private final Deque<SimulatedFile> recentlySyncedFiles = new ArrayDeque<>();
     private Runnable wakeUp = () -> {};
@@ -115,12 +116,8 @@ public final class SimulatedDisk implements Disk {
 
     /** Ends the process as {@code kill -9} does: its tasks stop, and its unsynced writes stay in the page cache. */
     public void crashProcess() {
-        for (ArrayDeque<Task> tasks : queues.values()) {
-            if (!tasks.isEmpty()) {
-                remainingOperationCount = random.nextInt(MAX_OPERATIONS_BEFORE_CRASH);
-                runTask(tasks.remove());
-            }
-        }
+        queues.values().forEach(this::abortTasks);
+        abortTasks(logTasks);
         remainingOperationCount = Long.MAX_VALUE;
         queues.clear();
         finishedTasks.clear();
@@ -249,6 +246,20 @@ public final class SimulatedDisk implements Disk {
     @Override
     public String toString() {
         return "the simulated disk";
+    }
+
+    /** Runs {@code task} on the thread of the write-ahead log, which waits for no queue. At most one may be in progress. */
+    void submitLogTask(Task task) {
+        logTasks.add(task);
+        startFirstTask(logTasks);
+    }
+
+    private void abortTasks(ArrayDeque<Task> tasks) {
+        if (!tasks.isEmpty()) {
+            remainingOperationCount = random.nextInt(MAX_OPERATIONS_BEFORE_CRASH);
+            runTask(tasks.remove());
+            tasks.clear();
+        }
     }
 
     private void startFirstTask(ArrayDeque<Task> tasks) {

@@ -4,8 +4,13 @@ import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.StorageException;
+import io.tidemark.replication.log.wal.WalRecovery;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -65,7 +70,17 @@ public final class SimulatedNode<S extends StateMachine> {
 
     /** Returns this node's directory as a restart would find it after a power loss now. */
     public SimulatedDisk recoverSyncedState() {
-        return process instanceof SharedProcess shared ? shared.recoverSyncedState(this) : disk.copySyncedState();
+        return process.recoverSyncedState(this);
+    }
+
+    /** Returns a read-only view of this node's directory together with the entries in its write-ahead log. */
+    public Disk openLogView() {
+        try {
+            return Objects.requireNonNull(WalRecovery.overlayLog(process.getLogDisk(), Map.of(id, disk))
+                    .get(id));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 
     /** Returns the running replica. Call {@link #wakeUp} after giving it work. */

@@ -36,7 +36,6 @@ final class SimulatedSharedLog {
         this.failureHandler = failureHandler;
         WalRecovery.emptyLog(disk, replicaDisks);
         log = new WriteAheadLog(disk, capacity, random);
-        disk.setWakeUp(this::pollDisk);
     }
 
     WalWriter createWriter(SimulatedNode<?> node) {
@@ -55,7 +54,7 @@ final class SimulatedSharedLog {
             failureHandler.accept(new StorageException(disk, error));
             return;
         }
-        disk.submitTask(Disk.Queue.COMMIT, Disk.Task.of(log::endBatch, () -> {
+        disk.submitLogTask(Disk.Task.of(log::endBatch, () -> {
             isWriting = false;
             flush();
         }));
@@ -76,13 +75,5 @@ final class SimulatedSharedLog {
 
     void stop() {
         isStopped = true;
-    }
-
-    private void pollDisk() {
-        try {
-            disk.pollCompletions();
-        } catch (StorageException failure) {
-            failureHandler.accept(failure);
-        }
     }
 }

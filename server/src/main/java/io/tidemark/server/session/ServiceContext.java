@@ -4,7 +4,6 @@ import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.protocol.Role;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PredecessorFactory;
@@ -47,12 +46,6 @@ public record ServiceContext(
         for (int group = 0; group < layout.getGroupCount(); group++) {
             if (layout.getRole(group) != layout.getRole(getGroup())) {
                 replica.openChannel(group);
-            }
-            // Credit moves between gateways and shards while orders wait for it, so those channels are not paced.
-            // A shared process paces its connections instead.
-            if (environment.walWriter() == null
-                    && (layout.getRole(group) == Role.ENGINE || layout.getRole(getGroup()) == Role.ENGINE)) {
-                replica.paceChannel(group);
             }
         }
         return replica;

@@ -28,12 +28,7 @@ public final class SegmentStore {
     private boolean endsWithEmptyEntry;
 
     /** Recovers the longest valid log that continues the latest snapshot. Blocks. */
-    public SegmentStore(Disk disk, SnapshotStore snapshots, LogConfig config) {
-        this(disk, snapshots, config, null);
-    }
-
-    /** With a {@code walWriter}, entries become durable in the shared log, and reach the segments later. */
-    public SegmentStore(Disk disk, SnapshotStore snapshots, LogConfig config, @Nullable WalWriter walWriter) {
+    public SegmentStore(Disk disk, SnapshotStore snapshots, LogConfig config, WalWriter walWriter) {
         this.disk = disk;
         try {
             SegmentScanner scanner = new SegmentScanner(disk);

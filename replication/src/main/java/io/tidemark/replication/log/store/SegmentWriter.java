@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * syncs all buffered records of one segment, so a segment is durable before its successor is written. The event loop never
  * modifies the bytes between the file position and the end, which are the only ones that the task reads.
  *
- * <p>With a shared write-ahead log, records are durable as soon as that has synced them. The task is then a <em>checkpoint</em>,
+ * <p>Records are durable as soon as the write-ahead log has synced them. The task is thus a <em>checkpoint</em>,
  * which runs rarely, or when the shared log refuses a record.
  */
 final class SegmentWriter implements Disk.Task {
@@ -25,7 +25,7 @@ final class SegmentWriter implements Disk.Task {
     private static final int MAX_FRAME_BYTES = 64 << 10;
 
     private final Disk disk;
-    private final @Nullable WalWriter walWriter;
+    private final WalWriter walWriter;
     private final byte[] ring;
     private final ByteBuffer taskView;
     private final long initialPosition;
@@ -41,7 +41,7 @@ final class SegmentWriter implements Disk.Task {
     private @Nullable Segment taskSegment;
     private long taskEndPosition;
 
-    SegmentWriter(Disk disk, int capacity, long initialPosition, @Nullable WalWriter walWriter) {
+    SegmentWriter(Disk disk, int capacity, long initialPosition, WalWriter walWriter) {
         this.walWriter = walWriter;
         this.disk = disk;
         this.initialPosition = initialPosition;
@@ -80,16 +80,14 @@ final class SegmentWriter implements Disk.Task {
     }
 
     void startSync() {
-        boolean isTaskDue = walWriter == null || !appendToSharedLog(walWriter) || isCheckpointDue(walWriter);
+        boolean isTaskDue = !appendToSharedLog() || isCheckpointDue();
         if (isTaskDue && prepareTask()) {
             disk.submitTask(Disk.Queue.COMMIT, this);
         }
     }
 
     void pollSharedSyncs() {
-        if (walWriter != null) {
-            sharedSyncedPosition = walWriter.readSyncedLogPosition();
-        }
+        sharedSyncedPosition = walWriter.readSyncedLogPosition();
     }
 
     void requestCheckpoint() {
@@ -116,10 +114,10 @@ final class SegmentWriter implements Disk.Task {
     public void onComplete() {
         filePosition = taskEndPosition;
         taskSegment = null;
-        if (walWriter != null && filePosition >= walWriter.getAppendedLogPosition()) {
+        if (filePosition >= walWriter.getAppendedLogPosition()) {
             // Includes frames that were appended during the task for bytes that it wrote.
             walWriter.releaseFrames();
-        } else if (walWriter != null && isCheckpointComplete) {
+        } else if (isCheckpointComplete) {
             walWriter.endCheckpoint();
         }
         if (unsyncedSegments.element().getEndPosition() == filePosition) {
@@ -146,29 +144,29 @@ final class SegmentWriter implements Disk.Task {
         }
         taskSegment = segment;
         taskEndPosition = segment.getEndPosition();
-        isCheckpointComplete = walWriter != null && taskEndPosition >= walWriter.getAppendedLogPosition();
-        if (walWriter != null && isCheckpointComplete) {
+        isCheckpointComplete = taskEndPosition >= walWriter.getAppendedLogPosition();
+        if (isCheckpointComplete) {
             walWriter.beginCheckpoint();
         }
         return true;
     }
 
-    private boolean isCheckpointDue(WalWriter sharedLog) {
+    private boolean isCheckpointDue() {
         return filePosition < requestedPosition
                 || endPosition - filePosition >= Math.min(CHECKPOINT_BYTES, ring.length / 4)
                 || unsyncedSegments.size() > 1
-                || sharedLog.isCheckpointDue();
+                || walWriter.isCheckpointDue();
     }
 
     /** Returns whether the shared log has all records that the segments lack. */
-    private boolean appendToSharedLog(WalWriter sharedLog) {
-        long position = Math.max(filePosition, sharedLog.getAppendedLogPosition());
+    private boolean appendToSharedLog() {
+        long position = Math.max(filePosition, walWriter.getAppendedLogPosition());
         while (position < endPosition) {
             Segment segment = findUnsyncedSegment(position);
             int length = computeContiguousLength(
                     position, (int) Math.min(MAX_FRAME_BYTES, segment.getEndPosition() - position));
             if (!segment.isWritable()
-                    || !sharedLog.tryAppend(
+                    || !walWriter.tryAppend(
                             segment.getSequence(),
                             segment.toFileOffset(position),
                             ring,

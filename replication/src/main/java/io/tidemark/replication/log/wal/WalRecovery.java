@@ -64,6 +64,21 @@ public final class WalRecovery {
         writer.releaseFrames();
     }
 
+    /**
+     * Returns read-only views of {@code replicaDisks} as they would be after {@link #emptyLog}. It writes nothing, so the process may
+     * be running.
+     */
+    public static Map<Integer, Disk> overlayLog(Disk disk, Map<Integer, Disk> replicaDisks) throws IOException {
+        Map<Integer, Disk> overlays = new HashMap<>();
+        replicaDisks.forEach((replicaId, replicaDisk) -> overlays.put(replicaId, new OverlayDisk(replicaDisk)));
+        if (disk.listFiles().contains(WriteAheadLog.FILE_NAME)) {
+            try (DiskFile file = disk.openReadOnlyFile(WriteAheadLog.FILE_NAME)) {
+                new WalRecovery(overlays, /* requiresAllReplicas= */ false).copyFrames(file);
+            }
+        }
+        return overlays;
+    }
+
     private void copyFrames(DiskFile file) throws IOException {
         long generation = FileHeader.readFields(file).map(fields -> fields[0]).orElse(WriteAheadLog.EMPTY_GENERATION);
         if (generation == WriteAheadLog.EMPTY_GENERATION) {

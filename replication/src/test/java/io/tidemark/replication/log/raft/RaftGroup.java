@@ -23,6 +23,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Three simulated replicas on {@link RaftLog}. A lost or changed committed entry fails the step that applies it. */
 final class RaftGroup {
+    /** That of a real node with one replica. */
+    static final long LOG_CAPACITY = 4 << 20;
+
     final SimulatedCluster<HashChainMachine> cluster;
     final LogConfig.Builder config;
     private final Map<Integer, List<Long>> expectedHashesByGroup = new HashMap<>();
@@ -52,6 +55,7 @@ final class RaftGroup {
     /** Returns a group whose replicas have all recovered. */
     static RaftGroup startGroup(LogConfig.Builder config) {
         var group = new RaftGroup(1, config, 150_000);
+        group.cluster.setLogCapacity(LOG_CAPACITY);
         group.cluster.startStoppedNodes();
         group.waitForConvergence();
         return group;

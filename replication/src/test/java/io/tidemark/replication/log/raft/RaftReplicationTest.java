@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.store.CommittedLogReader;
+import io.tidemark.replication.simulated.SimulatedNode;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,7 +71,7 @@ class RaftReplicationTest {
             group.runLoad(250, 2000);
             for (var node : group.cluster.getNodes()) {
                 // One snapshot may have been added since the last trim.
-                assertThat(node.getDisk().getUsedBytes()).isLessThan(RETENTION_BYTES + 300_000);
+                assertThat(countRetainedBytes(node)).isLessThan(RETENTION_BYTES + 300_000);
                 assertThat(group.replayDisk(node.getId())).isGreaterThan(entryCount);
                 assertThat(node.getReplica().getCounters().loadedSnapshotCount())
                         .isZero();
@@ -131,7 +132,7 @@ class RaftReplicationTest {
 
         for (int round = 0; round < 20; round++) {
             group.runLoad(200, 2000);
-            assertThat(group.getLeader().getDisk().getUsedBytes()).isLessThan(RETENTION_BYTES + 500_000);
+            assertThat(countRetainedBytes(group.getLeader())).isLessThan(RETENTION_BYTES + 500_000);
         }
     }
 
@@ -165,6 +166,11 @@ class RaftReplicationTest {
         distantGroup.waitForConvergence();
         distantGroup.runForMs(1000);
         return distantGroup;
+    }
+
+    /** The write-ahead log has a fixed size, and is no part of the budget. */
+    private static long countRetainedBytes(SimulatedNode<?> node) {
+        return node.getDisk().getUsedBytes() - RaftGroup.LOG_CAPACITY;
     }
 
     private long countSyncs() {

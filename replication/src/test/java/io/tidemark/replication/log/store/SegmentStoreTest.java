@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.wal.WalWriter;
+import io.tidemark.replication.log.wal.WriteAheadLog;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.SplittableRandom;
@@ -143,7 +146,23 @@ class SegmentStoreTest {
     }
 
     private SegmentStore openStore() {
-        return new SegmentStore(disk, new SnapshotStore(disk), CONFIG);
+        return new SegmentStore(disk, new SnapshotStore(disk), CONFIG, createWriterOfFullLog());
+    }
+
+    /** A full write-ahead log makes the store sync its own segments. {@code WriteAheadLogTest} covers the other case. */
+    private WalWriter createWriterOfFullLog() {
+        try {
+            var random = new SplittableRandom(1);
+            var log = new WriteAheadLog(new SimulatedDisk(scheduler, random), 32 << 10, random);
+            WalWriter otherWriter = log.createWriter(1, () -> {});
+            long position = 0;
+            while (otherWriter.tryAppend(0, position, new byte[1], 0, 1, position + 1)) {
+                position++;
+            }
+            return log.createWriter(0, () -> {});
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 
     private void appendEntries(int count, long term, int length) {
