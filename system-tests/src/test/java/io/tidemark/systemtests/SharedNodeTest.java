@@ -63,6 +63,7 @@ class SharedNodeTest {
             cluster.startMissingNodes();
             assertThat(placeOrder(cluster, ++lastOrderId)).isEqualTo(Reason.NONE);
             new LocalCluster(cluster.getDirectory()).killNodes();
+            cluster.runCommand("audit").assertSuccess();
             cluster.runCommand("cluster", "place", "--nodes=4").assertSuccess();
         }
         try (var cluster = new TestCluster(ClusterDirectory.open(dataDirectory))) {

@@ -31,10 +31,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class GroupReplay {
     private static final int MAJORITY = ReplicaIds.REPLICA_COUNT / 2 + 1;
 
-    /** A running node may write a committed entry to the replica's directory a little later. */
+    /** A running node writes a committed entry to the replica's directory up to 2 s later. The backoffs sum to 3 s. */
     private static final long RESCAN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private static final int MAX_RESCAN_COUNT = 5;
+    private static final int MAX_RESCAN_COUNT = 6;
 
     private final ClusterChecker checker;
     private final int group;
@@ -303,18 +303,34 @@ final class GroupReplay {
         }
     }
 
-    private void checkMajority() throws IOException {
-        int copyCount = logs.size();
-        for (ReplicaLog log : logs) {
-            // A running replica that was opened before another may have stored the entry since then.
-            if (log.reader.getLastStoredIndex() < appliedIndex
-                    && new CommittedLogReader(log.disk).getLastStoredIndex() < appliedIndex) {
-                copyCount--;
-                notes.add("%s is behind: its log ends at entry %d of %d"
-                        .formatted(log.name, log.reader.getLastStoredIndex(), appliedIndex));
+    private boolean lacksMajority(List<ReplicaLog> shortLogs) {
+        return !shortLogs.isEmpty() && logs.size() - shortLogs.size() < MAJORITY;
+    }
+
+    private List<ReplicaLog> selectShortLogs(List<ReplicaLog> candidates) throws IOException {
+        List<ReplicaLog> shortLogs = new ArrayList<>();
+        for (ReplicaLog log : candidates) {
+            if (new CommittedLogReader(log.disk).getLastStoredIndex() < appliedIndex) {
+                shortLogs.add(log);
             }
         }
-        isMajorityProven = copyCount >= MAJORITY;
+        return shortLogs;
+    }
+
+    private void checkMajority() throws IOException {
+        List<ReplicaLog> shortLogs = logs.stream()
+                .filter(log -> log.reader.getLastStoredIndex() < appliedIndex)
+                .toList();
+        // A running replica may store the entry after it was opened.
+        for (int attempt = 0; attempt < MAX_RESCAN_COUNT && (attempt == 0 || lacksMajority(shortLogs)); attempt++) {
+            LockSupport.parkNanos(attempt * RESCAN_BACKOFF_NS);
+            shortLogs = selectShortLogs(shortLogs);
+        }
+        for (ReplicaLog log : shortLogs) {
+            notes.add("%s is behind: its log ends at entry %d of %d"
+                    .formatted(log.name, log.reader.getLastStoredIndex(), appliedIndex));
+        }
+        isMajorityProven = logs.size() - shortLogs.size() >= MAJORITY;
         // With two readable replicas, the unreadable one may hold what one of them lacks.
         if (!isMajorityProven && logs.size() != MAJORITY) {
             throw new Violation(
