@@ -3,6 +3,7 @@ package io.tidemark.replication.log.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.wal.WriteAheadLog;
 import io.tidemark.replication.simulated.SimulatedDisk;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.io.IOException;
@@ -145,7 +146,9 @@ class RaftRecoveryTest {
                 .isFalse();
     }
 
+    /** Also damages the write-ahead log, whose copy would repair the segment. */
     private static void damageFirstSegment(SimulatedNode<?> node) {
+        node.getDisk().flipBit(WriteAheadLog.FILE_NAME, 0);
         node.getDisk().flipBit(node.getDisk().listFiles().get(0), 2001);
     }
 }
