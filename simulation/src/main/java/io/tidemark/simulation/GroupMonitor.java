@@ -10,6 +10,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fourth copy of a group's state that never crashes and never loads a snapshot. It applies each entry when the first
@@ -25,6 +26,7 @@ final class GroupMonitor {
     private final ReplicatedState<StateMachine> state;
     private final CommitListener listener;
     private final Long2ObjectHashMap<Commit> commitByIndex = new Long2ObjectHashMap<>();
+    private @Nullable SnapshotCheck snapshotCheck;
     private long lastIndex;
 
     /** {@code output} must receive the output of {@code state}. */
@@ -43,6 +45,10 @@ final class GroupMonitor {
 
     ReplicatedState<StateMachine> getState() {
         return state;
+    }
+
+    void setSnapshotCheck(SnapshotCheck snapshotCheck) {
+        this.snapshotCheck = snapshotCheck;
     }
 
     long getLastIndex() {
@@ -89,7 +95,11 @@ final class GroupMonitor {
         if (index > lastIndex) {
             lastIndex = index;
             state.applyEntry(buffer, offset, length);
-            commitByIndex.put(index, new Commit(entryHash, output.takeHash()));
+            long outputHash = output.takeHash();
+            commitByIndex.put(index, new Commit(entryHash, outputHash));
+            if (snapshotCheck != null) {
+                snapshotCheck.verifyEntry(state, index, outputHash, buffer, offset, length);
+            }
             listener.onCommit(group, buffer, offset, length);
         }
         Commit commit = commitByIndex.get(index);

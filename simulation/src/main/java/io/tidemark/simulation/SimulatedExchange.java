@@ -108,6 +108,14 @@ public final class SimulatedExchange {
         commitListeners.add(listener);
     }
 
+    /** Adds a {@link SnapshotCheck} to every group. */
+    public void enableSnapshotChecks() {
+        IntStream.range(0, layout.getGroupCount())
+                .forEach(group -> monitors.get(group)
+                        .setSnapshotCheck(
+                                new SnapshotCheck(layout.getGroupName(group), output -> createState(group, output))));
+    }
+
     public Call sendRequest(SimulatedRequest request) {
         return sessions.get(request.getGroup(getReferenceData(), layout)).sendRequest(request);
     }
@@ -286,8 +294,11 @@ public final class SimulatedExchange {
 
     private GroupMonitor createMonitor(int group) {
         var output = new OutputDigest(sessions.get(group));
-        var state = new ReplicatedState<>(layout.getGroupCount(), outbox -> createStateMachine(group, outbox, output));
-        return new GroupMonitor(group, layout, state, output, this::onCommit);
+        return new GroupMonitor(group, layout, createState(group, output), output, this::onCommit);
+    }
+
+    private ReplicatedState<StateMachine> createState(int group, OutputDigest output) {
+        return new ReplicatedState<>(layout.getGroupCount(), outbox -> createStateMachine(group, outbox, output));
     }
 
     private Replica<StateMachine> createReplica(int node, NodeEnvironment environment) {

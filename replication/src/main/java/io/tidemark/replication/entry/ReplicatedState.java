@@ -93,6 +93,11 @@ public final class ReplicatedState<S extends StateMachine> {
         return channels;
     }
 
+    /** Returns the log time of the latest entry. */
+    public long getLogTimeNs() {
+        return logTimeNs;
+    }
+
     /** Returns the log time of the latest leader's first entry. */
     public long getLeaderStartTimeNs() {
         return leaderStartTimeNs;

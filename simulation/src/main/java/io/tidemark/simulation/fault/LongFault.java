@@ -27,6 +27,11 @@ record LongFault(Kind kind, List<Integer> nodes, List<Integer> peerNodes) {
         CUT
     }
 
+    /** Draws a stop or a pause of all nodes of {@code group}. */
+    static LongFault drawLoss(RandomGenerator random, int group) {
+        return new LongFault(random.nextBoolean() ? Kind.STOP : Kind.PAUSE, listNodes(IntStream.of(group)), List.of());
+    }
+
     /** Draws a fault of {@code group}: of all its nodes or its leader, and towards one group, one role or all groups. */
     static LongFault drawFault(RandomGenerator random, SimulatedExchange exchange, int group) {
         GroupLayout layout = exchange.getLayout();

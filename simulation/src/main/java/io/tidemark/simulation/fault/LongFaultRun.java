@@ -55,10 +55,29 @@ final class LongFaultRun {
             changeFaults();
             runPhase();
         }
+        endFaults();
+        if (random.nextInt(4) == 0) {
+            loseGatewayTwice();
+        }
+        cluster.verifyRecovery();
+    }
+
+    /** The first loss returns all its credit, so it is lost the second time without any, which random faults rarely achieve. */
+    private void loseGatewayTwice() {
+        for (int loss = 0; loss < 2; loss++) {
+            cluster.exchange.runFor(IDLE_TIME);
+            addFault(LongFault.drawLoss(random, preferredGateway));
+            applyFaults();
+            cluster.exchange.runFor(ProgressCheck.CONVERGENCE_TIME);
+            progressCheck.verifyProgress();
+            endFaults();
+        }
+    }
+
+    private void endFaults() {
         cluster.traceEvent("ending all faults");
         faults.clear();
         applyFaults();
-        cluster.verifyRecovery();
     }
 
     private void runPhase() {

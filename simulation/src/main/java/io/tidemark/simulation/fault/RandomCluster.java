@@ -63,6 +63,7 @@ final class RandomCluster {
         exchange.addCommitListener(new PromiseCheck(exchange));
         exchange.addCommitListener(new DurabilityCheck(exchange.getCluster()));
         exchange.addCommitListener(changeCheck);
+        exchange.enableSnapshotChecks();
     }
 
     Scheduler getScheduler() {
