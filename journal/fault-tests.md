@@ -254,3 +254,32 @@ mark, a withdrawal is judged at that mark. Held gains bound the damage at the se
 | Deleted: `EventRingTest`, and cases of speculation, early commits, inline syncs and the idle task | Their code is gone. So is that of two cases deleted since: the entry interval in `ReplicaTest`, and follower events in `MemberClientTest` |
 
 The eight reproductions of the faults of 0.2.0 in marks, collusion, closes and self-trades give their expected results on real processes at a10ef55.
+
+## The failures of the independent check
+
+| Failure | Cause | Now |
+|---|---|---|
+| The owner file | One flipped bit made `node-2` into `node-0` | It has the checksum of `node.lock`. `LogOwnerFileTest` flips every bit and cuts at every length. A file that 0.2.0 left still has none, until the first start |
+| Five refused withdrawals | **The check was wrong.** In all five seeds a settlement had left another member's cash negative, and the refused part was exactly the held gains | The check bounds the held amount by the deficits and the member's statements, deposits the deficits, and demands the last cent as before. All five pass at 30db6f6 with it |
+| A paused gateway's orders | The cut link healed 0.44 s after the pause, and delivered packets from before it. They restarted the 0.8 s | Packets carry their time of sending on the receiver's clock, in 16 more bytes. `DirectCancelTest` failed in four of six new cases before |
+
+Two cheaper rules for old packets failed on paper. Ignoring a route that is not selected misses a cut too short for a change of route.
+Demanding a fresh response only after the first probe allows 0.3 + 0.8 s. A late packet still postpones the loss by one survey, so that a
+slow gateway is never lost. Several links that heal 0.1 s apart can therefore still add 0.1 s each.
+
+| Planted bug | Why 150 seeds missed it | Now caught at |
+|---|---|---|
+| `snapshot-without-scan-position` | A replica had to take a snapshot within a pass of a few milliseconds, and another had to load it | Seed 3. `SnapshotCheck` restores a copy whenever a step is due, for under 1% of the simulator's time |
+| `no-fence-without-loan` | A gateway had to be reclaimed, return, take no credit, and be lost again | Seed 6. One long run in four ends with that sequence |
+
+## A write-ahead log for every simulated replica
+
+Single replicas were simulated without the log, which production no longer does. With it, six tests failed:
+
+| Test | Cause |
+|---|---|
+| `LogAuditTest`, two cases | **A bug of the audit.** It read only the segments, and reported "only one replica holds it" for a running or killed cluster. It now lays the log's frames over them in memory, and waits up to 3 s for a running replica's checkpoint |
+| 2.16 syncs for a commit; a group that resumed 1.1 s late | Our first log had 128 KiB. Scripted tests of the log now have the real 4 MiB, and pass unchanged |
+| The retention budget | It counted the log, which is outside the budget. The two such tests subtract its fixed size |
+
+`RaftRecoveryTest` also had to damage the log, whose copy otherwise repairs the damaged segment.

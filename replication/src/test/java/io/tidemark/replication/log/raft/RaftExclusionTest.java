@@ -176,6 +176,28 @@ class RaftExclusionTest {
         group.waitForConvergence();
     }
 
+    /** With its own disk, the third replica and the copy would be a backup of the whole group. */
+    @Test
+    void emptiedLostReplicaDoesNotResumeWithACopyFromTheExclusion() {
+        first.crashProcess();
+        group.runLoad(OUTAGE_MS, 100);
+        List.of(second, third).forEach(SimulatedNode::crashProcess);
+        SimulatedDisk.Backup backup = second.getDisk().createBackup();
+        group.config.setLostReplica(third.getId());
+        List.of(first, second).forEach(SimulatedNode::startProcess);
+        group.commitCommand();
+        group.config.setLostReplica(LogConfig.NO_REPLICA);
+        List.of(first, second).forEach(SimulatedNode::losePower);
+        second.getDisk().restoreBackup(backup);
+        third.getDisk().wipe();
+
+        for (int start = 0; start < 2; start++) {
+            List.of(second, third).forEach(SimulatedNode::crashProcess);
+            List.of(second, third).forEach(SimulatedNode::startProcess);
+            assertNoLeaderEmerges();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"true,true", "true,false", "false,true"})
     void groupSurvivesStopOfLeaderAfterBrokenLink(boolean isOutboundBlocked, boolean isInboundBlocked) {
