@@ -32,3 +32,21 @@ verification and a class-data archive gained nothing above the noise. No test wa
 
 At load averages near 60 a build took 682 s. The system tests took 281 s in four JVMs, and waited for `FaultSimulationTest`, which took
 136 s on two threads. They now use eight JVMs and start with the fault tests, and the seeds use up to eight threads. Nothing changes on two cores.
+
+## The simulator's durability check
+
+A build on many cores is a chain: each module waits for the tests of those below it, and the system tests wait for `FaultTest`. The
+longest link before them is `FaultSimulationTest`. A profile of all unit tests was flat, except that 37% of the simulator's samples
+searched the simulated disks for each committed entry.
+
+| Seeds 1 to 20 on one thread, with identical outcomes. Each pair ran side by side, once, at a load average near 40 | CPU, s |
+|---|---|
+| As it was | 180, 194 |
+| With the optimizing compiler | 211 against 180 |
+| Horspool's search | 153 against 180 |
+| Search the three most recently synced files first (**in use**) | 149 against 194 |
+| Both | 159 against 194 |
+
+The 60 seeds take 493 s of CPU time and at most 15 s each, so they now use up to 12 threads instead of 8. The machine was too busy
+to time that. Not tried: a Maven extension that starts a module before the tests of its dependencies end. It would shorten the chain most,
+but would run the simulations beside the tests on real processes, also on two cores.

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class FaultSimulationTest {
     @Test
     void fixedSeedsKeepEveryPromiseAndReachHardCases() throws InterruptedException {
-        int threadCount = Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+        int threadCount = Math.max(2, Math.min(12, Runtime.getRuntime().availableProcessors() / 2));
         SeedSweep sweep = SeedSweep.runSeeds(1, 60, threadCount, 1, seed -> new FaultSimulation(seed, line -> {}));
 
         assertThat(sweep.failureBySeed())
