@@ -55,7 +55,7 @@ final class NodeCommand implements Callable<Integer> {
         WarmUp.warmUpProcess(topology, config);
         CompletableFuture<Boolean> isClosed = new CompletableFuture<>();
         try (Node node = new Node(topology, config, group -> lostReplicas.getOrDefault(group, LogConfig.NO_REPLICA))) {
-            HeapWarmUp.prepareHeap();
+            HeapWarmUp.prepareHeap(config.isShared());
             Thread.setDefaultUncaughtExceptionHandler(NodeCommand::haltProcess);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 node.requestStop();

@@ -9,6 +9,8 @@ import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.events.EventRing;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.util.List;
 import org.agrona.BitUtil;
 
@@ -16,7 +18,7 @@ import org.agrona.BitUtil;
  * Derives from a process's heap how many live orders its gateways and engines may hold. If the heap is too small for their
  * full capacities, all shrink by the same factor. {@code journal/memory.md} has the measured sizes.
  */
-final class MemoryBudget {
+public final class MemoryBudget {
     private static final long MIB = 1 << 20;
     private static final long PROCESS_BYTES = 128 * MIB;
     private static final long PROCESS_BYTES_PER_ACCOUNT = 512;
@@ -33,8 +35,8 @@ final class MemoryBudget {
     private final GroupLayout layout;
     private final double capacityFactor;
 
-    /** Refuses a {@code maxHeapBytes} that would leave next to no capacity. */
-    MemoryBudget(Topology topology, ProcessConfig process, Exchange exchange, long maxHeapBytes) {
+    /** Refuses a {@code oldGenerationBytes} that would leave next to no capacity. */
+    MemoryBudget(Topology topology, ProcessConfig process, Exchange exchange, long oldGenerationBytes) {
         layout = topology.layout();
         List<Role> roles = process.listReplicaIds().stream()
                 .map(id -> layout.getRole(ReplicaIds.getGroup(id)))
@@ -48,13 +50,23 @@ final class MemoryBudget {
                         .mapToLong(role -> getFullCapacity(role) * getOrderBytes(role))
                         .sum()
                 / ORDER_SHARE;
-        long minHeapBytes = openingBytes + (long) (MIN_CAPACITY_FACTOR * fullCapacityBytes);
-        if (maxHeapBytes < minHeapBytes) {
+        long requiredBytes = openingBytes + (long) (MIN_CAPACITY_FACTOR * fullCapacityBytes);
+        if (oldGenerationBytes < requiredBytes) {
             throw new InvalidInputException(
-                    "%s needs a heap of at least %d MiB, but its limit is %d MiB; add memory or hosts, or set -Xmx"
-                            .formatted(process.name(), minHeapBytes / MIB + 1, maxHeapBytes / MIB));
+                    "%s needs a heap of at least %d MiB besides the young generation, but has %d MiB; add memory or hosts, or set -Xmx"
+                            .formatted(process.name(), requiredBytes / MIB + 1, oldGenerationBytes / MIB));
         }
-        capacityFactor = Math.min(1, (maxHeapBytes - openingBytes) / fullCapacityBytes);
+        capacityFactor = Math.min(1, (oldGenerationBytes - openingBytes) / fullCapacityBytes);
+    }
+
+    /** Returns the bytes that long-lived objects may occupy in this JVM. */
+    public static long readOldGenerationLimit() {
+        // Of a heap's pools, only the old generation supports a usage threshold.
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+                .mapToLong(pool -> pool.getUsage().getMax())
+                .max()
+                .orElse(Runtime.getRuntime().maxMemory());
     }
 
     /** Returns the live orders that one replica of {@code role} may hold. */

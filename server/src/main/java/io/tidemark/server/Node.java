@@ -140,8 +140,7 @@ public final class Node implements AutoCloseable {
         return new ProcessContext(
                 exchange,
                 opening,
-                new MemoryBudget(
-                        topology, config, exchange, Runtime.getRuntime().maxMemory()),
+                new MemoryBudget(topology, config, exchange, MemoryBudget.readOldGenerationLimit()),
                 NodeCredentials.read(topology.nodeCredentialsFile()),
                 tlsContext,
                 Optional.ofNullable(topology.tlsDirectory())

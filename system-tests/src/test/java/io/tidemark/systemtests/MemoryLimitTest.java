@@ -25,7 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MemoryLimitTest {
     /** Too small for the 917,504 orders that one member may have on a gateway with enough memory. */
-    private static final String HEAP_OPTION = "--java-option=-Xmx280m";
+    private static final String HEAP_OPTION = "--java-option=-Xmx312m";
+
+    private static final String YOUNG_OPTION = "--java-option=-Xmn32m";
 
     private static final int BATCH_ORDER_COUNT = 2_000;
     private static final Exchange EXCHANGE = new Exchange(ReferenceData.builder()
@@ -39,7 +41,8 @@ class MemoryLimitTest {
 
     @Test
     void ordersAreRejectedBeforeTheHeapIsFullAndTheFullNodesRestart(@TempDir Path directory) throws Exception {
-        try (var cluster = TestCluster.start(directory, EXCHANGE, "--nodes=3", "--cores=1", HEAP_OPTION)) {
+        try (var cluster =
+                TestCluster.start(directory, EXCHANGE, "--nodes=3", "--cores=1", HEAP_OPTION, YOUNG_OPTION)) {
             try (var client = MemberClient.connect(cluster.createMemberConfig("M"), event -> {})) {
                 TestCluster.waitUntil("the gateway is full", () -> {
                     boolean isRejected = placeOrders(client).contains(Reason.OVERLOADED);
@@ -49,9 +52,9 @@ class MemoryLimitTest {
             assertThat(readMetric(cluster, "live_orders")).isGreaterThan(50_000);
             new LocalCluster(cluster.getDirectory()).killNodes();
 
-            CommandResult refusal = cluster.runCommand("cluster", "start", "--java-option=-Xmx160m");
+            CommandResult refusal = cluster.runCommand("cluster", "start", "--java-option=-Xmx192m", YOUNG_OPTION);
             assertThat(refusal.errorOutput()).contains("needs a heap of at least");
-            cluster.runCommand("cluster", "start", HEAP_OPTION).assertSuccess();
+            cluster.runCommand("cluster", "start", HEAP_OPTION, YOUNG_OPTION).assertSuccess();
 
             try (var client = MemberClient.connect(cluster.createMemberConfig("M"), event -> {})) {
                 assertThat(placeOrders(client)).containsOnly(Reason.OVERLOADED);

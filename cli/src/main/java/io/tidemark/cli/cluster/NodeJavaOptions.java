@@ -16,6 +16,8 @@ public final class NodeJavaOptions {
     public static final int MAX_DEVELOPMENT_CORE_COUNT = 4;
 
     private static final int SHARED_HEAP_PERCENT = 66;
+    private static final long BASE_YOUNG_MIB = 256;
+    private static final long YOUNG_MIB_PER_REPLICA = 37;
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
 
     private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
@@ -94,26 +96,17 @@ public final class NodeJavaOptions {
     private static List<String> listSharedOptions(Topology topology, ProcessConfig process) {
         int hostProcessCount =
                 topology.countProcessesOnHost(topology.listReplicas(process).get(0));
+        long youngMib = BASE_YOUNG_MIB
+                + YOUNG_MIB_PER_REPLICA * process.listReplicaIds().size();
         return List.of(
-                // It grows the heap and frees old objects without a full collection, and has no barrier on reads.
-                "-XX:+UseG1GC",
+                // G1 and the concurrent collectors cost more than these rare pauses.
+                "-XX:+UseParallelGC",
+                "-XX:-UseAdaptiveSizePolicy",
+                "-XX:MaxTenuringThreshold=1",
+                "-Xmn" + youngMib + "m",
                 "-XX:MaxRAMPercentage=" + Math.max(1, SHARED_HEAP_PERCENT / hostProcessCount),
-                "-Xms160m",
-                // A pause copies what the state has grown by, so a small young generation keeps it short.
-                "-XX:NewSize=8m",
-                "-XX:MaxNewSize=64m",
-                "-XX:MaxGCPauseMillis=3",
-                "-XX:MaxTenuringThreshold=0",
-                "-XX:G1HeapRegionSize=2m",
-                "-XX:ParallelGCThreads=4",
-                // The heap stays about twice the state, and only growth of the state or old garbage starts a marking.
-                "-XX:MinHeapFreeRatio=20",
-                "-XX:MaxHeapFreeRatio=50",
-                "-XX:-G1UseAdaptiveIHOP",
-                "-XX:InitiatingHeapOccupancyPercent=80",
-                // After a few slow collections, G1 would otherwise triple the heap inside one pause.
-                "-XX:+UnlockExperimentalVMOptions",
-                "-XX:G1ExpandByPercentOfAvailable=0",
+                // This heap cannot grow, so it starts at its maximum. Pages that are never touched cost nothing.
+                "-XX:InitialRAMPercentage=100",
                 // One compiler thread for each loop finishes within the warm-up.
                 "-XX:CICompilerCount=" + (2 + process.loops().size()));
     }
