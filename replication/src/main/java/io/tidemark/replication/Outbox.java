@@ -10,8 +10,8 @@ public interface Outbox extends MessageSink {
     int MAX_MESSAGE_LENGTH = 60_000;
 
     /**
-     * Returns false while {@code group} is not keeping up: a message to it has stayed unacknowledged for longer than a
-     * failover takes, or the backlog exceeds its limit. {@link #send} never refuses, so a sender bounds the backlog by
+     * Returns false while {@code group} is not keeping up: it has acknowledged nothing for longer than a
+     * failover takes and has not caught up since, or the backlog exceeds its limit. {@link #send} never refuses, so a sender bounds the backlog by
      * withholding optional messages while this is false. Takes constant time.
      */
     boolean isResponsive(int group);

@@ -119,6 +119,20 @@ class ChannelTest {
     }
 
     @Test
+    void peerThatIsBehindStaysResponsiveWhileItsAcknowledgementsAdvance() {
+        cluster = new SequenceCluster(config -> config.withChannels(ChannelConfig.DEFAULT.withWindowBytes(100_000)));
+        cluster.simulation.getGroupNodes(1).forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(60)));
+        cluster.sendMessages(0, 1, 100, Outbox.MAX_MESSAGE_LENGTH);
+
+        for (int elapsedMs = 0; elapsedMs < 2_000; elapsedMs += 10) {
+            cluster.runForMs(10);
+            assertThat(cluster.getMachine(0).outbox.isResponsive(1)).isTrue();
+        }
+
+        assertThat(cluster.getMachine(1).receivedCounts[0]).isBetween(1L, 99L);
+    }
+
+    @Test
     void peerIsUnresponsiveWhileBacklogExceedsItsLimit() {
         SequenceMachine sender = cluster.getMachine(0);
         cluster.sendMessages(0, 1, 150, Outbox.MAX_MESSAGE_LENGTH);

@@ -15,6 +15,8 @@ final class AckMonitor {
     private long startNs;
     private long nextProbeNs;
     private int probeCount;
+    private long lastAckPosition;
+    private long lastProgressNs = Long.MIN_VALUE;
 
     AckMonitor(ChannelConfig config, boolean isStalled) {
         this.config = config;
@@ -22,14 +24,17 @@ final class AckMonitor {
     }
 
     void update(long ackPosition, long endPosition, long nowNs) {
+        if (ackPosition > lastAckPosition) {
+            lastAckPosition = ackPosition;
+            lastProgressNs = nowNs;
+        }
         if (isTiming) {
-            boolean isOverdue = nowNs >= getStallDeadlineNs();
             if (ackPosition >= timedPosition) {
                 isTiming = false;
                 // A late acknowledgement shows that the peer is alive, but not that it has caught up.
-                isStalled &= isOverdue;
+                isStalled &= nowNs >= getOverdueTimeNs(startNs);
             } else {
-                isStalled |= isOverdue;
+                isStalled |= nowNs >= getStallDeadlineNs();
             }
         }
         if (ackPosition == endPosition) {
@@ -64,7 +69,12 @@ final class AckMonitor {
         return isStalled ? nextProbeNs : Math.min(nextProbeNs, getStallDeadlineNs());
     }
 
+    /** A peer that is behind does not become stalled while its acknowledgements advance. */
     private long getStallDeadlineNs() {
-        return probeCount >= MIN_STALL_PROBE_COUNT ? startNs + config.stallTimeoutNs() : Long.MAX_VALUE;
+        return getOverdueTimeNs(Math.max(startNs, lastProgressNs));
+    }
+
+    private long getOverdueTimeNs(long sinceNs) {
+        return probeCount >= MIN_STALL_PROBE_COUNT ? sinceNs + config.stallTimeoutNs() : Long.MAX_VALUE;
     }
 }

@@ -9,7 +9,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param ackDelayNs how long an acknowledgement waits for a packet that can carry it
  * @param probeTimeoutNs how long a message stays unacknowledged before all nodes of its group are probed, and the
  *     interval between such probes
- * @param stallTimeoutNs how long a message stays unacknowledged before its group counts as unresponsive
+ * @param stallTimeoutNs how long a group with unacknowledged messages may acknowledge nothing before it counts as
+ *     unresponsive
  * @param windowBytes the limit on unacknowledged bytes in flight to one group
  */
 public record ChannelConfig(
