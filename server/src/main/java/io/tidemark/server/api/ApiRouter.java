@@ -25,15 +25,9 @@ public final class ApiRouter {
         Response handleCall(ApiCall call) throws IOException;
     }
 
-    private record ConcurrencyLimit(String subject, int maxCount, Semaphore permits) {
-        ConcurrencyLimit(String subject, int maxCount) {
-            this(subject, maxCount, new Semaphore(maxCount));
-        }
-    }
-
-    private final ConcurrencyLimit memberQueries = new ConcurrencyLimit("queries of members", 8);
-    private final ConcurrencyLimit deskQueries = new ConcurrencyLimit("queries", 24);
-    private final ConcurrencyLimit changes = new ConcurrencyLimit("changes", 24);
+    private final ConcurrencyLimit memberQueries = new ConcurrencyLimit("queries of members", 8, /* isDividedAmongUsers= */ true);
+    private final ConcurrencyLimit deskQueries = new ConcurrencyLimit("queries", 24, /* isDividedAmongUsers= */ false);
+    private final ConcurrencyLimit changes = new ConcurrencyLimit("changes", 24, /* isDividedAmongUsers= */ false);
     private final Router router;
     private final UserSessions sessions;
 
@@ -68,15 +62,15 @@ public final class ApiRouter {
     }
 
     private Response runWithinLimit(ConcurrencyLimit limit, HttpCall request, Operation operation) {
-        if (!limit.permits().tryAcquire()) {
-            String message =
-                    "this node is serving " + limit.maxCount() + " " + limit.subject() + ", which is the maximum";
+        String user = request.getPrincipal().name();
+        String message = limit.tryAcquirePermit(user);
+        if (message != null) {
             return Response.createError(HTTP_TOO_MANY_REQUESTS, message).withHeader("Retry-After", "1");
         }
         try {
             return runOperation(request, operation);
         } finally {
-            limit.permits().release();
+            limit.releasePermit(user);
         }
     }
 

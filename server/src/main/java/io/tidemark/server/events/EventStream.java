@@ -1,5 +1,8 @@
 package io.tidemark.server.events;
 
+import java.util.Map;
+import java.util.HashMap;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.Worker;
@@ -30,6 +33,13 @@ public final class EventStream {
     private final EventArchive archive;
     private final Worker worker;
     private final EventBatchWriter batch = new EventBatchWriter();
+
+    /**
+     * A chunk can exceed its reservation, because the state behind a {@code ResumeGap} is indivisible. One session of each user at
+     * a time may hold such a chunk.
+     */
+    private final Map<Principal, Subscription> oversizeHolders = new HashMap<>();
+
     private int reservedChunkBytes;
     private int archiveReaderCount;
 
@@ -39,12 +49,13 @@ public final class EventStream {
         this.worker = worker;
     }
 
-    public Subscription subscribe(long position, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
-        return new Subscription(position, memberFilter, sink, observer);
+    public Subscription subscribe(long position, Principal user, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
+        return new Subscription(position, user, memberFilter, sink, observer);
     }
 
     /** One client's position. {@link #poll} sends as many of its events as the sink takes. */
     public final class Subscription implements Poller {
+        private final Principal user;
         private final IntPredicate memberFilter;
         private final FrameSink sink;
         private final EventObserver observer;
@@ -55,9 +66,11 @@ public final class EventStream {
         private int chunkBytes;
         private boolean isArchiveReader;
         private boolean isAwaitingChunk;
+        private boolean needsOversizeChunk;
         private boolean isClosed;
 
-        private Subscription(long position, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
+        private Subscription(long position, Principal user, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
+            this.user = user;
             this.position = position;
             this.sentPosition = position;
             this.memberFilter = memberFilter;
@@ -131,8 +144,8 @@ public final class EventStream {
                 return earliestArchiveReadNs;
             }
             earliestArchiveReadNs = nowNs + ARCHIVE_RETRY_INTERVAL_NS;
-            reserveChunkBytes(0);
-            if (reservedChunkBytes >= 2 * CHUNK_BUDGET_BYTES) {
+            releaseChunk();
+            if (reservedChunkBytes >= 2 * CHUNK_BUDGET_BYTES || (needsOversizeChunk && !tryClaimOversizeChunk())) {
                 return earliestArchiveReadNs;
             }
             // Each reader takes a part of what is left, so that clients that have stopped reading cannot exhaust it.
@@ -151,7 +164,11 @@ public final class EventStream {
             isAwaitingChunk = false;
             if (isClosed) {
                 leaveArchive();
+            } else if (chunk.countBytes() > 2L * chunkBytes && !tryClaimOversizeChunk()) {
+                needsOversizeChunk = true;
+                releaseChunk();
             } else if (chunk.nextPosition() > position) {
+                needsOversizeChunk = false;
                 chunkFrames.addAll(chunk.frames());
                 position = chunk.nextPosition();
                 sentPosition = position;
@@ -162,11 +179,20 @@ public final class EventStream {
         private void leaveArchive() {
             if (isArchiveReader) {
                 isArchiveReader = false;
-                reserveChunkBytes(0);
+                releaseChunk();
                 if (--archiveReaderCount == 0) {
                     worker.background().execute(archive::releaseCache);
                 }
             }
+        }
+
+        private boolean tryClaimOversizeChunk() {
+            return oversizeHolders.computeIfAbsent(user, unused -> this) == this;
+        }
+
+        private void releaseChunk() {
+            reserveChunkBytes(0);
+            oversizeHolders.remove(user, this);
         }
 
         private void reserveChunkBytes(int byteCount) {

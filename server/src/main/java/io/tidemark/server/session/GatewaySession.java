@@ -30,6 +30,7 @@ final class GatewaySession implements Session {
         events = service.getEventStream()
                 .subscribe(
                         position,
+                        client.identity().getPrimaryPrincipal(),
                         client.identity()::canRead,
                         PreviousEventSink.adaptSink(
                                 client.output(), client.options().schemaVersion()),

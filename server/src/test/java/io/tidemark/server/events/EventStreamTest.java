@@ -1,0 +1,96 @@
+package io.tidemark.server.events;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.net.FrameSink;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.loop.Worker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
+
+class EventStreamTest {
+    private static final long RING_POSITION = 1_000;
+    private static final int STATE_FRAME_COUNT = 20;
+    private static final byte[] FRAME = new byte[1 << 20];
+
+    private final Queue<Runnable> completions = new ArrayDeque<>();
+    private final List<Client> clients = new ArrayList<>();
+    private final EventRing ring = new EventRing(16);
+    private final EventStream stream =
+            new EventStream(ring, new GapArchive(), new Worker(Runnable::run, completions::add));
+    private long nowNs;
+
+    @Test
+    void stalledSessionsOfAMemberHoldOneCopyOfItsStateAndDelayNoOtherMember() {
+        ring.continueAt(RING_POSITION);
+        List<Client> stalled =
+                Stream.generate(() -> new Client("ALPHA")).limit(60).toList();
+        Client other = new Client("BETA");
+        other.frameLimit = Integer.MAX_VALUE;
+
+        pollClients(3);
+
+        assertThat(other.frameCount).isEqualTo(STATE_FRAME_COUNT);
+        // A session has left the gap exactly if it has been given the state.
+        assertThat(stalled).filteredOn(client -> !client.events.isBehindRing()).hasSize(1);
+
+        stalled.get(0).events.close();
+        clients.remove(stalled.get(0));
+        stalled.forEach(client -> client.frameLimit = Integer.MAX_VALUE);
+        pollClients(200);
+        assertThat(clients).allMatch(client -> client.frameCount == STATE_FRAME_COUNT);
+    }
+
+    private void pollClients(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            nowNs += MILLISECONDS.toNanos(50);
+            clients.forEach(client -> client.events.poll(nowNs));
+            while (!completions.isEmpty()) {
+                completions.remove().run();
+            }
+        }
+    }
+
+    /** Like a {@code ResumeGap} with its snapshots, each chunk exceeds any {@code maxByteCount}. */
+    private static final class GapArchive implements EventArchive {
+        @Override
+        public EventChunk readChunk(long position, IntPredicate memberFilter, int maxByteCount) {
+            return new EventChunk(Collections.nCopies(STATE_FRAME_COUNT, FRAME), RING_POSITION);
+        }
+
+        @Override
+        public void releaseCache() {}
+    }
+
+    private final class Client implements FrameSink {
+        final EventStream.Subscription events;
+        int frameLimit = 1;
+        int frameCount;
+
+        Client(String member) {
+            events = stream.subscribe(
+                    0, new Principal(member, UserRole.MEMBER), index -> true, this, (buffer, offset, timeNs) -> {});
+            clients.add(this);
+        }
+
+        @Override
+        public boolean canSend() {
+            return frameCount < frameLimit;
+        }
+
+        @Override
+        public boolean send(DirectBuffer buffer, int offset, int length) {
+            frameCount++;
+            return true;
+        }
+    }
+}
