@@ -301,4 +301,11 @@
   <sbe:message name="FixDisconnect" id="64">
     <field name="connectionId" id="1" type="int64"/>
   </sbe:message>
+
+  <!-- In a gateway's log only: applies to the requests that follow it, until the next such command or leader change. -->
+  <sbe:message name="AdmissionVerdict" id="65" sinceVersion="3">
+    <group name="overloadedGroups" id="1" dimensionType="GroupSize" description="Orders that need one of them are rejected">
+      <field name="group" id="2" type="int32"/>
+    </group>
+  </sbe:message>
 </sbe:messageSchema>

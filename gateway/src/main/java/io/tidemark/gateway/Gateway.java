@@ -21,6 +21,7 @@ import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.AdmissionVerdictDecoder;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.CancelNoticeAckEncoder;
 import io.tidemark.protocol.wire.CancelNoticeDecoder;
@@ -104,6 +105,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final EarlyRemovals earlyRemovals;
     private final ExpiredPositions expiredPositions;
     private final Prefetcher prefetcher;
+    private final LoadShedder shedder;
     private final RequestDispatcher dispatcher;
     private final FixAcceptor fixAcceptor;
     private final FixDispatcher fixDispatcher;
@@ -118,6 +120,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
     private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
     private final AllocationDecoder allocation = new AllocationDecoder();
+    private final AdmissionVerdictDecoder verdict = new AdmissionVerdictDecoder();
 
     private long nowNs;
     private long wallTimeUs;
@@ -165,9 +168,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
         forwarder = new RequestForwarder(index, deduplicator, contracts, orders, holder, missPredictor);
         earlyRemovals = new EarlyRemovals(orders, lifecycle);
         expiredPositions = new ExpiredPositions(settings, accounts, positions, orders, reserves, listener);
-        prefetcher = new Prefetcher(accounts, contracts, positions, orders);
+        shedder = new LoadShedder(index, layout, contracts, admission);
+        prefetcher = new Prefetcher(accounts, contracts, positions, orders, shedder);
         dispatcher = new RequestDispatcher(
-                deduplicator, prefetcher, accounts, parkedRequests, cancellations, massCancels, listener);
+                deduplicator, prefetcher, accounts, shedder, parkedRequests, cancellations, massCancels, listener);
         fixDispatcher = new FixDispatcher(fixAcceptor, dispatcher, massCancels, cancelOnDisconnect);
         reader = new GatewayReader(
                 settings, accounts, contracts, positions, orders, holder, credit, parkedRequests, counters);
@@ -205,6 +209,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return leases.areAllHeld();
     }
 
+    /** Returns whether the gateway has rejected the excess of an overload within the last second of log time. */
+    public boolean hasShedRecently() {
+        return shedder.hasShedRecently();
+    }
+
     /** Returns the wall time of the latest entry. */
     public long getWallTimeUs() {
         return wallTimeUs;
@@ -240,6 +249,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         massCancels.beginEntry(logTimeNs);
         reserves.getSearches().beginEntry(logTimeNs);
         pacer.beginEntry(logTimeNs);
+        shedder.beginEntry(logTimeNs);
         fixAcceptor.beginEntry(logTimeNs, wallTimeUs);
     }
 
@@ -251,6 +261,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
     @Override
     public void onLeaderChange() {
         leases.onLeaderChange();
+        shedder.onLeaderChange();
+        forwarder.onLeaderChange();
         cancelOnDisconnect.onLeaderChange(nowNs);
         fixAcceptor.onLeaderChange();
     }
@@ -264,6 +276,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 orders.setCapacity(
                         wrapDecoder(new OrderCapacityDecoder(), buffer, offset).maxOrderCount());
             case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
+            case AdmissionVerdictDecoder.TEMPLATE_ID -> shedder.onVerdict(wrapDecoder(verdict, buffer, offset));
             case FixInputDecoder.TEMPLATE_ID -> {
                 fixAcceptor.onInput(buffer, offset);
                 fixDispatcher.dispatchActions();
@@ -357,6 +370,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancelScan.writeSnapshot(output);
         earlyRemovals.writeSnapshot(output);
         expiredPositions.writeSnapshot(output);
+        shedder.writeSnapshot(output);
     }
 
     @Override
@@ -380,6 +394,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancelScan.readSnapshot(input);
         earlyRemovals.readSnapshot(input);
         expiredPositions.readSnapshot(input);
+        shedder.readSnapshot(input);
     }
 
     private boolean cancelsOnDisconnect(long clientId) {

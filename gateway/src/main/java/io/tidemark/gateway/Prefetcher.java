@@ -25,6 +25,7 @@ import org.agrona.DirectBuffer;
 final class Prefetcher extends WindowPrefetcher {
 
     private final OrderTable orders;
+    private final LoadShedder shedder;
     private final OrderPrefetcher orderPrefetcher;
     private final AccountPrefetcher accountPrefetcher;
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
@@ -42,7 +43,9 @@ final class Prefetcher extends WindowPrefetcher {
     private int requestOffset;
     private int batchEndOffset;
 
-    Prefetcher(AccountStates accounts, Contracts contracts, Positions positions, OrderTable orders) {
+    Prefetcher(
+            AccountStates accounts, Contracts contracts, Positions positions, OrderTable orders, LoadShedder shedder) {
+        this.shedder = shedder;
         this.orders = orders;
         orderPrefetcher = new OrderPrefetcher(orders);
         accountPrefetcher = new AccountPrefetcher(accounts, contracts, positions);
@@ -116,6 +119,10 @@ final class Prefetcher extends WindowPrefetcher {
 
     private void addNewOrder(NewOrderDecoder order) {
         int account = order.account();
+        if (shedder.isSheddingAll()) {
+            accountPrefetcher.addAccount(account);
+            return;
+        }
         int contract = order.contract();
         boolean isBuy = order.sideRaw() == Side.BUY.value();
         orderPrefetcher.addNewOrder(account, order.orderId());

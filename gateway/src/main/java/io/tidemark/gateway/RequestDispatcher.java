@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the requests of clients and passes each on once, however often it is sent. */
 final class RequestDispatcher {
     private final AccountStates accounts;
+    private final LoadShedder shedder;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
     private final MassCancels massCancels;
@@ -38,6 +39,7 @@ final class RequestDispatcher {
             RequestDeduplicator deduplicator,
             Prefetcher prefetcher,
             AccountStates accounts,
+            LoadShedder shedder,
             ParkedRequests parkedRequests,
             Cancellations cancellations,
             MassCancels massCancels,
@@ -45,6 +47,7 @@ final class RequestDispatcher {
         this.deduplicator = deduplicator;
         this.prefetcher = prefetcher;
         this.accounts = accounts;
+        this.shedder = shedder;
         this.parkedRequests = parkedRequests;
         this.cancellations = cancellations;
         this.massCancels = massCancels;
@@ -94,7 +97,9 @@ final class RequestDispatcher {
         AccountState account = resolveAccount(accountIndex, clientId, requestId);
         request.clientId = clientId;
         request.requestId = requestId;
-        if (account != null && !parkedRequests.decideOrPark(request, account)) {
+        if (account != null
+                && !shedder.tryShedRequest(request, account)
+                && !parkedRequests.decideOrPark(request, account)) {
             request = new Request();
         }
     }

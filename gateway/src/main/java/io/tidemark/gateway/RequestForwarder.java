@@ -5,6 +5,7 @@ import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.protocol.wire.AdmissionVerdictDecoder;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.ForwardedCancelEncoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
@@ -28,7 +29,11 @@ final class RequestForwarder {
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final CancelOrderDecoder cancel = new CancelOrderDecoder();
     private final FixedMessage<ForwardedCancelEncoder> forwardedCancel;
+    private final AdmissionVerdictDecoder verdict = new AdmissionVerdictDecoder();
     private MessageSink engines = (group, buffer, offset, length) -> {};
+
+    /** Whether the latest submitted verdict names an overloaded group. Orders that may be rejected then reserve nothing. */
+    private boolean isShedding;
 
     RequestForwarder(
             int gateway,
@@ -48,7 +53,17 @@ final class RequestForwarder {
         reservationRequest = new FixedMessage<>(new ReservationRequestEncoder(), sink);
     }
 
+    void onLeaderChange() {
+        isShedding = false;
+    }
+
     void forwardRequests(DirectBuffer buffer, int offset, int length, MessageSink peers) {
+        if (Messages.getTemplateId(buffer, offset) == AdmissionVerdictDecoder.TEMPLATE_ID) {
+            isShedding = Messages.wrapDecoder(verdict, buffer, offset)
+                            .overloadedGroups()
+                            .count()
+                    > 0;
+        }
         if (Messages.getTemplateId(buffer, offset) != RequestBatchDecoder.TEMPLATE_ID) {
             return;
         }
@@ -65,6 +80,7 @@ final class RequestForwarder {
             if (templateId == CancelOrderDecoder.TEMPLATE_ID) {
                 forwardCancel(Messages.wrapDecoder(cancel, buffer, position));
             } else if (templateId == NewOrderDecoder.TEMPLATE_ID
+                    && !isShedding
                     && requestId > 0
                     && missPredictor.predictMiss(Messages.wrapDecoder(newOrder, buffer, position))) {
                 requestReservation(requestId, newOrder);

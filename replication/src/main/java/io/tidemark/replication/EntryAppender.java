@@ -23,7 +23,7 @@ final class EntryAppender {
     private final ReplicatedLog log;
     private final NodeEnvironment environment;
     private final long startNs;
-    private final PendingRecords records = new PendingRecords();
+    private final PendingRecords records;
     private final HeapBuffer entry = new HeapBuffer(new byte[ReplicatedLog.MAX_ENTRY_LENGTH]);
     private final Queue<UnappendedBarrier> unappendedBarriers = new ArrayDeque<>();
     private final Queue<PendingBarrier> barriers = new ArrayDeque<>();
@@ -36,9 +36,14 @@ final class EntryAppender {
     private long lastAppendNs = Long.MIN_VALUE;
     private long timerDeadlineNs = Long.MAX_VALUE;
 
-    EntryAppender(ReplicatedLog log, NodeEnvironment environment, ObjLongConsumer<EntryStage> stageRecorder) {
+    EntryAppender(
+            ReplicatedLog log,
+            NodeEnvironment environment,
+            int maxEntryInputBytes,
+            ObjLongConsumer<EntryStage> stageRecorder) {
         this.stageRecorder = stageRecorder;
         this.log = log;
+        records = new PendingRecords(maxEntryInputBytes);
         this.environment = environment;
         startNs = environment.clock().nanoTime();
     }

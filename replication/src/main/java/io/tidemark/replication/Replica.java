@@ -10,6 +10,7 @@ import io.tidemark.replication.log.ReplicatedLog;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
@@ -95,6 +96,21 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     /** Makes messages to {@code group} share packets where the network is slow, by waiting for up to one commit latency. */
     public void paceChannel(int group) {
         channels.paceChannel(group);
+    }
+
+    /** See {@link ChannelTransport#relayCongestion}. */
+    public void relayCongestion(int group) {
+        channels.relayCongestion(group);
+    }
+
+    /** See {@link ChannelTransport#getCongestedGroups}. */
+    public BitSet getCongestedGroups() {
+        return channels.getCongestedGroups();
+    }
+
+    /** Returns the length of the commands that wait for an entry. */
+    public int getPendingCommandBytes() {
+        return appender == null ? 0 : appender.getRecords().getCommandByteCount();
     }
 
     /**
@@ -309,7 +325,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 leaderChangeCount++;
             }
             if (leaderReplica == ReplicaIds.getReplica(config.node())) {
-                appender = new EntryAppender(log, environment, stageRecorder);
+                appender = new EntryAppender(log, environment, config.maxEntryInputBytes(), stageRecorder);
             }
         }
 

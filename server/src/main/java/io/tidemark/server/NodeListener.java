@@ -31,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  * and moves the frames of all others between their sockets and their {@link ClientConnection}s.
  */
 final class NodeListener implements TcpListener.ChannelHandler, Poller {
-    /** Small, because unsent events wait in the shared ring. It also bounds one client's share of a loop iteration. */
+    /** Small, because unsent events wait in the shared ring. */
     private static final int SEND_BUFFER_LIMIT = 128 << 10;
+
+    /** Bounds one client's share of a loop iteration. It covers the responses to as many requests as one iteration reads. */
+    private static final int MAX_FLUSH_COUNT = 6;
 
     private final LoopContext loop;
     private final @Nullable SSLContext tlsContext;
@@ -120,13 +123,18 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
             if (isDetached()) {
                 return NO_DEADLINE;
             }
-            long deadlineNs = client.poll(nowNs);
-            boolean wasFull = !connection.canSend();
-            try {
-                connection.flush();
-            } catch (IOException e) {
-                onFailure(e);
-            }
+            long deadlineNs;
+            boolean wasFull;
+            int flushCount = 0;
+            do {
+                deadlineNs = client.poll(nowNs);
+                wasFull = !connection.canSend();
+                try {
+                    connection.flush();
+                } catch (IOException e) {
+                    onFailure(e);
+                }
+            } while (wasFull && connection.canSend() && ++flushCount < MAX_FLUSH_COUNT);
             if (client.isCloseDue(nowNs)) {
                 close();
             }

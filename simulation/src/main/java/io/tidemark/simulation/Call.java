@@ -34,6 +34,10 @@ public final class Call {
         return responseTimeNs - sendTimeNs;
     }
 
+    long getSendTimeNs() {
+        return sendTimeNs;
+    }
+
     void setResponse(Reason response, long timeNs) {
         reason = response;
         responseTimeNs = timeNs;

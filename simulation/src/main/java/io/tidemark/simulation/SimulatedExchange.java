@@ -17,8 +17,10 @@ import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ObservedOutbox;
@@ -33,6 +35,8 @@ import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.server.archive.ArchiveConfig;
 import io.tidemark.server.archive.Archiver;
+import io.tidemark.server.config.Tuning;
+import io.tidemark.server.session.AdmissionControl;
 import io.tidemark.workload.tape.Tape;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,6 +65,7 @@ public final class SimulatedExchange {
     private final OpeningAllocation opening;
     private final SimulatedCluster<StateMachine> cluster;
     private final List<SimulatedSession> sessions = new ArrayList<>();
+    private Tuning tuning = Tuning.DEFAULTS;
     private final List<GroupMonitor> monitors = new ArrayList<>();
     private final List<CommitListener> commitListeners = new ArrayList<>();
     private final List<AuditedEvent> events = new ArrayList<>();
@@ -78,9 +83,15 @@ public final class SimulatedExchange {
         long latencyNs = config.roundTripTime().toNanos() / 2;
         cluster.getNetwork().setLatency(latencyNs * 9 / 10, latencyNs / 5);
         for (int group = 0; group < layout.getGroupCount(); group++) {
-            sessions.add(new SimulatedSession(group, layout.getRole(group), cluster, latencyNs, events::add));
+            sessions.add(createSession(group, latencyNs));
             monitors.add(createMonitor(group));
         }
+    }
+
+    /** Sets the gateways' limits on requests in flight. It must precede {@link #start}. */
+    public SimulatedExchange setTuning(Tuning tuning) {
+        this.tuning = tuning;
+        return this;
     }
 
     /** Starts all nodes, and returns this exchange once every gateway can accept orders. */
@@ -275,7 +286,9 @@ public final class SimulatedExchange {
 
     private void onCommit(int group, DirectBuffer buffer, int offset, int length) {
         commitListeners.forEach(listener -> listener.onCommit(group, buffer, offset, length));
-        if (group == layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD)) {
+        if (layout.getRole(group) == Role.GATEWAY) {
+            sessions.get(group).onEntryApplied(getGateway(group));
+        } else if (group == layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD)) {
             respondToOperatorCommands(sessions.get(group));
         }
     }
@@ -290,6 +303,25 @@ public final class SimulatedExchange {
                 }
             }
         }
+    }
+
+    private SimulatedSession createSession(int group, long latencyNs) {
+        Role role = layout.getRole(group);
+        return new SimulatedSession(
+                group,
+                role,
+                cluster,
+                latencyNs,
+                events::add,
+                leader -> role == Role.GATEWAY
+                        ? new AdmissionControl(
+                                        leader,
+                                        () -> getGateway(group).hasShedRecently(),
+                                        group,
+                                        layout.gatewayCount(),
+                                        tuning)
+                                .openGate(new Principal("simulated", UserRole.MEMBER))
+                        : (buffer, offset, length, requestCount) -> leader.submit(buffer, offset, length));
     }
 
     private GroupMonitor createMonitor(int group) {
@@ -320,6 +352,9 @@ public final class SimulatedExchange {
                     environment);
             replica.setExtension(archiver);
             archiversByNode.put(node, archiver);
+            for (int engine = 0; engine < layout.engineCount(); engine++) {
+                replica.relayCongestion(layout.getEngineGroup(engine));
+            }
         }
         return replica;
     }

@@ -3,6 +3,7 @@ package io.tidemark.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.audit.promise.AuditedEvent;
+import io.tidemark.gateway.Gateway;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Invariant;
@@ -11,14 +12,17 @@ import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.replication.Replica;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.server.session.CommandGate;
 import io.tidemark.workload.history.HistoryType;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -31,13 +35,21 @@ final class SimulatedSession implements OutputListener {
     /** This many answered requests are sent again too, as if their responses had been lost. */
     private static final int REDUNDANT_RETRANSMISSION_COUNT = 8;
 
+    private static final int MAX_BATCH_REQUEST_COUNT = 100;
+
     private final int group;
     private final boolean isLedger;
     private final long clientId;
     private final SimulatedCluster<StateMachine> cluster;
     private final long latencyNs;
     private final Consumer<AuditedEvent> eventListener;
+    private final Function<Replica<?>, CommandGate> gateFactory;
     private final List<Call> calls = new ArrayList<>();
+
+    /** The path into the log of the current leader. */
+    private CommandGate gate = (buffer, offset, length, requestCount) -> false;
+
+    private int appliedCount;
     private int arrivedCount;
     private int submittedCount;
     private int firstUnansweredIndex;
@@ -51,7 +63,9 @@ final class SimulatedSession implements OutputListener {
             Role role,
             SimulatedCluster<StateMachine> cluster,
             long latencyNs,
-            Consumer<AuditedEvent> eventListener) {
+            Consumer<AuditedEvent> eventListener,
+            Function<Replica<?>, CommandGate> gateFactory) {
+        this.gateFactory = gateFactory;
         this.group = group;
         this.cluster = cluster;
         this.latencyNs = latencyNs;
@@ -64,8 +78,10 @@ final class SimulatedSession implements OutputListener {
         var call = new Call(request, cluster.getScheduler().nanoTime());
         calls.add(call);
         cluster.getScheduler().schedule(latencyNs, () -> {
-            arrivedCount++;
-            submitRequests();
+            // Requests that are sent at the same time share a batch.
+            if (++arrivedCount == calls.size() || calls.get(arrivedCount).getSendTimeNs() > call.getSendTimeNs()) {
+                submitRequests();
+            }
         });
         return call;
     }
@@ -97,6 +113,18 @@ final class SimulatedSession implements OutputListener {
                 isRetryScheduled = false;
                 submitRequests();
             });
+        }
+    }
+
+    /** Reports the applied requests to the gate, and offers the waiting ones again, as the server does. */
+    void onEntryApplied(Gateway gateway) {
+        int endCount = (int) Math.min(gateway.getNextRequestId(clientId) - clientId, submittedCount);
+        if (endCount > appliedCount) {
+            gate.onApplied(endCount - appliedCount, cluster.getScheduler().nanoTime());
+            appliedCount = endCount;
+        }
+        if (submittedCount < arrivedCount) {
+            cluster.getScheduler().schedule(0, this::submitRequests);
         }
     }
 
@@ -153,30 +181,34 @@ final class SimulatedSession implements OutputListener {
             leaderTerm = term;
             isConnectionReported = false;
             submittedCount = Math.max(0, firstUnansweredIndex - REDUNDANT_RETRANSMISSION_COUNT);
+            appliedCount = submittedCount;
+            gate = gateFactory.apply(leader.getReplica());
         }
         if (cancelsOnDisconnect && !isConnectionReported) {
             byte[] command = Messages.encode(new ClientConnectedEncoder(), connected -> connected.clientId(clientId));
             isConnectionReported = leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length);
         }
-        for (; submittedCount < arrivedCount; submittedCount++) {
-            byte[] command = encodeCommand(submittedCount);
-            if (!leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length)) {
+        while (submittedCount < arrivedCount) {
+            int requestCount = isLedger ? 1 : Math.min(MAX_BATCH_REQUEST_COUNT, arrivedCount - submittedCount);
+            if (!gate.requestAdmission(cluster.getScheduler().nanoTime()) || !submitCommand(requestCount)) {
                 scheduleRetry();
                 break;
             }
+            submittedCount += requestCount;
         }
         leader.wakeUp();
     }
 
-    private byte[] encodeCommand(int index) {
-        byte[] message = calls.get(index).getRequest().encodeMessage();
-        if (isLedger) {
-            return message;
+    private boolean submitCommand(int requestCount) {
+        var command = new ByteArrayOutputStream();
+        if (!isLedger) {
+            command.writeBytes(Messages.encode(
+                    new RequestBatchEncoder(),
+                    batch -> batch.clientId(clientId).firstRequestId(clientId + submittedCount)));
         }
-        byte[] header = Messages.encode(
-                new RequestBatchEncoder(), batch -> batch.clientId(clientId).firstRequestId(clientId + index));
-        byte[] command = Arrays.copyOf(header, header.length + message.length);
-        System.arraycopy(message, 0, command, header.length, message.length);
-        return command;
+        for (Call call : calls.subList(submittedCount, submittedCount + requestCount)) {
+            command.writeBytes(call.getRequest().encodeMessage());
+        }
+        return gate.submitCommand(new UnsafeBuffer(command.toByteArray()), 0, command.size(), requestCount);
     }
 }

@@ -14,5 +14,6 @@ import picocli.CommandLine.Command;
             PriceMoveCommand.class,
             GatewayLossCommand.class,
             TransfersCommand.class,
+            OverloadCommand.class,
         })
 public final class ScenariosCommand {}

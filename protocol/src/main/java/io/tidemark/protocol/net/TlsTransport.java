@@ -61,12 +61,21 @@ final class TlsTransport extends Transport {
         }
         isAwaitingTask = false;
         int start = destination.position();
-        boolean isEndOfStream = channel.read(encryptedInput) < 0;
-        Status status = Status.OK;
-        while (status == Status.OK && advanceHandshake() && encryptedInput.position() > 0) {
-            status = engine.unwrap(encryptedInput.flip(), destination).getStatus();
-            encryptedInput.compact();
-        }
+        boolean isEndOfStream;
+        boolean hasMoreInput;
+        Status status;
+        // Like a plain read, it takes as much as the destination holds.
+        do {
+            int passStart = destination.position();
+            isEndOfStream = channel.read(encryptedInput) < 0;
+            hasMoreInput = !encryptedInput.hasRemaining();
+            status = Status.OK;
+            while (status == Status.OK && advanceHandshake() && encryptedInput.position() > 0) {
+                status = engine.unwrap(encryptedInput.flip(), destination).getStatus();
+                encryptedInput.compact();
+            }
+            hasMoreInput &= destination.position() > passStart && !isAwaitingTask && status != Status.CLOSED;
+        } while (hasMoreInput && destination.remaining() >= RECORDS_PER_BUFFER * maxRecordLength);
         boolean hasDelivered = destination.position() > start;
         if (status == Status.BUFFER_OVERFLOW && !hasDelivered) {
             throw new SSLException("a TLS record is longer than " + maxRecordLength + " bytes");

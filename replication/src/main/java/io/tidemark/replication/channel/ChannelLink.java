@@ -23,6 +23,8 @@ final class ChannelLink {
     private boolean isBroadcastDue = true;
     private boolean isResponseDue;
     private int pendingFlags;
+    private boolean isCongestionSent;
+    private boolean isCongestionReceived;
     private long retryNs = Long.MIN_VALUE;
     private long retryDelayNs = MIN_RETRY_DELAY_NS;
 
@@ -45,6 +47,7 @@ final class ChannelLink {
         silence.recordContact(packet.getReceiverTimeNs());
         clocks.recordPeerTime(source.term(), packet.getSenderTimeNs());
         sender.onAck(packet.getAckPosition());
+        isCongestionReceived = packet.hasFlag(ChannelPacket.CONGESTED);
         boolean isRouteChanged = route.onPacket(arrivalRoute, packet);
         if (isRouteChanged || !source.equals(peerLeader) || packet.hasFlag(ChannelPacket.REWIND)) {
             peerLeader = source;
@@ -57,6 +60,14 @@ final class ChannelLink {
             pendingFlags |= ChannelPacket.REWIND;
         }
         isResponseDue |= packet.hasFlag(ChannelPacket.PROBE);
+    }
+
+    boolean isCongestionReceived() {
+        return isCongestionReceived;
+    }
+
+    boolean isCongested() {
+        return isCongestionReceived || sender.isCongested();
     }
 
     void onPresence(ChannelPacket packet) {
@@ -89,15 +100,20 @@ final class ChannelLink {
     }
 
     /** Sends what is due and returns the next deadline. Messages behind a packet sent now wait for {@code nextRoundNs}. */
-    long poll(long nowNs, long nextRoundNs) {
+    long poll(long nowNs, long nextRoundNs, boolean relaysCongestion) {
         sender.setNextRoundNs(nextRoundNs);
         clocks.advanceTime(nowNs);
         sender.updateResponsiveness(nowNs);
+        if (isCongestionSent != (relaysCongestion || sender.isCongested())) {
+            isCongestionSent = !isCongestionSent;
+            isResponseDue = true;
+        }
         isResponseDue |= route.updateInboundRoute(nowNs);
         if (route.pollSurveyResponse()) {
             broadcastPacket(0);
         }
         SilenceMonitor.Action action = silence.pollAction(nowNs);
+        isCongestionReceived &= action != SilenceMonitor.Action.SURVEY;
         if (action == SilenceMonitor.Action.PROBE_LEADER) {
             pendingFlags |= ChannelPacket.PROBE;
         } else if (action == SilenceMonitor.Action.REPORT_LOSS) {
@@ -166,8 +182,7 @@ final class ChannelLink {
     }
 
     private void sendToLeader(int node, int payloadLength, long nowNs) {
-        // A stalled peer acknowledges without delay, so that it is responsive again as soon as it has caught up.
-        boolean isAckUrgent = payloadLength > 0 && sender.getMonitor().isStalled();
+        boolean isAckUrgent = payloadLength > 0 && sender.isAckUrgent();
         if (!sendPacket(node, isAckUrgent ? pendingFlags | ChannelPacket.PROBE : pendingFlags, payloadLength)) {
             retryNs = nowNs + retryDelayNs;
             retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
@@ -185,7 +200,7 @@ final class ChannelLink {
     private boolean sendPacket(int node, int flags, int payloadLength) {
         ChannelPacket packet = context.packet();
         packet.putHeader(
-                flags,
+                isCongestionSent ? flags | ChannelPacket.CONGESTED : flags,
                 route.getInboundRoute(),
                 context.term(),
                 receiver.getCommittedPosition(),

@@ -31,6 +31,9 @@ final class ChannelPacket {
     /** Marks a payload of {@link ForwardedCommands}, which is no part of the stream. */
     static final int COMMANDS = 16;
 
+    /** The channel in this packet's direction is congested, or the sender {@linkplain ChannelTransport#relayCongestion relays} that of another. */
+    static final int CONGESTED = 32;
+
     static final int HEADER_LENGTH = 42;
     static final int MAX_PAYLOAD_LENGTH = 0xFFFF;
     static final long NO_TIME = Long.MIN_VALUE;

@@ -9,6 +9,7 @@ final class ChannelSender {
     private final LeaderContext context;
     private final Backlog backlog;
     private final AckMonitor monitor;
+    private final CongestionMonitor congestion;
     private long nextPosition;
     private long ackPosition;
     private long loggedAckPosition;
@@ -25,6 +26,16 @@ final class ChannelSender {
         ackPosition = backlog.getStartPosition();
         loggedAckPosition = ackPosition;
         nextPosition = ackPosition;
+        congestion = new CongestionMonitor(context.config(), ackPosition);
+    }
+
+    boolean isCongested() {
+        return congestion.isCongested();
+    }
+
+    /** A peer that is behind acknowledges without delay, so that its status follows its progress. */
+    boolean isAckUrgent() {
+        return monitor.isStalled() || congestion.isAckUrgent();
     }
 
     AckMonitor getMonitor() {
@@ -59,6 +70,7 @@ final class ChannelSender {
     /** Runs the timeouts, and forces a log entry only if that can change {@link ChannelState#isResponsive}. */
     void updateResponsiveness(long nowNs) {
         monitor.update(ackPosition, backlog.getEndPosition(), nowNs);
+        congestion.update(ackPosition, backlog.getEndPosition(), nowNs);
         boolean isBacklogLarge = backlog.getLength() > ChannelState.MAX_RESPONSIVE_BACKLOG_BYTES / 2;
         if (monitor.isStalled() != isStallLogged || (isBacklogLarge && ackPosition > loggedAckPosition)) {
             logAck();

@@ -5,6 +5,7 @@ import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -40,6 +41,8 @@ public final class ChannelTransport implements Network.Listener {
     private final RelayEnvelope relayEnvelope = new RelayEnvelope();
     private final boolean[] opened;
     private final boolean[] paced;
+    private final BitSet relayedGroups = new BitSet();
+    private final BitSet congestedGroups = new BitSet();
     private final @Nullable PeerLeader[] peerLeaders;
     private final @Nullable ChannelLink[] links;
     private @Nullable LeaderContext context;
@@ -94,6 +97,16 @@ public final class ChannelTransport implements Network.Listener {
         paced[group] = true;
     }
 
+    /** Makes this group count as congested at all its peers while the channel from {@code group} to it is. */
+    public void relayCongestion(int group) {
+        relayedGroups.set(group);
+    }
+
+    /** Returns the groups with a congested channel to or from this leader, as of the last {@link #poll}. Callers must not modify it. */
+    public BitSet getCongestedGroups() {
+        return congestedGroups;
+    }
+
     /** Sets the replica of this group to which packets are relayed, or {@link ReplicatedLog#NO_LEADER}. */
     public void setLeaderReplica(int leaderReplica) {
         if (this.leaderReplica != ReplicatedLog.NO_LEADER) {
@@ -112,6 +125,7 @@ public final class ChannelTransport implements Network.Listener {
     public void stopLeading() {
         context = null;
         Arrays.fill(links, null);
+        congestedGroups.clear();
     }
 
     /**
@@ -127,11 +141,14 @@ public final class ChannelTransport implements Network.Listener {
         }
         pollLoopback(leader);
         advanceRound(nowNs, commitTimeNs);
+        boolean relaysCongestion = hasCongestionToRelay();
         long deadlineNs = Long.MAX_VALUE;
         for (int group = 0; group < links.length; group++) {
             if (links[group] != null || (group != localGroup && isInUse(group, leader.state()))) {
-                deadlineNs = Math.min(
-                        deadlineNs, getOrCreateLink(group, leader).poll(nowNs, paced[group] ? nextRoundNs : nowNs));
+                ChannelLink link = getOrCreateLink(group, leader);
+                deadlineNs =
+                        Math.min(deadlineNs, link.poll(nowNs, paced[group] ? nextRoundNs : nowNs, relaysCongestion));
+                congestedGroups.set(group, link.isCongested());
             }
         }
         return deadlineNs;
@@ -231,6 +248,16 @@ public final class ChannelTransport implements Network.Listener {
         if (nowNs >= nextRoundNs) {
             nextRoundNs = nowNs + Math.min(commitTimeNs, MAX_ROUND_INTERVAL_NS);
         }
+    }
+
+    private boolean hasCongestionToRelay() {
+        for (int group = relayedGroups.nextSetBit(0); group >= 0; group = relayedGroups.nextSetBit(group + 1)) {
+            ChannelLink link = links[group];
+            if (link != null && link.isCongestionReceived()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isInUse(int group, ChannelState state) {

@@ -13,7 +13,17 @@ import org.agrona.MutableDirectBuffer;
  */
 public final class PendingRecords implements ChannelInput {
     private final ChannelBuffer records = new ChannelBuffer();
+    private final int maxEntryInputBytes;
     private int commandByteCount;
+
+    public PendingRecords() {
+        this(Integer.MAX_VALUE);
+    }
+
+    /** An entry takes no more than {@code maxEntryInputBytes}, unless that is one record. */
+    public PendingRecords(int maxEntryInputBytes) {
+        this.maxEntryInputBytes = maxEntryInputBytes;
+    }
 
     public boolean isEmpty() {
         return records.getLength() == 0;
@@ -68,7 +78,7 @@ public final class PendingRecords implements ChannelInput {
         int length = 0;
         while (length < records.getLength()) {
             int recordLength = EntryFormat.getRecordLength(buffer, offset + length);
-            if (length + recordLength > maxLength) {
+            if (length + recordLength > maxLength || (length > 0 && length + recordLength > maxEntryInputBytes)) {
                 break;
             }
             if (buffer.getByte(offset + length) == EntryFormat.COMMAND) {

@@ -47,6 +47,7 @@ public final class SimulatedDisk implements Disk {
     private boolean isNextSyncFailing;
     private long remainingOperationCount = Long.MAX_VALUE;
     private long crashCount;
+    private long busyUntilNs;
     private boolean wasDamaged;
     private long syncCount;
     private @Nullable IOException failure;
@@ -224,6 +225,11 @@ public final class SimulatedDisk implements Disk {
         replaceFiles(new TreeMap<>(files));
     }
 
+    /** Delays the tasks that start from now on, as other writes of {@code durationNs} would. */
+    public void addBusyTime(long durationNs) {
+        busyUntilNs = Math.max(busyUntilNs, scheduler.nanoTime()) + durationNs;
+    }
+
     @Override
     public void submitTask(Queue queue, Task task) {
         ArrayDeque<Task> tasks = queues.computeIfAbsent(queue, key -> new ArrayDeque<>());
@@ -264,7 +270,8 @@ public final class SimulatedDisk implements Disk {
 
     private void startFirstTask(ArrayDeque<Task> tasks) {
         long initialCrashCount = crashCount;
-        scheduler.schedule(random.nextLong(minLatencyNs, maxLatencyNs + 1), () -> {
+        long waitNs = Math.max(0, busyUntilNs - scheduler.nanoTime());
+        scheduler.schedule(waitNs + random.nextLong(minLatencyNs, maxLatencyNs + 1), () -> {
             if (crashCount == initialCrashCount) {
                 runTask(tasks.remove());
                 if (!tasks.isEmpty()) {

@@ -34,6 +34,7 @@ public final class SimulatedNode<S extends StateMachine> {
     private @Nullable StorageException storageFailure;
     private boolean isIterationScheduled;
     private long maxCpuWaitNs;
+    private long busyUntilNs;
     private long timerNs = Long.MAX_VALUE;
 
     SimulatedNode(
@@ -134,6 +135,11 @@ public final class SimulatedNode<S extends StateMachine> {
         this.maxCpuWaitNs = maxCpuWaitNs;
     }
 
+    /** Delays the next iteration of the event loop, as work of {@code durationNs} would. */
+    public void addBusyTime(long durationNs) {
+        busyUntilNs = Math.max(busyUntilNs, scheduler.nanoTime()) + durationNs;
+    }
+
     /** Moves the monotonic clock forward, and the wall clock in either direction. */
     public void shiftClocks(long monotonicShiftNs, long wallShiftUs) {
         process.shiftClocks(monotonicShiftNs, wallShiftUs);
@@ -177,6 +183,10 @@ public final class SimulatedNode<S extends StateMachine> {
     }
 
     private void runIteration() {
+        if (scheduler.nanoTime() < busyUntilNs) {
+            scheduler.scheduleAt(busyUntilNs, this::runIteration);
+            return;
+        }
         isIterationScheduled = false;
         if (!process.isRunning() || process.isPaused()) {
             return;

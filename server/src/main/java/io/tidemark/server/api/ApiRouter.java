@@ -9,7 +9,6 @@ import io.tidemark.server.http.Response;
 import io.tidemark.server.http.Router;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.Semaphore;
 
 /**
  * Adds the routes under {@link #PREFIX}. Each class of request has its own concurrency limit, and a kill switch or
@@ -25,7 +24,8 @@ public final class ApiRouter {
         Response handleCall(ApiCall call) throws IOException;
     }
 
-    private final ConcurrencyLimit memberQueries = new ConcurrencyLimit("queries of members", 8, /* isDividedAmongUsers= */ true);
+    private final ConcurrencyLimit memberQueries =
+            new ConcurrencyLimit("queries of members", 8, /* isDividedAmongUsers= */ true);
     private final ConcurrencyLimit deskQueries = new ConcurrencyLimit("queries", 24, /* isDividedAmongUsers= */ false);
     private final ConcurrencyLimit changes = new ConcurrencyLimit("changes", 24, /* isDividedAmongUsers= */ false);
     private final Router router;

@@ -1,12 +1,12 @@
 package io.tidemark.server.events;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.Worker;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -49,7 +49,8 @@ public final class EventStream {
         this.worker = worker;
     }
 
-    public Subscription subscribe(long position, Principal user, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
+    public Subscription subscribe(
+            long position, Principal user, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
         return new Subscription(position, user, memberFilter, sink, observer);
     }
 
@@ -69,7 +70,8 @@ public final class EventStream {
         private boolean needsOversizeChunk;
         private boolean isClosed;
 
-        private Subscription(long position, Principal user, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
+        private Subscription(
+                long position, Principal user, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
             this.user = user;
             this.position = position;
             this.sentPosition = position;

@@ -14,8 +14,8 @@ import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.FixInputEncoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.Setting;
-import io.tidemark.server.session.AdmissionControl;
 import io.tidemark.server.session.Authenticator;
+import io.tidemark.server.session.CommandGate;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.RateLimiter;
 import java.net.ProtocolException;
@@ -54,14 +54,13 @@ public final class FixConnection implements ConnectionListener {
     private @Nullable SessionOutput sessionOutput;
     private final ByteBuffer output;
     private boolean hasSubmittedLogon;
-    private int unappliedCount;
     private long nextTokenCheckNs;
     private long remainderLength;
     private boolean isClosing;
     private boolean hasWrittenLogout;
     private String senderCompId = "";
 
-    private record User(int member, Principal principal, String token, AdmissionControl.Window window) {
+    private record User(int member, Principal principal, String token, CommandGate gate) {
         @Override
         public String toString() {
             return principal.name();
@@ -150,7 +149,7 @@ public final class FixConnection implements ConnectionListener {
     /** Ends the session, unless the acceptor has. The output stays to be written. */
     public void close() {
         if (user != null && hasSubmittedLogon && !isClosing) {
-            user.window().addRequests(-(long) unappliedCount * REQUESTS_PER_MESSAGE);
+            user.gate().close();
             service.removeFixConnection(id);
         }
         isClosing = true;
@@ -169,8 +168,7 @@ public final class FixConnection implements ConnectionListener {
 
     @Override
     public void onInputApplied() {
-        unappliedCount--;
-        requireNonNull(user).window().addRequests(-REQUESTS_PER_MESSAGE);
+        requireNonNull(user).gate().onApplied(REQUESTS_PER_MESSAGE, service.getNowNs());
     }
 
     /**
@@ -198,7 +196,7 @@ public final class FixConnection implements ConnectionListener {
      */
     public void onOrderlyClose() {
         if (hasWrittenLogout) {
-            submitInput(requireNonNull(user), 0);
+            service.getReplica().submit(command, 0, encodeInput(requireNonNull(user), 0));
         }
     }
 
@@ -219,37 +217,37 @@ public final class FixConnection implements ConnectionListener {
             throw new ProtocolException("tag " + FIX44Tags.Username + " must be the member to which the token belongs");
         }
         int member = service.getReferenceData().requireMember(principal.name());
-        return new User(member, principal, token, service.getAdmissionControl().getWindow(principal));
+        return new User(member, principal, token, service.openGate(principal));
     }
 
     /** A deferred command may be the disconnect of the same session, which its next Logon must not overtake. */
     private boolean trySubmitMessage(User sender, long nowNs) {
         if (service.hasDeferredCommands()
                 || !rateLimiter.isAvailable(nowNs)
-                || !sender.window().requestAdmission(nowNs)) {
+                || !sender.gate().requestAdmission(nowNs)) {
             return false;
         }
         parser.getFields().maskSecrets();
-        if (!submitInput(sender, parser.getFields().getLength())) {
+        int length = encodeInput(sender, parser.getFields().getLength());
+        if (!sender.gate().submitCommand(command, 0, length, REQUESTS_PER_MESSAGE)) {
             return false;
         }
         if (!hasSubmittedLogon) {
             hasSubmittedLogon = true;
             service.addFixConnection(id, this);
         }
-        unappliedCount++;
-        sender.window().addRequests(REQUESTS_PER_MESSAGE);
         rateLimiter.charge(REQUESTS_PER_MESSAGE, nowNs);
         return true;
     }
 
-    private boolean submitInput(User sender, int fieldsLength) {
+    /** Fills {@link #command}, and returns its length. */
+    private int encodeInput(User sender, int fieldsLength) {
         Messages.wrapEncoder(encoder, command, 0)
                 .connectionId(id)
                 .member(sender.member())
                 .isLogon(Messages.toFlag(!hasSubmittedLogon))
                 .putFields(parser.getFields().getBuffer(), 0, fieldsLength);
-        return service.getReplica().submit(command, 0, Messages.HEADER_LENGTH + encoder.encodedLength());
+        return Messages.HEADER_LENGTH + encoder.encodedLength();
     }
 
     private static String getText(MessageFields message, int tag) throws ProtocolException {

@@ -4,7 +4,6 @@ import static io.tidemark.server.session.ProtocolViolationException.createUnexpe
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
-import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
@@ -40,11 +39,10 @@ final class BatchIntake {
     private final RoleService service;
     private final long clientId;
     private final int member;
-    private final Principal sender;
     private final LongSupplier nextRequestIdSource;
     private final RequestChecker checker;
     private final ClientOutput output;
-    private final AdmissionControl.Window window;
+    private final CommandGate gate;
     private final RateLimiter rateLimiter;
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final RequestBatchEncoder loggedBatch = new RequestBatchEncoder();
@@ -64,9 +62,8 @@ final class BatchIntake {
         this.checker = checker;
         clientId = client.options().clientId();
         member = client.identity().primaryMember();
-        sender = client.identity().getPrimaryPrincipal();
         output = client.output();
-        window = service.getAdmissionControl().getWindow(sender);
+        gate = service.openGate(client.identity().getPrimaryPrincipal());
         rateLimiter = new RateLimiter(service.getTuning().getLong(Setting.MAX_REQUESTS_PER_SECOND));
         firstUnappliedId = nextRequestIdSource.getAsLong();
         firstUnsubmittedId = firstUnappliedId;
@@ -80,7 +77,7 @@ final class BatchIntake {
     /** Returns false, with nothing submitted, if the frame must be offered again later. */
     boolean offerBatch(UnsafeBuffer buffer, int offset, int length, long nowNs) throws ProtocolViolationException {
         long firstRequestId = checkHeader(buffer, offset, length);
-        if (!window.requestAdmission(nowNs) || !rateLimiter.isAvailable(nowNs)) {
+        if (!rateLimiter.isAvailable(nowNs) || !gate.requestAdmission(nowNs)) {
             return false;
         }
         int frameEnd = offset + length;
@@ -101,10 +98,9 @@ final class BatchIntake {
             }
         }
         if (firstNewOffset < frameEnd) {
-            if (!submitRequests(buffer, offset, firstNewOffset, frameEnd)) {
+            if (!submitRequests(buffer, offset, firstNewOffset, frameEnd, (int) (requestId - firstUnsubmittedId))) {
                 return false;
             }
-            window.addRequests(requestId - firstUnsubmittedId);
             firstUnsubmittedId = requestId;
         }
         rateLimiter.charge(requestId - firstRequestId, nowNs);
@@ -119,10 +115,10 @@ final class BatchIntake {
         if (firstUnappliedId < firstUnsubmittedId) {
             // An id below firstUnappliedId means that the group has evicted the client and drops its requests.
             long nextRequestId = nextRequestIdSource.getAsLong();
-            releaseWindow(
-                    nextRequestId < firstUnappliedId
-                            ? firstUnsubmittedId
-                            : Math.min(nextRequestId, firstUnsubmittedId));
+            long endRequestId =
+                    nextRequestId < firstUnappliedId ? firstUnsubmittedId : Math.min(nextRequestId, firstUnsubmittedId);
+            gate.onApplied(endRequestId - firstUnappliedId, nowNs);
+            firstUnappliedId = endRequestId;
         }
         while (!unsentResults.isEmpty() && unsentResults.peekLong() < firstUnappliedId && output.canSend()) {
             sendResult(unsentResults.removeLong(), Reason.get((short) unsentResults.removeLong()));
@@ -138,7 +134,7 @@ final class BatchIntake {
     }
 
     void close() {
-        releaseWindow(firstUnsubmittedId);
+        gate.close();
         service.removeIntake(this);
     }
 
@@ -148,11 +144,6 @@ final class BatchIntake {
 
     private void sendResult(long requestId, Reason reason) {
         output.sendReply(output.beginReply(result).requestId(requestId).reason(reason));
-    }
-
-    private void releaseWindow(long endRequestId) {
-        window.addRequests(firstUnappliedId - endRequestId);
-        firstUnappliedId = endRequestId;
     }
 
     private long checkHeader(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException {
@@ -173,10 +164,11 @@ final class BatchIntake {
     }
 
     /** Submits the requests from {@code firstNewOffset} on, so that retransmissions take no space in the log. */
-    private boolean submitRequests(UnsafeBuffer buffer, int offset, int firstNewOffset, int frameEnd) {
+    private boolean submitRequests(
+            UnsafeBuffer buffer, int offset, int firstNewOffset, int frameEnd, int requestCount) {
         if (firstNewOffset == offset + HEADER_LENGTH) {
             Messages.wrapEncoder(loggedBatch, buffer, offset).member(member);
-            return service.submitBatch(sender, buffer, offset, frameEnd - offset);
+            return gate.submitCommand(buffer, offset, frameEnd - offset, requestCount);
         }
         var trimmed = new UnsafeBuffer(new byte[HEADER_LENGTH + frameEnd - firstNewOffset]);
         Messages.wrapEncoder(loggedBatch, trimmed, 0)
@@ -184,6 +176,6 @@ final class BatchIntake {
                 .firstRequestId(firstUnsubmittedId)
                 .member(member);
         trimmed.putBytes(HEADER_LENGTH, buffer, firstNewOffset, frameEnd - firstNewOffset);
-        return service.submitBatch(sender, trimmed, 0, trimmed.capacity());
+        return gate.submitCommand(trimmed, 0, trimmed.capacity(), requestCount);
     }
 }

@@ -10,7 +10,6 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.Replica;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** An engine, whose sessions carry operators' marks. */
@@ -58,9 +57,10 @@ final class EngineService extends RoleService {
     }
 
     @Override
-    boolean submitBatch(Principal sender, DirectBuffer buffer, int offset, int length) {
+    CommandGate openGate(Principal sender) {
         byte[] actor = Messages.encode(new LoggedActorEncoder(), command -> command.actor(sender.name()));
-        return replica.submit(new UnsafeBuffer(actor), 0, actor.length) && replica.submit(buffer, offset, length);
+        return (buffer, offset, length, requestCount) ->
+                replica.submit(new UnsafeBuffer(actor), 0, actor.length) && replica.submit(buffer, offset, length);
     }
 
     private Reason checkMark(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException {

@@ -8,6 +8,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GatewayActivity;
 import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
 import io.tidemark.protocol.wire.FixDisconnectEncoder;
@@ -28,6 +29,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.EpochMicroClock;
+import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A gateway, whose sessions carry members' orders and their events. */
@@ -36,6 +38,8 @@ public final class GatewayService extends RoleService {
     private final EventRing ring;
     private final EventStream eventStream;
     private final Replica<Gateway> replica;
+    private final AdmissionControl admissionControl;
+    private final NanoClock clock;
     private final EpochMicroClock wallClock;
     private final Long2ObjectHashMap<ConnectionListener> fixConnections = new Long2ObjectHashMap<>();
 
@@ -44,6 +48,7 @@ public final class GatewayService extends RoleService {
 
     GatewayService(ServiceContext context, Worker archiveWorker) {
         super(context);
+        clock = context.environment().clock();
         wallClock = context.environment().wallClock();
         BiFunction<Outbox, GatewayListener, Gateway> factory = (outbox, listener) -> new Gateway(
                 context.getIndexInRole(),
@@ -61,6 +66,12 @@ public final class GatewayService extends RoleService {
         eventStream = new EventStream(ring, archive, archiveWorker);
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
+        admissionControl = new AdmissionControl(
+                replica,
+                () -> getGateway().hasShedRecently(),
+                getGroup(),
+                context.layout().gatewayCount(),
+                context.tuning());
     }
 
     @Override
@@ -83,8 +94,17 @@ public final class GatewayService extends RoleService {
         return super.isReady() && getGateway().isReady();
     }
 
+    @Override
+    public CommandGate openGate(Principal sender) {
+        return admissionControl.openGate(sender);
+    }
+
     public LatencyHistogram getAcceptLatency() {
         return acceptLatency;
+    }
+
+    public long getNowNs() {
+        return clock.nanoTime();
     }
 
     public long getWallTimeMs() {

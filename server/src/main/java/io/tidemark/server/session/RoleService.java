@@ -15,14 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.agrona.DirectBuffer;
 
 /** A node's replica of a gateway, an engine or a ledger shard, as its clients see it. Event-loop thread only. */
 public abstract sealed class RoleService permits GatewayService, EngineService, LedgerService {
     private final int group;
     private final Role role;
     private final Tuning tuning;
-    private final AdmissionControl admissionControl;
     private final List<BatchIntake> intakes = new ArrayList<>();
     private final RecentResults recentResults = new RecentResults();
 
@@ -30,7 +28,6 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         group = context.getGroup();
         role = context.layout().getRole(group);
         tuning = context.tuning();
-        admissionControl = new AdmissionControl(tuning);
     }
 
     /** Opens the replica. A gateway regenerates old events on {@code archiveWorker}, and a shard keeps its archive on {@code archiveDisk}. */
@@ -62,17 +59,13 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return role;
     }
 
-    public final AdmissionControl getAdmissionControl() {
-        return admissionControl;
-    }
-
     public final Tuning getTuning() {
         return tuning;
     }
 
-    /** Submits a validated {@code RequestBatch}, and returns false if the log has no room for it. */
-    boolean submitBatch(Principal sender, DirectBuffer buffer, int offset, int length) {
-        return getReplica().submit(buffer, offset, length);
+    /** Returns the gate of a new connection of {@code sender}. */
+    CommandGate openGate(Principal sender) {
+        return (buffer, offset, length, requestCount) -> getReplica().submit(buffer, offset, length);
     }
 
     final RecentResults getRecentResults() {

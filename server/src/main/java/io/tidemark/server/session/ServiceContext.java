@@ -4,6 +4,7 @@ import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PredecessorFactory;
@@ -46,6 +47,10 @@ public record ServiceContext(
         for (int group = 0; group < layout.getGroupCount(); group++) {
             if (layout.getRole(group) != layout.getRole(getGroup())) {
                 replica.openChannel(group);
+            }
+            // A shard's load comes from the engines, which cannot refuse a fill. Only the gateways can reduce it.
+            if (layout.getRole(getGroup()) == Role.LEDGER && layout.getRole(group) == Role.ENGINE) {
+                replica.relayCongestion(group);
             }
         }
         return replica;

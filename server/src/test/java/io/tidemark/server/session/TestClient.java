@@ -59,6 +59,10 @@ final class TestClient implements FrameSink {
                 .toArray(byte[][]::new));
     }
 
+    void skipOrderIds(long count) {
+        lastOrderId += count;
+    }
+
     TestClient openSession(Consumer<OpenSessionEncoder> overrides) {
         send(TestFrames.encodeOpenSession(clientId, overrides));
         nextPosition = awaitFrame(new SessionOpenedDecoder()).nextPosition();

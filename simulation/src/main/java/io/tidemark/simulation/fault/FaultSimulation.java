@@ -1,14 +1,17 @@
 package io.tidemark.simulation.fault;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** One seed of the simulator: a run with short faults, then one with long faults on a new cluster. */
+/** One seed of the simulator: a run with short faults, then one with long faults on a new cluster. Some seeds add an overload. */
 public final class FaultSimulation {
 
     private static final int SHARED_PROCESS_PERIOD = 3;
+    private static final int OVERLOAD_PERIOD = 25;
 
     private final long seed;
     private final Consumer<String> trace;
@@ -32,6 +35,17 @@ public final class FaultSimulation {
         }
         shortRun.runFaults();
         new LongFaultRun(new SplittableRandom(~seed), trace, counts).runFaults();
+        if (seed % OVERLOAD_PERIOD == 0) {
+            counts.put("orders rejected in an overload", runOverload());
+        }
         return counts;
+    }
+
+    private long runOverload() {
+        Bottleneck bottleneck =
+                List.of(Bottleneck.values()).get(Math.floorMod(seed / OVERLOAD_PERIOD, Bottleneck.values().length));
+        double load = new SplittableRandom(seed).nextDouble(1.5, 5);
+        trace.accept("overloading the " + bottleneck + " by a factor of " + load);
+        return new OverloadRun(seed, bottleneck).verifyOverload(load, Duration.ofSeconds(4));
     }
 }

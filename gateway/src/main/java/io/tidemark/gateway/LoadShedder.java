@@ -1,0 +1,94 @@
+package io.tidemark.gateway;
+
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.AdmissionVerdictDecoder;
+import io.tidemark.protocol.wire.Reason;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Rejects an order or a replace that needs a group which the leader's latest verdict names as overloaded. That precedes all other
+ * checks, because a rejection has to cost far less than an accept.
+ */
+final class LoadShedder {
+    private static final long RECENT_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final int gateway;
+    private final GroupLayout layout;
+    private final Contracts contracts;
+    private final Admission admission;
+    private final BitSet overloadedGroups = new BitSet();
+
+    /** A log time. It only advises the next leader, so it is not in the snapshot. */
+    private long recentUntilNs;
+
+    private long nowNs;
+
+    LoadShedder(int gateway, GroupLayout layout, Contracts contracts, Admission admission) {
+        this.gateway = gateway;
+        this.layout = layout;
+        this.contracts = contracts;
+        this.admission = admission;
+    }
+
+    void beginEntry(long nowNs) {
+        this.nowNs = nowNs;
+    }
+
+    void onVerdict(AdmissionVerdictDecoder verdict) {
+        overloadedGroups.clear();
+        for (AdmissionVerdictDecoder.OverloadedGroupsDecoder row : verdict.overloadedGroups()) {
+            overloadedGroups.set(row.group());
+        }
+    }
+
+    boolean isSheddingAll() {
+        return overloadedGroups.get(gateway);
+    }
+
+    boolean hasShedRecently() {
+        return nowNs < recentUntilNs;
+    }
+
+    void onLeaderChange() {
+        overloadedGroups.clear();
+    }
+
+    /** Returns whether it has rejected the request. A replace that only lowers the quantity always passes. */
+    boolean tryShedRequest(Request request, AccountState account) {
+        if (overloadedGroups.isEmpty()) {
+            return false;
+        }
+        int contract = admission.findContract(request, account);
+        if (contract == ReferenceData.NOT_FOUND
+                || !isOverloaded(contract, account)
+                || admission.isReduction(request, account)) {
+            return false;
+        }
+        recentUntilNs = nowNs + RECENT_DURATION_NS;
+        admission.rejectRequest(request, account, Reason.OVERLOADED);
+        return true;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeBits(output, overloadedGroups);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        if (Snapshots.getVersion(input) >= 3) {
+            Snapshots.readBits(input, overloadedGroups);
+        }
+    }
+
+    private boolean isOverloaded(int contract, AccountState account) {
+        return isSheddingAll()
+                || overloadedGroups.get(contracts.getEngineGroup(contract))
+                || overloadedGroups.get(layout.getShardGroup(account.member.shard))
+                || (account.hasGroup() && overloadedGroups.get(layout.getShardGroup(account.groupShard)));
+    }
+}

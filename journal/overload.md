@@ -1,0 +1,52 @@
+# Overload
+
+Release 0.2.0 at 1.5 times its capacity: 25 fences, a p99 of 14 s, and no `overloaded`. Nothing bounded the channels' backlogs in time, and an
+acknowledgement that was 1 s late stopped the lease renewals.
+
+## Figures
+
+`OverloadTest`: a simulated capacity of 5,000 orders/s, from idle, for 4 s. Times are the longest, in ms.
+
+| Bottleneck | Load | Accepted/s | Rejection | Cancel | Transfer |
+|---|---|---|---|---|---|
+| Gateway | 1.5 | 4,716 | 207 | 248 | 215 |
+| | 5 | 2,747 | 541 | 732 | 342 |
+| Engine | 1.5 | 5,161 | 91 | 246 | 511 |
+| | 5 | 5,199 | 271 | 396 | 559 |
+| Shard | 1.5 | 5,108 | 70 | 61 | 766 |
+| | 5 | 5,178 | 285 | 284 | 755 |
+| Disk | 1.5 | 4,133 | 279 | 522 | 665 |
+| | 5 | 1,183 | 461 | 702 | 596 |
+
+At 70% of the capacity, stalls of 50 and 200 ms and a leader's power loss in each group reject nothing, with each bottleneck.
+
+## Decision
+
+Back pressure first, and rejection only if it lasts. Congestion anywhere stops the gateway's reading, so the backlog stays in the sockets, where
+it can still be rejected. That is harmless, so congestion may be detected early and sometimes wrongly. Only the second step, after 300 ms, must be right.
+A queue's limit is its drain rate times 200 ms. All of this is the leaders' volatile state; the log holds one `AdmissionVerdict` wherever the verdict changes.
+
+The first design (182f5ab, removed in 668edd6) rejected on a predicted delay, in one step. It had to choose between false rejects after
+failovers (a start at 330 ms) and cancels of 1,003 ms (450 ms), and failed 5 of its 12 tests. It also copied waiting requests into a queue, and logged each channel's status.
+
+## Each rule, and what happened without it
+
+| Rule | Without it |
+|---|---|
+| A peer stalls only after 1 s without progress | A starved engine acknowledged 124 KB and was declared stalled in the same poll. That caused `engine_unavailable` in `NodeProcessTest` on busy machines, and the fences |
+| A channel stays congested between acknowledgements | The engine's queue reached 1,165 ms at a load of 1.5 |
+| A backlog that shrinks after an outage is no congestion; a new leader waits 2 s | 484 to 2,055 false rejects after a failover |
+| After another group's congestion, twice the recent rate at most | The sockets' backlog passed before the shard's signal returned: a withdrawal took 1,529 ms. A window of 50 ms instead did not help, and caused false rejects on a shared disk |
+| 60 ms instead of 200 during an overload | On shared cores, the busiest gateway rejected everything and still fell 2 s behind, while the others went on accepting |
+| That shorter limit does not extend the overload | Not measured: where a commit takes longer, the overload would never end |
+| An overload resumes without a new wait for 2 s | Each lapse cost another wait: cancels of 1,273 ms |
+| Up to six flushes of a connection in one iteration | An iteration read 6,000 requests but wrote 1,500 events. A TLS connection also read only 32 KiB |
+| A burst of `max_requests_in_flight` is never rejected | Not measured: a client that sends 10,000 orders to a cold node looks like an overload. The price is a later start on very slow clusters: 8 s on one cold core |
+
+Leases needed no rule of their own, because no queue now reaches a second.
+
+## Not built
+
+- Rejection outside the log. After a failover the next leader could not tell which request ids were rejected, released clients expect an event, and FIX
+  needs the log anyway. A logged rejection takes 17 of an order's 105 bytes, so a disk sheds up to six times its capacity.
+- Letting closing orders pass. Half of a market maker's quotes are closes, and it can place and cancel them without a bound.

@@ -1,0 +1,100 @@
+package io.tidemark.server.session;
+
+import static io.tidemark.server.session.SimulatedServers.ALPHA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.BETA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.GATEWAY;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.server.session.TestClient.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A gateway whose commits take about 30 ms, so that a window of 100 requests limits a member to about 3,000 orders/s. */
+class AdmissionControlTest {
+    private static final int STEP_MS = 10;
+    private static final int FLOOD_ORDERS_PER_STEP = 150;
+
+    private SimulatedServers servers;
+    private TestClient alpha;
+    private TestClient beta;
+
+    @BeforeEach
+    void startServers(@TempDir Path directory) throws IOException {
+        servers = new SimulatedServers(
+                directory, Map.of("max_shared_requests_in_flight", "100", "max_requests_in_flight", "6000"));
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        beta = servers.openSession(GATEWAY, "BETA");
+        alpha.sendOrders(ALPHA_ACCOUNT, 1);
+        beta.sendOrders(BETA_ACCOUNT, 1);
+        servers.runFor(Duration.ofSeconds(2));
+        servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(15)));
+    }
+
+    @Test
+    void floodIsRejectedWhileItsCancelsAndOtherMembersPass() {
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 1_500);
+        alpha.sendRequests(TestFrames.encodeCancel(ALPHA_ACCOUNT, 1));
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 200);
+
+        assertThat(alpha.events).anyMatch(event -> event.type() == EventType.CANCELLED);
+        assertThat(countExcess(alpha)).isGreaterThan(alpha.events.size() / 2);
+        assertThat(beta.events).hasSizeGreaterThan(150).allMatch(event -> event.type() == EventType.ACCEPTED);
+    }
+
+    @Test
+    void finiteBurstWaitsAndIsAccepted() {
+        for (int batch = 0; batch < 29; batch++) {
+            alpha.sendOrders(ALPHA_ACCOUNT, 100);
+        }
+        sendTraffic(0, 600);
+        assertThat(alpha.hasUnreadRequests()).isTrue();
+
+        assertThat(alpha.awaitEvents(2_901)).allMatch(event -> event.type() == EventType.ACCEPTED);
+    }
+
+    @Test
+    void nextLeaderContinuesTheOverloadAndEachRequestGetsOneEvent() {
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 1_500);
+        servers.getCluster().findLeader(GATEWAY).orElseThrow().crashProcess();
+        List<Event> earlierEvents = alpha.events;
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        beta = servers.openSession(GATEWAY, "BETA");
+        servers.runFor(Duration.ofMillis(100));
+        long inheritedCount = countExcess(alpha);
+
+        alpha.skipOrderIds(1_000_000);
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 300);
+
+        assertThat(countExcess(alpha) - inheritedCount).isGreaterThan(1_000);
+        assertThat(alpha.events).startsWith(earlierEvents.toArray(Event[]::new));
+        assertThat(alpha.events.stream().map(Event::sequence).toList())
+                .isEqualTo(
+                        LongStream.rangeClosed(1, alpha.events.size()).boxed().toList());
+    }
+
+    private void sendTraffic(int alphaOrdersPerStep, int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
+            if (alphaOrdersPerStep > 0) {
+                alpha.sendOrders(ALPHA_ACCOUNT, alphaOrdersPerStep);
+            }
+            beta.sendOrders(BETA_ACCOUNT, 1);
+            servers.runFor(Duration.ofMillis(STEP_MS));
+        }
+    }
+
+    private static long countExcess(TestClient client) {
+        return client.events.stream()
+                .filter(event -> event.reason() == Reason.OVERLOADED)
+                .count();
+    }
+}
