@@ -13,6 +13,8 @@ final class Applier {
     /** Bounds the time of one poll, so that a replica with a backlog does not delay the commits on its event loop. */
     private static final int MAX_BYTES_PER_POLL = 2 << 10;
 
+    private static final int MAX_BYTES_PER_DEFERRED_STEP = 512;
+
     private final RaftContext context;
     private final ReplicatedLog.Host host;
     private final RecordBatch records = new RecordBatch();
@@ -56,6 +58,20 @@ final class Applier {
                 || context.log.countBytesAfter(appliedIndex) > context.config.bufferBytes();
     }
 
+    /** Returns whether entries are due, and no step with a snapshot. */
+    boolean hasOnlyEntriesDue() {
+        return canApplyEntry() && !isSnapshotDue && !isSavingSnapshot && !isRestoring && !needsSnapshot();
+    }
+
+    /** Applies at least one entry and few more, if that needs no other step. Returns whether it did. */
+    boolean tryApplyEntry() {
+        if (!hasOnlyEntriesDue() || !readAhead.prepareRead(appliedIndex + 1)) {
+            return false;
+        }
+        applyEntries(MAX_BYTES_PER_DEFERRED_STEP);
+        return true;
+    }
+
     /** Does a bounded amount of work, and returns whether more is due. */
     boolean poll() {
         if (builtSnapshot != null) {
@@ -65,9 +81,7 @@ final class Applier {
             return false;
         }
         Snapshot snapshot = context.snapshots.getLatest();
-        boolean needsSnapshot = appliedIndex < snapshot.index()
-                && (appliedIndex == 0 || appliedIndex + 1 < context.log.getFirstIndex());
-        if (needsSnapshot) {
+        if (needsSnapshot()) {
             restoreState(snapshot);
             return false;
         }
@@ -75,7 +89,7 @@ final class Applier {
             if (!readAhead.prepareRead(appliedIndex + 1)) {
                 return false;
             }
-            applyEntries();
+            applyEntries(MAX_BYTES_PER_POLL);
         }
         boolean isAtCommitIndex = appliedIndex == context.getCommitIndex();
         if (isSnapshotDue && isAtCommitIndex && appliedIndex > snapshot.index()) {
@@ -104,9 +118,14 @@ final class Applier {
         return appliedIndex < context.getCommitIndex();
     }
 
-    private void applyEntries() {
+    private boolean needsSnapshot() {
+        return appliedIndex < context.snapshots.getLatest().index()
+                && (appliedIndex == 0 || appliedIndex + 1 < context.log.getFirstIndex());
+    }
+
+    private void applyEntries(int maxByteCount) {
         long lastIndex =
-                context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), MAX_BYTES_PER_POLL, records);
+                context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), maxByteCount, records);
         while (appliedIndex < lastIndex) {
             appliedIndex++;
             Invariant.check(

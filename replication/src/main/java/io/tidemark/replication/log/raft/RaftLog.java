@@ -127,6 +127,17 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean applyDeferredEntry() {
+        if (follower == null || !follower.isBatchDue(clock.nanoTime()) || !applier.tryApplyEntry()) {
+            return false;
+        }
+        if (applier.getAppliedIndex() == context.getCommitIndex()) {
+            follower.onAllApplied(clock.nanoTime());
+        }
+        return true;
+    }
+
+    @Override
     public int getLeaderReplica() {
         if (leader != null) {
             return context.self;
@@ -288,7 +299,7 @@ public final class RaftLog implements ReplicatedLog {
 
     /** Returns whether more entries are due. */
     private boolean pollApplier(long nowNs) {
-        if (follower != null && follower.isApplyDeferred(nowNs)) {
+        if (follower != null && follower.isApplyDeferred(nowNs) && applier.hasOnlyEntriesDue() && !isReplaying) {
             return false;
         }
         boolean wasRestoring = applier.isRestoring();
