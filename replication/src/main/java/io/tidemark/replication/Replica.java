@@ -166,11 +166,6 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         }
     }
 
-    /** See {@link ReplicatedLog#applyDeferredEntry}. */
-    public boolean applyDeferredEntry() {
-        return log.applyDeferredEntry();
-    }
-
     /** Returns the current instance, which a snapshot replaces. Callers must not modify it. */
     public S getStateMachine() {
         return state.getStateMachine();

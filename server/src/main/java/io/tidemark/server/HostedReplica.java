@@ -124,7 +124,6 @@ final class HostedReplica {
         if (service.getRole() != Role.LEDGER) {
             agent.addPoller(new OrderCapacityPublisher(replica, process.memory().getOrderCapacity(service.getRole())));
         }
-        agent.addBackgroundTask(replica::applyDeferredEntry);
         agent.addPoller(clients);
         agent.addPoller(nodeListener);
         if (config.fixAddress() != null && service instanceof GatewayService gateway) {

@@ -44,14 +44,6 @@ public interface ReplicatedLog extends Network.Listener {
      */
     long poll();
 
-    /**
-     * Applies about one of the entries that a follower has deferred, in time that the caller has to spare. {@link #poll} applies
-     * them if they wait for too long.
-     *
-     * @return whether it applied any
-     */
-    boolean applyDeferredEntry();
-
     /** Returns the replica (0 to 2) that is believed to lead, or {@link #NO_LEADER}. */
     int getLeaderReplica();
 

@@ -1,5 +1,4 @@
 package io.tidemark.server.loop;
-import java.util.function.BooleanSupplier;
 
 import java.nio.channels.Selector;
 import java.util.ArrayList;
@@ -65,18 +64,6 @@ public final class Agent implements LoopContext, Poller {
                 fail(failure);
             }
         }
-    }
-
-    /** See {@link EventLoop#addBackgroundTask}. The pollers see its results at their next input or deadline. */
-    public void addBackgroundTask(BooleanSupplier task) {
-        loop.addBackgroundTask(() -> {
-            try {
-                return !hasFailed && task.getAsBoolean();
-            } catch (RuntimeException | AssertionError failure) {
-                fail(failure);
-                return false;
-            }
-        });
     }
 
     public EventLoop getLoop() {

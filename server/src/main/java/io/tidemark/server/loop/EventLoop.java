@@ -1,5 +1,4 @@
 package io.tidemark.server.loop;
-import java.util.function.BooleanSupplier;
 
 import java.io.IOException;
 import java.nio.channels.SelectionKey;
@@ -42,7 +41,6 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     private final long originNs = System.nanoTime();
     private final AtomicReference<State> state = new AtomicReference<>(State.RUNNING);
     private final List<Poller> pollers = new ArrayList<>();
-    private final List<BooleanSupplier> backgroundTasks = new ArrayList<>();
     private final List<SelectionKey> selectedKeys = new ArrayList<>();
     private final Consumer<SelectionKey> keyCollector = selectedKeys::add;
 
@@ -52,7 +50,6 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     private final LatencyHistogram iterationTimes = new LatencyHistogram();
     private WaitStrategy waitStrategy = WaitStrategy.BLOCKING;
     private long pollBudgetNs;
-    private int backgroundTaskIndex;
     private boolean isStopped;
     private long iterationCount;
     private long busyTimeNs;
@@ -75,15 +72,6 @@ public final class EventLoop implements LoopContext, AutoCloseable {
     @Override
     public void addPoller(Poller poller) {
         pollers.add(poller);
-    }
-
-    /**
-     * Adds work that runs in the spare time between iterations, one step at a time.
-     *
-     * @param task does one short step and returns true, or returns false if it has no work
-     */
-    public void addBackgroundTask(BooleanSupplier task) {
-        backgroundTasks.add(task);
     }
 
     /** Returns the monotonic time since the loop was created. It is never negative, so deadlines compare directly. */
@@ -125,9 +113,8 @@ public final class EventLoop implements LoopContext, AutoCloseable {
             state.set(State.RUNNING);
             runTasks();
             long deadlineNs = runPollers();
-            boolean hasBackgroundWork = runBackgroundTasks(Math.min(deadlineNs, startNs + waitStrategy.minPeriodNs()));
             long endNs = nanoTime();
-            timeoutNs = deadlineNs <= endNs || hasBackgroundWork || !tasks.isEmpty() ? 0 : deadlineNs - endNs;
+            timeoutNs = deadlineNs <= endNs || !tasks.isEmpty() ? 0 : deadlineNs - endNs;
             iterationCount++;
             busyTimeNs += endNs - startNs;
             pollBudgetNs = Math.min(
@@ -216,19 +203,5 @@ public final class EventLoop implements LoopContext, AutoCloseable {
             deadlineNs = Math.min(deadlineNs, pollers.get(i).poll(nanoTime()));
         }
         return deadlineNs;
-    }
-
-    /** Runs one step, and more until {@code endNs}. A task keeps its turn while it has work, and so its caches. Returns whether work may remain. */
-    private boolean runBackgroundTasks(long endNs) {
-        int idleTaskCount = 0;
-        while (idleTaskCount < backgroundTasks.size()) {
-            if (!backgroundTasks.get(backgroundTaskIndex).getAsBoolean()) {
-                backgroundTaskIndex = (backgroundTaskIndex + 1) % backgroundTasks.size();
-                idleTaskCount++;
-            } else if (nanoTime() >= endNs) {
-                return true;
-            }
-        }
-        return false;
     }
 }

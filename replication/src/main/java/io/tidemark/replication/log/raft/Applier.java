@@ -13,8 +13,6 @@ final class Applier {
     /** Bounds the time of one poll, so that a replica with a backlog does not delay the commits on its event loop. */
     private static final int MAX_BYTES_PER_POLL = 2 << 10;
 
-    private static final int MAX_BYTES_PER_DEFERRED_STEP = 512;
-
     private final RaftContext context;
     private final ReplicatedLog.Host host;
     private final RecordBatch records = new RecordBatch();
@@ -58,20 +56,6 @@ final class Applier {
                 || context.log.countBytesAfter(appliedIndex) > context.config.bufferBytes();
     }
 
-    /** Returns whether entries are due, and no step with a snapshot. */
-    boolean hasOnlyEntriesDue() {
-        return canApplyEntry() && !isSnapshotDue && !isSavingSnapshot && !isRestoring && !needsSnapshot();
-    }
-
-    /** Applies at least one entry and few more, if that needs no other step. Returns whether it did. */
-    boolean tryApplyEntry() {
-        if (!hasOnlyEntriesDue() || !readAhead.prepareRead(appliedIndex + 1)) {
-            return false;
-        }
-        applyEntries(MAX_BYTES_PER_DEFERRED_STEP);
-        return true;
-    }
-
     /** Does a bounded amount of work, and returns whether more is due. */
     boolean poll() {
         if (builtSnapshot != null) {
@@ -81,7 +65,9 @@ final class Applier {
             return false;
         }
         Snapshot snapshot = context.snapshots.getLatest();
-        if (needsSnapshot()) {
+        boolean needsSnapshot = appliedIndex < snapshot.index()
+                && (appliedIndex == 0 || appliedIndex + 1 < context.log.getFirstIndex());
+        if (needsSnapshot) {
             restoreState(snapshot);
             return false;
         }
@@ -89,7 +75,7 @@ final class Applier {
             if (!readAhead.prepareRead(appliedIndex + 1)) {
                 return false;
             }
-            applyEntries(MAX_BYTES_PER_POLL);
+            applyEntries();
         }
         boolean isAtCommitIndex = appliedIndex == context.getCommitIndex();
         if (isSnapshotDue && isAtCommitIndex && appliedIndex > snapshot.index()) {
@@ -118,14 +104,9 @@ final class Applier {
         return appliedIndex < context.getCommitIndex();
     }
 
-    private boolean needsSnapshot() {
-        return appliedIndex < context.snapshots.getLatest().index()
-                && (appliedIndex == 0 || appliedIndex + 1 < context.log.getFirstIndex());
-    }
-
-    private void applyEntries(int maxByteCount) {
+    private void applyEntries() {
         long lastIndex =
-                context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), maxByteCount, records);
+                context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), MAX_BYTES_PER_POLL, records);
         while (appliedIndex < lastIndex) {
             appliedIndex++;
             Invariant.check(

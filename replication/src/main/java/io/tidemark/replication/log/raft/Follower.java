@@ -10,8 +10,6 @@ import io.tidemark.replication.log.store.SegmentStore;
 
 /** Appends, syncs and acknowledges the entries of one leader. Lives for one term. */
 final class Follower {
-    private static final long MAX_BATCH_DURATION_NS = 2 * RaftContext.BATCH_INTERVAL_NS;
-
     private final RaftContext context;
     private final Recovery recovery;
     private final Applier applier;
@@ -25,7 +23,7 @@ final class Follower {
     private int streamId;
     private long acknowledgedIndex;
     private long nextResponseNs;
-    private long batchStartNs = Long.MIN_VALUE;
+    private long nextApplyNs = Long.MIN_VALUE;
     private boolean isResponseDue;
 
     /**
@@ -96,21 +94,14 @@ final class Follower {
         }
     }
 
-    /** Returns whether unapplied entries are left to {@link #isBatchDue}. The leader's heartbeats end that, so it needs no timer. */
+    /** The leader's heartbeats end a deferral, so it needs no timer. */
     boolean isApplyDeferred(long nowNs) {
-        return context.config.batchesFollowerApplies()
-                && nowNs < batchStartNs + MAX_BATCH_DURATION_NS
-                && !failureDetector.isExpired();
+        return nowNs < nextApplyNs && !failureDetector.isExpired();
     }
 
-    boolean isBatchDue(long nowNs) {
-        return nowNs >= batchStartNs;
-    }
-
-    /** Ends a batch, or postpones one that would be empty. */
     void onAllApplied(long nowNs) {
-        if (isBatchDue(nowNs)) {
-            batchStartNs = nowNs + RaftContext.BATCH_INTERVAL_NS;
+        if (context.config.batchesFollowerApplies()) {
+            nextApplyNs = nowNs + RaftContext.BATCH_INTERVAL_NS;
         }
     }
 

@@ -127,17 +127,6 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public boolean applyDeferredEntry() {
-        if (follower == null || !follower.isBatchDue(clock.nanoTime()) || !applier.tryApplyEntry()) {
-            return false;
-        }
-        if (applier.getAppliedIndex() == context.getCommitIndex()) {
-            follower.onAllApplied(clock.nanoTime());
-        }
-        return true;
-    }
-
-    @Override
     public int getLeaderReplica() {
         if (leader != null) {
             return context.self;
@@ -299,7 +288,7 @@ public final class RaftLog implements ReplicatedLog {
 
     /** Returns whether more entries are due. */
     private boolean pollApplier(long nowNs) {
-        if (follower != null && follower.isApplyDeferred(nowNs) && applier.hasOnlyEntriesDue() && !isReplaying) {
+        if (follower != null && follower.isApplyDeferred(nowNs)) {
             return false;
         }
         boolean wasRestoring = applier.isRestoring();
