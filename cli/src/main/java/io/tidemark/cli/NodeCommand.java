@@ -62,6 +62,7 @@ final class NodeCommand implements Callable<Integer> {
                 isClosed.completeOnTimeout(false, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                         .join();
             }));
+            node.pinThreads();
             runNode(node);
         } catch (StorageException e) {
             throw new IOException(e.getMessage(), e);

@@ -151,7 +151,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     public long poll() {
         while (true) {
             long deadlineNs = log.poll();
-            if (extension != null) {
+            if (extension != null && !log.isApplying()) {
                 deadlineNs = Math.min(deadlineNs, extension.poll());
             }
             if (appender == null) {
@@ -164,6 +164,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 return Math.min(deadlineNs, appender.getDeadlineNs());
             }
         }
+    }
+
+    /** Returns whether a background thread owns the state. Meanwhile only {@link #poll} and the network events may be called. */
+    public boolean isApplying() {
+        return log.isApplying();
     }
 
     /** Returns the current instance, which a snapshot replaces. Callers must not modify it. */
@@ -334,11 +339,13 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
             appliedIndex = index;
             appliedEntryCount++;
             appliedByteCount += length;
-            long startNs = appender == null ? 0 : environment.clock().nanoTime();
+            // A background batch holds only entries of other leaders, and must not read what the event loop changes.
+            EntryAppender leader = log.isApplying() || entryTerm != term ? null : appender;
+            long startNs = leader == null ? 0 : environment.clock().nanoTime();
             state.applyEntry(buffer, offset, length);
-            if (appender != null && entryTerm == term) {
-                appender.recordStages(startNs);
-                onOwnEntryApplied(appender);
+            if (leader != null) {
+                leader.recordStages(startNs);
+                onOwnEntryApplied(leader);
             }
         }
 

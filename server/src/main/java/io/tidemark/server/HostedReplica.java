@@ -111,7 +111,8 @@ final class HostedReplica {
     }
 
     private FileDisk openDisk(Path directory) {
-        return resources.add(new FileDisk(directory, agent::wakeUp, process.backgroundSyncLock()));
+        return resources.add(new FileDisk(
+                directory, agent::wakeUp, process.backgroundSyncLock(), Worker.createThreadFactory("task")));
     }
 
     /** The pollers run in this order so that a commit reaches its clients in the same iteration. */
@@ -124,6 +125,7 @@ final class HostedReplica {
         if (service.getRole() != Role.LEDGER) {
             agent.addPoller(new OrderCapacityPublisher(replica, process.memory().getOrderCapacity(service.getRole())));
         }
+        agent.suspendWhile(replica::isApplying);
         agent.addPoller(clients);
         agent.addPoller(nodeListener);
         if (config.fixAddress() != null && service instanceof GatewayService gateway) {

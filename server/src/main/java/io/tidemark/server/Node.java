@@ -1,5 +1,7 @@
 package io.tidemark.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.admin.AdminJson;
@@ -7,7 +9,9 @@ import io.tidemark.server.config.Certificates;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.loop.CorePinning;
 import io.tidemark.server.peer.MessageRouter;
 import io.tidemark.server.peer.PeerIdentity;
 import io.tidemark.server.peer.SharedConnections;
@@ -39,6 +43,8 @@ public final class Node implements AutoCloseable {
     private final Topology topology;
     private final ProcessConfig config;
     private final @Nullable SSLContext tlsContext;
+    private @Nullable SharedLog sharedLog;
+    private List<Integer> cores = List.of();
 
     /**
      * Loads the opening data, locks and opens the data directories, and binds the listeners.
@@ -80,6 +86,20 @@ public final class Node implements AutoCloseable {
                 }
                 SharedLog.releaseReplicas(process, topology.listReplicas(process));
             }
+        }
+    }
+
+    /** Gives each event loop and the write-ahead log a core of its own, if the host has enough. Call it before {@link #run}. */
+    public void pinThreads() {
+        int threadCount = loops.size() + 1;
+        int processCount =
+                topology.countProcessesOnHost(topology.listReplicas(config).get(0));
+        if (topology.tuning().getText(Setting.THREAD_PINNING).equals("auto") && config.isShared()) {
+            cores = CorePinning.claimCores(threadCount, threadCount * processCount);
+        }
+        if (!cores.isEmpty()) {
+            LOG.info("{} pins its event loops and its log to the cores {}", config.name(), cores);
+            requireNonNull(sharedLog).pinThread(cores.get(loops.size()));
         }
     }
 
@@ -134,7 +154,7 @@ public final class Node implements AutoCloseable {
 
     private ProcessContext createContext(List<ReplicaDefinition> replicas) throws IOException {
         lockProcessDirectory(topology, config, resources);
-        SharedLog sharedLog = resources.add(new SharedLog(config, replicas, termination::completeExceptionally));
+        sharedLog = resources.add(new SharedLog(config, replicas, termination::completeExceptionally));
         Exchange exchange = Exchange.readBinaryFile(topology.exchangeFile());
         OpeningAllocation opening = NodeSettings.createOpeningAllocation(topology, exchange);
         return new ProcessContext(
@@ -184,6 +204,9 @@ public final class Node implements AutoCloseable {
 
     private void runLoop(ReplicaLoop loop, AtomicInteger runningCount) {
         try {
+            if (!cores.isEmpty()) {
+                CorePinning.pinCurrentThread(cores.get(loops.indexOf(loop)));
+            }
             loop.getEventLoop().run();
             if (runningCount.decrementAndGet() == 0) {
                 termination.complete(true);

@@ -36,6 +36,7 @@ final class ReplicaLoop {
     private final int address;
     private final boolean isGateway;
     private final boolean hasOwnCore;
+    private final boolean hasRemotePeers;
     private final EventLoop loop;
     private final TcpNetwork connections;
     private final MessageRouter router;
@@ -61,6 +62,8 @@ final class ReplicaLoop {
         int threadCount = topology.getProcessOf(address).loops().size() + 1;
         hasOwnCore = threadCount * topology.countProcessesOnHost(firstReplica)
                 <= Runtime.getRuntime().availableProcessors();
+        hasRemotePeers = topology.countProcessesOnHost(firstReplica)
+                < topology.processes().size();
         var routes = new PeerRoutes(
                 topology,
                 replicaSettings.stream().map(settings -> settings.node().id()).toList());
@@ -184,7 +187,7 @@ final class ReplicaLoop {
     }
 
     private void updateWaitStrategy() {
-        boolean isNetworkSlow = replicas.stream().anyMatch(HostedReplica::isNetworkSlow);
+        boolean isNetworkSlow = hasRemotePeers && replicas.stream().anyMatch(HostedReplica::isNetworkSlow);
         if (isNetworkSlow) {
             process.sharedConnections().markNetworkSlow();
         }

@@ -10,6 +10,7 @@ import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.replication.log.wal.WriteAheadLog;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.server.loop.CorePinning;
 import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.loop.Worker;
 import java.io.IOException;
@@ -41,6 +42,7 @@ final class SharedLog implements AutoCloseable {
     private final WriteAheadLog log;
     private final Thread thread = Worker.createThreadFactory("write-ahead-log").newThread(this::writeBatches);
     private final Consumer<Throwable> failureHandler;
+    private volatile int pendingCore = -1;
     private volatile boolean isStopped;
     private volatile boolean hasFailed;
 
@@ -66,6 +68,11 @@ final class SharedLog implements AutoCloseable {
 
     WalWriter createWriter(int replicaId, Runnable onSynced) {
         return writers.computeIfAbsent(replicaId, id -> log.createWriter(id, onSynced));
+    }
+
+    void pinThread(int core) {
+        pendingCore = core;
+        LockSupport.unpark(thread);
     }
 
     /** Starts a sync unless one is running. A loop calls it after all its replicas have appended. */
@@ -149,6 +156,10 @@ final class SharedLog implements AutoCloseable {
     private void writeBatches() {
         try {
             while (!isStopped) {
+                if (pendingCore >= 0) {
+                    CorePinning.pinCurrentThread(pendingCore);
+                    pendingCore = -1;
+                }
                 long startNs = System.nanoTime();
                 if (log.writeBatch()) {
                     syncTimes.recordLatency(System.nanoTime() - startNs);

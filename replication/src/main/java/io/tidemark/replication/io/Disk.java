@@ -44,7 +44,9 @@ public interface Disk {
         /** Preparation and deletion of files. */
         MAINTENANCE,
         /** Long tasks, such as writing a snapshot. */
-        BULK
+        BULK,
+        /** A follower's state machine, which needs only CPU time. */
+        APPLY
     }
 
     /** Blocking work. Submission happens before {@link #run}, which happens before {@link #onComplete}. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
@@ -24,9 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class FileDisk implements Disk, AutoCloseable {
     private final Path directory;
     private final @Nullable Lock syncLock;
-    private final TaskRunner commitRunner;
-    private final TaskRunner maintenanceRunner;
-    private final TaskRunner bulkRunner;
+    private final TaskRunner[] runners;
     private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
 
     /**
@@ -35,16 +34,17 @@ public final class FileDisk implements Disk, AutoCloseable {
      * @param wakeUp called on a background thread when {@link #pollCompletions} has work
      */
     public FileDisk(Path directory, Runnable wakeUp) {
-        this(directory, wakeUp, /* syncLock= */ null);
+        this(directory, wakeUp, /* syncLock= */ null, Thread::new);
     }
 
     /** {@code syncLock}, if present, is held during each sync of a file. */
-    public FileDisk(Path directory, Runnable wakeUp, @Nullable Lock syncLock) {
+    public FileDisk(Path directory, Runnable wakeUp, @Nullable Lock syncLock, ThreadFactory threadFactory) {
         this.syncLock = syncLock;
         this.directory = directory;
-        commitRunner = createRunner(Queue.COMMIT, wakeUp);
-        maintenanceRunner = createRunner(Queue.MAINTENANCE, wakeUp);
-        bulkRunner = createRunner(Queue.BULK, wakeUp);
+        runners = Stream.of(Queue.values())
+                .map(queue ->
+                        new TaskRunner(threadFactory, "task-" + queue.name().toLowerCase(Locale.ROOT), wakeUp))
+                .toArray(TaskRunner[]::new);
     }
 
     @Override
@@ -83,20 +83,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    @SuppressWarnings("EnumOrdinal") // An array is iterated without allocation.
     public void submitTask(Queue queue, Task task) {
-        switch (queue) {
-            case COMMIT -> commitRunner.submitTask(task);
-            case MAINTENANCE -> maintenanceRunner.submitTask(task);
-            case BULK -> bulkRunner.submitTask(task);
-        }
+        runners[queue.ordinal()].submitTask(task);
     }
 
     @Override
     public void pollCompletions() {
         try {
-            commitRunner.pollCompletions();
-            maintenanceRunner.pollCompletions();
-            bulkRunner.pollCompletions();
+            for (TaskRunner runner : runners) {
+                runner.pollCompletions();
+            }
         } catch (IOException e) {
             throw new StorageException(this, e);
         }
@@ -105,9 +102,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** Waits for the running tasks, discards the queued ones and closes all files. */
     @Override
     public void close() {
-        commitRunner.stop();
-        maintenanceRunner.stop();
-        bulkRunner.stop();
+        Stream.of(runners).forEach(TaskRunner::stop);
         try {
             for (DiskFile file : openFiles) {
                 file.close();
@@ -120,10 +115,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public String toString() {
         return directory.toString();
-    }
-
-    private static TaskRunner createRunner(Queue queue, Runnable wakeUp) {
-        return new TaskRunner("disk-" + queue.name().toLowerCase(Locale.ROOT), wakeUp);
     }
 
     private DiskFile addFile(FileChannel channel, @Nullable DirectWriter writer) {

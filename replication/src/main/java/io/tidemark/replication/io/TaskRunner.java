@@ -3,6 +3,7 @@ package io.tidemark.replication.io;
 import io.tidemark.protocol.base.Invariant;
 import java.io.IOException;
 import java.util.Queue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.LangUtil;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
@@ -22,9 +23,10 @@ final class TaskRunner {
     private volatile boolean isStopped;
     private volatile @Nullable Throwable failure;
 
-    TaskRunner(String threadName, Runnable wakeUp) {
+    TaskRunner(ThreadFactory threadFactory, String threadName, Runnable wakeUp) {
         this.wakeUp = wakeUp;
-        thread = new Thread(this::runTasks, threadName);
+        thread = threadFactory.newThread(this::runTasks);
+        thread.setName(threadName);
         thread.setDaemon(true);
     }
 

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches.
  *     Turning it off gains the faster of two answers, for 1.5 times the syncs and twice the packets, which pays only where
  *     neither is scarce (journal/commit-pipeline.md)
- * @param batchesFollowerApplies whether a follower applies its entries only every 50 ms, which saves cache misses.
+ * @param batchesFollowerApplies whether a follower applies its entries every 50 ms on a background thread.
  *     A node always does; tests that inspect a follower leave it off
  * @param preferredLeader the replica that campaigns first when the whole group starts, and to which the leadership returns
  * @param successorOffset 1 or 2. The replica at this offset from the preferred leader leads while that one cannot

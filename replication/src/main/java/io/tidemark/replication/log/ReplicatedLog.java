@@ -44,6 +44,9 @@ public interface ReplicatedLog extends Network.Listener {
      */
     long poll();
 
+    /** Returns whether a background thread is delivering entries. Until it has finished, no other may touch the host's state. */
+    boolean isApplying();
+
     /** Returns the replica (0 to 2) that is believed to lead, or {@link #NO_LEADER}. */
     int getLeaderReplica();
 
@@ -91,7 +94,7 @@ public interface ReplicatedLog extends Network.Listener {
 
         /**
          * Delivers the next committed entry. Indexes increase, and skip the log's internal entries. The buffer is valid
-         * only during the call.
+         * only during the call. A follower may call on a background thread: see {@link #isApplying}.
          */
         void onCommit(long index, long term, DirectBuffer buffer, int offset, int length);
 

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedDisk implements Disk {
     private static final int RECENT_FILE_COUNT = 3;
+    /** Independent of the disk's speed. */
+    private static final long APPLY_LATENCY_NS = 500_000;
+
     private static final int MAX_OPERATIONS_BEFORE_CRASH = 12;
 
     private final Scheduler scheduler;
@@ -232,6 +235,16 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void submitTask(Queue queue, Task task) {
+        if (queue == Queue.APPLY) {
+            long initialCrashCount = crashCount;
+            scheduler.schedule(APPLY_LATENCY_NS, () -> {
+                if (crashCount == initialCrashCount) {
+                    runTask(task);
+                    wakeUp.run();
+                }
+            });
+            return;
+        }
         ArrayDeque<Task> tasks = queues.computeIfAbsent(queue, key -> new ArrayDeque<>());
         tasks.add(task);
         if (tasks.size() == 1) {

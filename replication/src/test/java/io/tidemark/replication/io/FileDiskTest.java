@@ -35,7 +35,7 @@ class FileDiskTest {
 
             assertThat(threads)
                     .extracting(Thread::getName)
-                    .containsExactly("disk-commit", Thread.currentThread().getName());
+                    .containsExactly("task-commit", Thread.currentThread().getName());
             assertThat(disk.openReadOnlyFile("new").read(0, ByteBuffer.allocate(10)))
                     .isEqualTo(3);
         }

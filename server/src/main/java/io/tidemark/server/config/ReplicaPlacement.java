@@ -103,9 +103,9 @@ public final class ReplicaPlacement {
         return firstLoop + (int) (rank % countLoops(role));
     }
 
-    /** The loops leave three cores in ten to the write-ahead log, background threads and the kernel. */
+    /** The loops leave almost half of the cores to the followers, the write-ahead log and the kernel. */
     private int countLoops(Role role) {
-        return Math.max(1, (int) (0.7 * coresPerProcess * getShare(role)));
+        return Math.max(1, (int) Math.round(0.56 * coresPerProcess * getShare(role)));
     }
 
     /** Returns the role's approximate share of a cluster's CPU time. */

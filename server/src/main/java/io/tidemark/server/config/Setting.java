@@ -14,6 +14,7 @@ public enum Setting {
     ARCHIVE_RETENTION_DAYS(30, 1, 10_000),
     WARM_UP_CPU_SECONDS(20, 0, 60),
     METRICS_ACCESS("open_on_loopback", List.of("open_on_loopback", "token")),
+    THREAD_PINNING("auto", List.of("auto", "off")),
     MAX_CONNECTIONS(1_024, 1, 65_536),
     MAX_CONNECTIONS_PER_MEMBER(64, 1, 65_536),
     MAX_REQUESTS_PER_SECOND(5_000_000, 1, 1_000_000_000),

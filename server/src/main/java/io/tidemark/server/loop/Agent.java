@@ -1,8 +1,11 @@
 package io.tidemark.server.loop;
 
 import java.nio.channels.Selector;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -13,6 +16,8 @@ public final class Agent implements LoopContext, Poller {
     private final EventLoop loop;
     private final Consumer<Throwable> failureHandler;
     private final List<Poller> pollers = new ArrayList<>();
+    private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+    private BooleanSupplier isSuspended = () -> false;
     private volatile boolean isSignalled;
     private long deadlineNs = Long.MIN_VALUE;
     private boolean hasFailed;
@@ -30,8 +35,7 @@ public final class Agent implements LoopContext, Poller {
 
     @Override
     public SocketHandler wrapHandler(SocketHandler handler) {
-        Runnable task = handler::onSelected;
-        return new OwnedHandler(this, task);
+        return new OwnedHandler(this, handler::onSelected);
     }
 
     @Override
@@ -55,8 +59,22 @@ public final class Agent implements LoopContext, Poller {
         loop.wakeUp();
     }
 
-    /** Runs {@code task} now, unless the agent has failed, and its pollers afterwards. */
+    /** While {@code condition} holds, only the first poller runs, and tasks and sockets wait. Only that poller may change it. */
+    public void suspendWhile(BooleanSupplier condition) {
+        isSuspended = condition;
+    }
+
+    /** Runs {@code task} now or after a suspension, unless the agent has failed, and its pollers afterwards. */
     public void runTask(Runnable task) {
+        if (isSuspended.getAsBoolean()) {
+            deferredTasks.add(task);
+        } else {
+            runNetworkEvent(task);
+        }
+    }
+
+    /** Like {@link #runTask}, but also during a suspension. */
+    void runNetworkEvent(Runnable task) {
         if (beginInput()) {
             try {
                 task.run();
@@ -88,6 +106,13 @@ public final class Agent implements LoopContext, Poller {
         try {
             for (int i = 0; i < pollers.size(); i++) {
                 deadlineNs = Math.min(deadlineNs, pollers.get(i).poll(nowNs));
+                if (i == 0 && isSuspended.getAsBoolean()) {
+                    break;
+                }
+                while (!deferredTasks.isEmpty()) {
+                    deferredTasks.remove().run();
+                    deadlineNs = nowNs;
+                }
             }
         } catch (RuntimeException | AssertionError failure) {
             fail(failure);
@@ -110,7 +135,10 @@ public final class Agent implements LoopContext, Poller {
     private record OwnedHandler(Agent agent, Runnable task) implements SocketHandler {
         @Override
         public void onSelected() {
-            agent.runTask(task);
+            // The selector reports the socket again.
+            if (!agent.isSuspended.getAsBoolean()) {
+                agent.runNetworkEvent(task);
+            }
         }
     }
 }

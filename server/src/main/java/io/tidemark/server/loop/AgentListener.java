@@ -19,11 +19,11 @@ public record AgentListener(Agent agent, Network.Listener listener) implements N
 
     @Override
     public void onConnected(int node) {
-        agent.runTask(() -> listener.onConnected(node));
+        agent.runNetworkEvent(() -> listener.onConnected(node));
     }
 
     @Override
     public void onDisconnected(int node) {
-        agent.runTask(() -> listener.onDisconnected(node));
+        agent.runNetworkEvent(() -> listener.onDisconnected(node));
     }
 }

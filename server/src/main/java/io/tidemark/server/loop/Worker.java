@@ -27,7 +27,12 @@ public record Worker(Executor background, Executor loop) {
 
     public static ThreadFactory createThreadFactory(String threadName) {
         return task -> {
-            Thread thread = new Thread(task, threadName);
+            Thread thread = new Thread(
+                    () -> {
+                        CorePinning.unpinCurrentThread();
+                        task.run();
+                    },
+                    threadName);
             thread.setDaemon(true);
             return thread;
         };

@@ -1,6 +1,7 @@
 package io.tidemark.replication.log.raft;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.store.ReadAhead;
 import io.tidemark.replication.log.store.RecordBatch;
@@ -13,10 +14,22 @@ final class Applier {
     /** Bounds the time of one poll, so that a replica with a backlog does not delay the commits on its event loop. */
     private static final int MAX_BYTES_PER_POLL = 2 << 10;
 
+    /** A few milliseconds of work, for which a failover or a query may have to wait. */
+    private static final int MAX_BYTES_PER_BACKGROUND_BATCH = 64 << 10;
+
     private final RaftContext context;
+    private final Disk disk;
     private final ReplicatedLog.Host host;
     private final RecordBatch records = new RecordBatch();
     private final ReadAhead readAhead;
+    private final Disk.Task backgroundBatch = Disk.Task.of(this::deliverRecords, this::onBackgroundBatchDelivered);
+
+    private long batchCommitIndex;
+    private boolean hasEndedBacklog;
+    private long batchEndIndex;
+    private long batchEndTerm;
+    private boolean isApplying;
+    private boolean isBetweenBatches;
     private long appliedIndex;
     private long appliedTerm;
 
@@ -29,7 +42,8 @@ final class Applier {
 
     private @Nullable Snapshot builtSnapshot;
 
-    Applier(RaftContext context, ReplicatedLog.Host host) {
+    Applier(RaftContext context, Disk disk, ReplicatedLog.Host host) {
+        this.disk = disk;
         readAhead = context.log.createReadAhead();
         this.context = context;
         this.host = host;
@@ -37,6 +51,11 @@ final class Applier {
 
     long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    /** Returns whether a background thread owns the host's state. */
+    boolean isApplying() {
+        return isApplying;
     }
 
     /** Returns whether the host's state is about to be replaced. */
@@ -49,6 +68,11 @@ final class Applier {
         this.isSnapshotDue = isSnapshotDue;
     }
 
+    /** Returns whether the last poll found all committed entries applied, apart from those that committed during the last batch. */
+    boolean isCaughtUp() {
+        return appliedIndex == context.getCommitIndex() || hasEndedBacklog;
+    }
+
     /** Returns whether this replica, if elected, would need a noticeable time to apply its first entry. */
     boolean isDelayed() {
         return isSavingSnapshot
@@ -56,8 +80,15 @@ final class Applier {
                 || context.log.countBytesAfter(appliedIndex) > context.config.bufferBytes();
     }
 
-    /** Does a bounded amount of work, and returns whether more is due. */
-    boolean poll() {
+    /** Does a bounded amount of work, and returns whether more is due. With {@code usesBackground}, a task applies the entries. */
+    boolean poll(boolean usesBackground) {
+        if (isApplying) {
+            return false;
+        }
+        // The host gets one poll in which it may read its state.
+        boolean isPaused = isBetweenBatches && usesBackground;
+        hasEndedBacklog = isBetweenBatches && appliedIndex >= batchCommitIndex;
+        isBetweenBatches = false;
         if (builtSnapshot != null) {
             installState(builtSnapshot);
         }
@@ -71,14 +102,22 @@ final class Applier {
             restoreState(snapshot);
             return false;
         }
-        if (canApplyEntry()) {
+        if (canApplyEntry() && !isPaused) {
             if (!readAhead.prepareRead(appliedIndex + 1)) {
                 return false;
             }
-            applyEntries();
+            int maxByteCount = usesBackground ? MAX_BYTES_PER_BACKGROUND_BATCH : MAX_BYTES_PER_POLL;
+            batchCommitIndex = context.getCommitIndex();
+            batchEndIndex = context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), maxByteCount, records);
+            if (usesBackground) {
+                isApplying = true;
+                disk.submitTask(Disk.Queue.APPLY, backgroundBatch);
+                return false;
+            }
+            deliverRecords();
+            onRecordsDelivered();
         }
-        boolean isAtCommitIndex = appliedIndex == context.getCommitIndex();
-        if (isSnapshotDue && isAtCommitIndex && appliedIndex > snapshot.index()) {
+        if (isSnapshotDue && isCaughtUp() && appliedIndex > snapshot.index()) {
             isSavingSnapshot = true;
             context.snapshots.saveSnapshot(appliedIndex, appliedTerm, host::saveSnapshot, this::onSnapshotSaved);
         }
@@ -104,25 +143,30 @@ final class Applier {
         return appliedIndex < context.getCommitIndex();
     }
 
-    private void applyEntries() {
-        long lastIndex =
-                context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), MAX_BYTES_PER_POLL, records);
-        while (appliedIndex < lastIndex) {
-            appliedIndex++;
-            Invariant.check(
-                    records.nextRecord() && records.getIndex() == appliedIndex,
-                    "a committed record is intact",
-                    appliedIndex);
-            appliedTerm = records.getTerm();
+    private void deliverRecords() {
+        for (long index = appliedIndex + 1; index <= batchEndIndex; index++) {
+            Invariant.check(records.nextRecord() && records.getIndex() == index, "a committed record is intact", index);
+            batchEndTerm = records.getTerm();
             if (records.getPayloadLength() > 0) {
                 host.onCommit(
-                        appliedIndex,
-                        appliedTerm,
+                        index,
+                        batchEndTerm,
                         records.getBuffer(),
                         records.getPayloadOffset(),
                         records.getPayloadLength());
             }
         }
+    }
+
+    private void onRecordsDelivered() {
+        appliedIndex = batchEndIndex;
+        appliedTerm = batchEndTerm;
+    }
+
+    private void onBackgroundBatchDelivered() {
+        onRecordsDelivered();
+        isApplying = false;
+        isBetweenBatches = true;
     }
 
     private void onSnapshotSaved() {

@@ -65,7 +65,7 @@ public final class RaftLog implements ReplicatedLog {
         context = new RaftContext(node, config, environment);
         recovery = new Recovery(context, clock.nanoTime());
         election = new Election(context, recovery);
-        applier = new Applier(context, host);
+        applier = new Applier(context, disk, host);
         snapshotTransfer = new SnapshotTransfer(context, clock);
         localDelays = new LocalDelays(context.log, environment.threadCpuClock(), clock.nanoTime());
         peerMonitor = new PeerMonitor(context, localDelays, clock.nanoTime());
@@ -124,6 +124,11 @@ public final class RaftLog implements ReplicatedLog {
             deadlineNs = nowNs;
         }
         return Math.min(deadlineNs, peerMonitor.getNextRoundNs());
+    }
+
+    @Override
+    public boolean isApplying() {
+        return applier.isApplying();
     }
 
     @Override
@@ -292,14 +297,14 @@ public final class RaftLog implements ReplicatedLog {
             return false;
         }
         boolean wasRestoring = applier.isRestoring();
-        boolean hasBacklog = applier.poll();
+        boolean hasBacklog = applier.poll(follower != null && !isReplaying && context.config.batchesFollowerApplies());
         if (applier.isRestoring() && !wasRestoring && !isReplaying) {
             context.logger.info(
                     "Replacing the state after entry {} with the latest snapshot and the log",
                     applier.getAppliedIndex());
             isReplaying = true;
         }
-        if (follower != null && applier.getAppliedIndex() == context.getCommitIndex()) {
+        if (follower != null && applier.isCaughtUp()) {
             follower.onAllApplied(nowNs);
         }
         return hasBacklog;

@@ -1,0 +1,135 @@
+package io.tidemark.server.loop;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.jna.Native;
+import com.sun.jna.NativeLong;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the threads of the commit path on cores of their own. Otherwise Linux often wakes one of them behind another, while
+ * other cores are idle (journal/thread-placement.md). The nodes of one user claim cores by locking bytes of one file.
+ */
+public final class CorePinning {
+    private static final double MAX_PINNED_SHARE = 0.75;
+    private static final int MIN_CORE_COUNT = 8;
+    private static final int MASK_WORD_COUNT = 64;
+    private static final int CURRENT_THREAD = 0;
+
+    /** The locks last as long as their channel is reachable. */
+    private record Claim(FileChannel lockFile, BitSet sharedCores) {}
+
+    private static volatile @Nullable Claim claim;
+
+    private CorePinning() {}
+
+    /**
+     * Claims cores until the process ends. Returns none if too few are free, or if a CPU quota shows that the cores are shared.
+     *
+     * @param hostThreadCount the sum of {@code threadCount} over the cluster's processes on this host
+     */
+    public static List<Integer> claimCores(int threadCount, int hostThreadCount) {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        if (hostThreadCount > MAX_PINNED_SHARE * coreCount || coreCount < MIN_CORE_COUNT) {
+            return List.of();
+        }
+        try {
+            BitSet cores = readAffinity();
+            return cores.cardinality() == coreCount ? lockCores(cores, threadCount, hostThreadCount) : List.of();
+        } catch (IOException | UnsatisfiedLinkError error) {
+            LoggerFactory.getLogger(CorePinning.class).warn("cannot pin threads to cores: {}", error.toString());
+            return List.of();
+        }
+    }
+
+    public static void pinCurrentThread(int core) {
+        var cores = new BitSet();
+        cores.set(core);
+        writeAffinity(CURRENT_THREAD, cores);
+    }
+
+    /** Moves a new thread off the core that it has inherited from a pinned one. */
+    static void unpinCurrentThread() {
+        Claim current = claim;
+        if (current != null) {
+            writeAffinity(CURRENT_THREAD, current.sharedCores());
+        }
+    }
+
+    private static List<Integer> lockCores(BitSet allowedCores, int threadCount, int hostThreadCount)
+            throws IOException {
+        Path path = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-cores-" + System.getProperty("user.name"));
+        FileChannel lockFile = FileChannel.open(path, CREATE, WRITE, LinkOption.NOFOLLOW_LINKS);
+        var sharedCores = (BitSet) allowedCores.clone();
+        List<Integer> claimedCores = new ArrayList<>();
+        for (int i = 0; i < hostThreadCount; i++) {
+            int core = sharedCores.length() - 1;
+            sharedCores.clear(core);
+            if (claimedCores.size() < threadCount && lockFile.tryLock(core, 1, /* shared= */ false) != null) {
+                claimedCores.add(core);
+            }
+        }
+        if (claimedCores.size() < threadCount) {
+            lockFile.close();
+            return List.of();
+        }
+        claim = new Claim(lockFile, sharedCores);
+        confineThreads(sharedCores, claimedCores);
+        return claimedCores;
+    }
+
+    /** A collection stops the pinned threads, so its own threads may use their cores. */
+    private static void confineThreads(BitSet sharedCores, List<Integer> claimedCores) throws IOException {
+        var pauseCores = (BitSet) sharedCores.clone();
+        claimedCores.forEach(pauseCores::set);
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                writeAffinity(
+                        Integer.parseInt(thread.getFileName().toString()),
+                        runsInPauses(thread) ? pauseCores : sharedCores);
+            }
+        }
+    }
+
+    private static boolean runsInPauses(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm")).matches("(GC Thread#\\d+|VM Thread)\n");
+        } catch (IOException threadHasEnded) {
+            return false;
+        }
+    }
+
+    private static BitSet readAffinity() {
+        long[] mask = new long[MASK_WORD_COUNT];
+        Libc.sched_getaffinity(CURRENT_THREAD, new NativeLong(MASK_WORD_COUNT * Long.BYTES), mask);
+        return BitSet.valueOf(mask);
+    }
+
+    /** A failure, as after the process has been given other cores, leaves the thread where it is. */
+    private static void writeAffinity(int threadId, BitSet cores) {
+        long[] mask = Arrays.copyOf(cores.toLongArray(), MASK_WORD_COUNT);
+        Libc.sched_setaffinity(threadId, new NativeLong(MASK_WORD_COUNT * Long.BYTES), mask);
+    }
+
+    private static final class Libc {
+        static {
+            Native.register("c");
+        }
+
+        static native int sched_getaffinity(int threadId, NativeLong maskLength, long[] mask);
+
+        static native int sched_setaffinity(int threadId, NativeLong maskLength, long[] mask);
+    }
+}
