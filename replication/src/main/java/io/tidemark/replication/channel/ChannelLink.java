@@ -25,6 +25,8 @@ final class ChannelLink {
     private int pendingFlags;
     private boolean isCongestionSent;
     private boolean isCongestionReceived;
+    private long nextPollNs = Long.MIN_VALUE;
+    private long polledPositionSum;
     private long retryNs = Long.MIN_VALUE;
     private long retryDelayNs = MIN_RETRY_DELAY_NS;
 
@@ -44,6 +46,7 @@ final class ChannelLink {
 
     /** Handles a packet from {@code source}, the latest known leader of the peer group. */
     void onPacket(PeerLeader source, int arrivalRoute, ChannelPacket packet) {
+        nextPollNs = Long.MIN_VALUE;
         silence.recordContact(packet.getReceiverTimeNs());
         clocks.recordPeerTime(source.term(), packet.getSenderTimeNs());
         sender.onAck(packet.getAckPosition());
@@ -71,17 +74,20 @@ final class ChannelLink {
     }
 
     void onPresence(ChannelPacket packet) {
+        nextPollNs = Long.MIN_VALUE;
         silence.recordContact(packet.getReceiverTimeNs());
     }
 
     /** Probes a new connection, which reveals whatever the previous one lost in either direction. */
     void onConnected(int node) {
+        nextPollNs = Long.MIN_VALUE;
         retryNs = Long.MIN_VALUE;
         sendPacket(node, ChannelPacket.PROBE, 0);
     }
 
     /** Makes the network reconnect to the node in use, or to all nodes while messages wait for a leader. */
     void onDisconnected(int node) {
+        nextPollNs = Long.MIN_VALUE;
         if (peerLeader != null && getNextHop(peerLeader) == node) {
             pendingFlags |= ChannelPacket.PROBE;
         } else if (peerLeader == null && sender.hasUnacknowledgedMessages()) {
@@ -90,6 +96,7 @@ final class ChannelLink {
     }
 
     void forwardCommand(DirectBuffer buffer, int offset, int length) {
+        nextPollNs = Long.MIN_VALUE;
         if (peerLeader != null) {
             forwardedCommands.addCommand(buffer, offset, length);
         }
@@ -101,13 +108,25 @@ final class ChannelLink {
 
     /** Sends what is due and returns the next deadline. Messages behind a packet sent now wait for {@code nextRoundNs}. */
     long poll(long nowNs, long nextRoundNs, boolean relaysCongestion) {
-        sender.setNextRoundNs(nextRoundNs);
         clocks.advanceTime(nowNs);
-        sender.updateResponsiveness(nowNs);
         if (isCongestionSent != (relaysCongestion || sender.isCongested())) {
             isCongestionSent = !isCongestionSent;
             isResponseDue = true;
+            nextPollNs = Long.MIN_VALUE;
         }
+        // Most links of a busy leader have nothing to do in most polls. Both positions only grow, so their sum shows a
+        // change.
+        long positionSum = context.state().getSentPosition(peerGroup) + receiver.getCommittedPosition();
+        if (nowNs >= nextPollNs || positionSum != polledPositionSum) {
+            polledPositionSum = positionSum;
+            sender.setNextRoundNs(nextRoundNs);
+            nextPollNs = runDueSteps(nowNs);
+        }
+        return nextPollNs;
+    }
+
+    private long runDueSteps(long nowNs) {
+        sender.updateResponsiveness(nowNs);
         isResponseDue |= route.updateInboundRoute(nowNs);
         if (route.pollSurveyResponse()) {
             broadcastPacket(0);
