@@ -89,17 +89,17 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    /** Gives each event loop and the write-ahead log a core of its own, if the host has enough. Call it before {@link #run}. */
+    /** Gives each gateway loop and the write-ahead log a core of its own, if the host has enough. Call it before {@link #run}. */
     public void pinThreads() {
-        int threadCount = loops.size() + 1;
+        int threadCount = listPinnedLoops().size() + 1;
         int processCount =
                 topology.countProcessesOnHost(topology.listReplicas(config).get(0));
         if (topology.tuning().getText(Setting.THREAD_PINNING).equals("auto") && config.isShared()) {
             cores = CorePinning.claimCores(threadCount, threadCount * processCount);
         }
         if (!cores.isEmpty()) {
-            LOG.info("{} pins its event loops and its log to the cores {}", config.name(), cores);
-            requireNonNull(sharedLog).pinThread(cores.get(loops.size()));
+            LOG.info("{} pins its gateway loops and its log to the cores {}", config.name(), cores);
+            requireNonNull(sharedLog).pinThread(cores.get(threadCount - 1));
         }
     }
 
@@ -202,10 +202,15 @@ public final class Node implements AutoCloseable {
         openedLoops.forEach(loop -> loops.add(loop.join()));
     }
 
+    /** The other loops sleep often, and would then find their cores taken by other programs. */
+    private List<ReplicaLoop> listPinnedLoops() {
+        return loops.stream().filter(ReplicaLoop::isGateway).toList();
+    }
+
     private void runLoop(ReplicaLoop loop, AtomicInteger runningCount) {
         try {
-            if (!cores.isEmpty()) {
-                CorePinning.pinCurrentThread(cores.get(loops.indexOf(loop)));
+            if (!cores.isEmpty() && loop.isGateway()) {
+                CorePinning.pinCurrentThread(cores.get(listPinnedLoops().indexOf(loop)));
             }
             loop.getEventLoop().run();
             if (runningCount.decrementAndGet() == 0) {

@@ -106,6 +106,10 @@ final class ReplicaLoop {
         return address;
     }
 
+    boolean isGateway() {
+        return isGateway;
+    }
+
     EventLoop getEventLoop() {
         return loop;
     }

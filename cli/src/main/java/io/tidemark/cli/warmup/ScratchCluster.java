@@ -24,11 +24,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
 /**
- * A gateway, an engine and a ledger shard whose nine replicas are threads of this process. It has its own cluster id,
+ * A small exchange whose replicas are threads of this process. It has its own cluster id,
  * credentials, directory and loopback ports, so it cannot exchange a message with a real node.
  */
 final class ScratchCluster implements AutoCloseable {
-    private static final GroupLayout LAYOUT = new GroupLayout(1, 1, 1);
 
     /** Small enough that the event ring wraps, snapshots are saved and segments are recycled. A cold process
      * would often miss the default election timeout, and a new leader closes the FIX connections. */
@@ -44,16 +43,20 @@ final class ScratchCluster implements AutoCloseable {
     private final List<Node> nodes = new ArrayList<>();
     private final List<FutureTask<Node>> loops = new ArrayList<>();
 
-    /** Starts three shared nodes or nine single ones, which elect their leaders in the background. */
+    /** Starts three shared nodes, or one node for each replica, which elect their leaders in the background. */
     ClusterDirectory startNodes(Path directory, Exchange exchange, boolean usesTls, boolean isShared)
             throws IOException {
+        var layout = new GroupLayout(
+                exchange.referenceData().getGatewayCount(),
+                exchange.referenceData().getEngineCount(),
+                /* shardCount= */ 1);
         var plan = new ClusterPlan(
-                LAYOUT,
+                layout,
                 List.of(ClusterPlan.LOOPBACK_HOST),
                 ClusterPlan.DEFAULT_BASE_PORT,
                 usesTls,
                 new Tuning(SETTINGS),
-                isShared ? new ReplicaPlacement(LAYOUT, ReplicaIds.REPLICA_COUNT, 1) : null);
+                isShared ? new ReplicaPlacement(layout, ReplicaIds.REPLICA_COUNT, 1) : null);
         Topology topology = assignFreePorts(ClusterFiles.generate(directory, plan, exchange));
         for (ProcessConfig config : topology.processes()) {
             Node node = new Node(topology, config, group -> LogConfig.NO_REPLICA);
@@ -97,7 +100,7 @@ final class ScratchCluster implements AutoCloseable {
         }
         return new Topology(
                 planned.clusterId(),
-                LAYOUT,
+                planned.layout(),
                 configs,
                 planned.processes(),
                 planned.exchangeFile(),

@@ -163,7 +163,7 @@ public final class WarmUp {
             Path directory, Duration cpuBudget, boolean usesTls, boolean isShared, TapePlayer player)
             throws IOException {
 
-        Workload workload = WarmUpWorkload.generateWorkload(cpuBudget);
+        Workload workload = WarmUpWorkload.generateWorkload(cpuBudget, isShared);
         IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
         DataDirectoryLock.createDirectoryDurably(directory);
         // The scratch nodes' elections would read like those of real nodes in this process's log.

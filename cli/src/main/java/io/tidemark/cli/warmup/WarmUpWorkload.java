@@ -16,13 +16,18 @@ final class WarmUpWorkload {
     private static final long MOVE_DURATION_MS = 250;
     private static final long MOVE_INTERVAL_MS = 4_000;
 
+    /** Only several gateways and engines miss their slices of limits, and exchange marks. */
+    private static final int SHARED_GATEWAY_COUNT = 6;
+
+    private static final int SHARED_ENGINE_COUNT = 2;
+
     private WarmUpWorkload() {}
 
-    static Workload generateWorkload(Duration cpuBudget) {
+    static Workload generateWorkload(Duration cpuBudget, boolean isShared) {
         var script = new WorkloadScript(
                 WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.TRANSFERS)
-                        .gatewayCount(1)
-                        .engineCount(1)
+                        .gatewayCount(isShared ? SHARED_GATEWAY_COUNT : 1)
+                        .engineCount(isShared ? SHARED_ENGINE_COUNT : 1)
                         .ordersPerSecond(ORDERS_PER_CPU_SECOND)
                         .utilizationPercent(90)
                         .limitRoomOrders(0)

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * other cores are idle (journal/thread-placement.md). The nodes of one user claim cores by locking bytes of one file.
  */
 public final class CorePinning {
-    private static final double MAX_PINNED_SHARE = 0.75;
+    private static final double MAX_PINNED_SHARE = 0.5;
     private static final int MIN_CORE_COUNT = 8;
     private static final int MASK_WORD_COUNT = 64;
     private static final int CURRENT_THREAD = 0;
