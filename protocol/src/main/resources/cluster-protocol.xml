@@ -114,6 +114,7 @@
     <field name="claimAgeNs" id="9" type="int64" description="How long the oldest parked claim has waited"/>
     <field name="refillTimeNs" id="10" type="int64" description="The mean round trip from the holder to the ledger"/>
     <field name="epoch" id="11" type="int32"/>
+    <field name="steadyDemand" id="12" type="int64" sinceVersion="3" description="The mean sum of the claims of 100 ms"/>
   </sbe:message>
 
   <!-- Holder to shard. -->
@@ -131,7 +132,7 @@
     <field name="resource" id="1" type="int64"/>
     <field name="amount" id="2" type="int64"/>
     <field name="allowance" id="3" type="int64" description="The most that the holder may keep idle"/>
-    <field name="trimTarget" id="4" type="int64" description="Unless 0, the holder lowers its allowance to this, as far as its demand permits"/>
+    <field name="trimTarget" id="4" type="int64" description="Unless 0, the holder lowers its level to this, as far as its demand permits"/>
     <field name="requestNumber" id="5" type="int64" description="The request that this answers, or 0"/>
     <field name="requestAgeNs" id="6" type="int64" description="How long that request waited at the shard"/>
     <field name="availableElsewhere" id="7" type="int64" description="In an answer, an upper bound on the credit in the pool and at other holders that their waiting claims do not need"/>

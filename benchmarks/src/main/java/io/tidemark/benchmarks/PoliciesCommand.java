@@ -2,10 +2,12 @@ package io.tidemark.benchmarks;
 
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.cli.WorkloadArguments;
+import io.tidemark.simulation.policy.CommitTimes;
 import io.tidemark.simulation.policy.HindsightSplit;
 import io.tidemark.simulation.policy.PolicyTrial;
 import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.generate.WorkloadOptions;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -31,13 +33,16 @@ final class PoliciesCommand implements Runnable {
     @Option(names = "--commit-us", split = ",", paramLabel = "N", description = "Median times of one commit.")
     List<Long> commitTimesUs = List.of(2_000L, 6_000L);
 
+    @Option(names = "--stalls", description = "Pause each group for 20 to 80 ms, every 2 s on average.")
+    boolean hasStalls;
+
     @Option(names = "--hindsight", description = "Also estimate the misses of the best fixed split of the limits.")
     boolean includesHindsight;
 
     @Override
     public void run() {
-        Workload workload =
-                WorkloadGenerator.generate(workloadArguments.createBuilder().build());
+        WorkloadOptions options = workloadArguments.createBuilder().build();
+        Workload workload = WorkloadGenerator.generate(options);
         PrintWriter output = spec.commandLine().getOut();
         output.println(
                 "| Commit, us | False rejects per 100,000 | The same, worst market maker | Forwarded, % | The same, second half "
@@ -45,8 +50,8 @@ final class PoliciesCommand implements Runnable {
                         + "| Reservation messages per 1,000 | p99, ms | p99.9, ms |");
         output.println("|---:".repeat(12) + "|");
         for (long commitTimeUs : commitTimesUs) {
-            PolicyTrial trial =
-                    PolicyTrial.runTrial(workload, Duration.of(commitTimeUs, ChronoUnit.MICROS), event -> {});
+            var commitTimes = new CommitTimes(Duration.of(commitTimeUs, ChronoUnit.MICROS), hasStalls, options.seed());
+            PolicyTrial trial = PolicyTrial.runTrial(workload, commitTimes, event -> {});
             output.printf("| %d | %s |%n", commitTimeUs, formatFigures(trial));
         }
         for (long commitTimeUs : includesHindsight ? commitTimesUs : List.<Long>of()) {

@@ -1,11 +1,10 @@
 package io.tidemark.escrow;
 
-import io.tidemark.protocol.GroupLayout;
 import java.util.Comparator;
 
 /**
  * Divides a member's free funds among its requests, in order of urgency: one parked claim of each holder, then the queues
- * from the oldest, then the forecasts from the smallest, and last the surplus that postpones the next request.
+ * from the oldest, then the forecasts from the smallest, and last the target levels.
  */
 final class Granter {
 
@@ -26,26 +25,21 @@ final class Granter {
     private static final Comparator<WaitingRequest> SMALLEST_DEMAND_FIRST =
             Comparator.comparingLong(request -> request.expectedDemand);
 
-    private final GroupLayout layout;
-    private final AllocationPolicy policy;
+    private final FundsTargets targets;
     private final HolderChannels holders;
 
     /** The part of the current pool's grantable credit that is not planned yet. */
     private long unplanned;
 
-    /** One gateway's share of the current pool's credit that is not settled. */
-    private long evenShare;
-
-    Granter(GroupLayout layout, AllocationPolicy policy, HolderChannels holders) {
-        this.layout = layout;
-        this.policy = policy;
+    Granter(FundsTargets targets, HolderChannels holders) {
+        this.targets = targets;
         this.holders = holders;
     }
 
     /** @param isExact whether only waiting claims are covered, at allowance 0 */
     void grantRequests(Pool pool, boolean isExact, long nowNs) {
         unplanned = pool.getGrantable();
-        evenShare = policy.getShare(pool.getCapacity() - pool.getSettled(), pool.countGateways(layout));
+        targets.computeTargets(pool, nowNs);
         pool.requests.sort(OLDEST_CLAIM_FIRST);
         boolean isAccumulating = false;
         for (WaitingRequest request : pool.requests) {
@@ -79,14 +73,20 @@ final class Granter {
     }
 
     private void planRefills(Pool pool) {
+        // A forecast does not take the pool's last claim, as after a deposit that just covers the orders of two
+        // gateways.
+        if (pool.requests.stream().anyMatch(request -> request.smallestClaim >= unplanned)) {
+            return;
+        }
         pool.requests.sort(SMALLEST_DEMAND_FIRST);
         pool.requests.forEach(request -> planGrant(request, getUnmetDemand(request)));
-        int gatewayCount = pool.countGateways(layout);
+        // A large claim that the pool lacks needs a trim, which takes a second round trip.
+        unplanned = Math.max(0, unplanned - targets.getReserve() / 3);
         for (WaitingRequest request : pool.requests) {
-            if (!request.isAnswered && !request.isBlocked() && unplanned > 0) {
-                long idle = request.getProjectedIdle();
-                planGrant(
-                        request, policy.getRefillLevel(unplanned + idle, gatewayCount, request.expectedDemand) - idle);
+            if (!request.isAnswered && !request.isBlocked()) {
+                long amount = targets.getLevel(request.loan) - request.getProjectedIdle();
+                planGrant(request, Math.max(0, amount));
+                pool.isRestoreDue |= targets.getDeficit(request.loan, request.getProjectedIdle()) > 0;
             }
         }
     }
@@ -110,32 +110,26 @@ final class Granter {
         long amount = request.plannedGrant;
         long allowance = isExact ? 0 : computeAllowance(request);
         request.plannedGrant = 0;
-        if (amount > 0) {
-            pool.claimSize = request.peakClaim;
-        }
+
         if (!request.isAnswered) {
-            request.loan.markBusy(nowNs);
+
             holders.sendResponse(pool, request, amount, allowance);
         } else if (amount > 0) {
             holders.sendAllocation(pool, request.loan, amount, allowance);
         }
     }
 
-    /** Queued claims may be waiting for another resource, and their part must stay at the holder until then. */
+    /** Leaves room for one order even at level 0, so that a requote reuses the margin of the cancelled order. */
     private long computeAllowance(WaitingRequest request) {
-
-        return Math.max(
-                policy.getAllowance(request.getProjectedIdle(), request.peakClaim),
-                request.idleAmount + request.getGrantedAmount());
+        long level =
+                Math.min(request.getProjectedIdle(), Math.max(targets.getLevel(request.loan), request.expectedDemand));
+        // Queued claims without a parked one wait for a lease, and their part must stay at the holder until then.
+        long queuedAmount = request.smallestClaim == 0 ? request.requiredAmount : 0;
+        return SaturatingMath.add(queuedAmount, Math.max(AllocationPolicy.toAllowance(level), request.peakClaim));
     }
 
-    /**
-     * Returns what the holder lacks for its waiting claims and its forecast. The peak claim in the forecast counts only up
-     * to an even share, so that the mere chance of another large order does not empty the pool.
-     */
+    /** Returns what the holder lacks for its waiting claims and its forecast. */
     private long getUnmetDemand(WaitingRequest request) {
-        long demand = request.expectedDemand - Math.max(0, request.peakClaim - evenShare);
-        long level = Math.max(request.getProjectedIdle(), policy.getLowWaterMark(/* allowance= */ 0, demand));
-        return SaturatingMath.add(request.getBacklog(), level - request.getProjectedIdle());
+        return SaturatingMath.add(request.getBacklog(), request.getUnmetForecast());
     }
 }

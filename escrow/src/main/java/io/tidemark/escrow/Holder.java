@@ -57,7 +57,7 @@ public final class Holder {
         this.opening = opening;
         this.policy = policy;
         this.listener = listener;
-        this.ledger = new LedgerChannels(layout, policy, parkedClaims, refillTime, sink);
+        this.ledger = new LedgerChannels(layout, parkedClaims, refillTime, sink);
     }
 
     /** Allocates {@code count} slices in advance, so that the first use of that many resources allocates nothing. */
@@ -347,7 +347,7 @@ public final class Holder {
         }
         grantParkedClaims(slice);
         denyParkedClaims(slice);
-        slice.refillCeiling = slice.idle - slice.idle / 3;
+        slice.refillCeiling = slice.idle - slice.idle / 4;
         markDirty(slice);
     }
 
@@ -438,7 +438,7 @@ public final class Holder {
     private Slice createSlice(long resource) {
         Slice slice = slices.createSlice(resource);
         slice.idle = getOpeningAmount(resource);
-        slice.allowance = policy.getAllowance(slice.idle, 0);
+        slice.allowance = opening.getAllowance(resource, slice.idle);
         slice.refillCeiling = slice.idle - slice.idle / 8;
         return slice;
     }

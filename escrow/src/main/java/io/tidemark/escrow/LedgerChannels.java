@@ -22,7 +22,7 @@ final class LedgerChannels {
     private static final int DEMAND_GROWTH_FACTOR = 4;
 
     private final GroupLayout layout;
-    private final AllocationPolicy policy;
+
     private final ParkedClaims parkedClaims;
     private final RefillTime refillTime;
     private final MessageSink sink;
@@ -34,14 +34,10 @@ final class LedgerChannels {
     private final CreditRequestEncoder requestEncoder = new CreditRequestEncoder();
     private final CreditReturnEncoder returnEncoder = new CreditReturnEncoder();
 
-    LedgerChannels(
-            GroupLayout layout,
-            AllocationPolicy policy,
-            ParkedClaims parkedClaims,
-            RefillTime refillTime,
-            MessageSink sink) {
+    LedgerChannels(GroupLayout layout, ParkedClaims parkedClaims, RefillTime refillTime, MessageSink sink) {
+
         this.layout = layout;
-        this.policy = policy;
+
         this.parkedClaims = parkedClaims;
         this.refillTime = refillTime;
         this.sink = sink;
@@ -125,6 +121,8 @@ final class LedgerChannels {
             return false;
         }
         slice.requestTimeNs = nowNs;
+        slice.isReportDue = false;
+        slice.reportedDemand = slice.getSteadyDemand(refillTime.getDemandWindow());
         slice.requestedClaim = smallestClaim;
         slice.requestedDemand = totalDemand;
         long peakClaim = Math.max(slice.peakClaim, hasMissed ? smallestClaim : 0);
@@ -135,7 +133,8 @@ final class LedgerChannels {
                 .idleAmount(slice.idle)
                 .smallestClaim(hasMissed ? smallestClaim : 0)
                 .requiredAmount(requiredAmount)
-                .expectedDemand(Math.max(expectedDemand, peakClaim))
+                .expectedDemand(ResourceIds.isFunds(slice.resource) ? expectedDemand : peakClaim)
+                .steadyDemand(slice.reportedDemand)
                 .peakClaim(peakClaim)
                 .claimAgeNs(hasMissed ? nowNs - parkedClaims.getOldestArrivalNs(slice) : 0)
                 .refillTimeNs(refillTime.getMeanNs())
@@ -146,14 +145,16 @@ final class LedgerChannels {
 
     /** The slices of a limit follow the reports of the engines instead. */
     boolean needsEarlyRefill(Slice slice) {
-        return slice.idle < slice.refillCeiling
-                && ResourceIds.isFunds(slice.resource)
-                && isBelowLowWaterMark(slice, slice.queuedAmount);
+        boolean isReportDue = slice.isReportDue && slice.allowance > 0 && slice.denialThreshold == Slice.NO_DENIAL;
+        return ResourceIds.isFunds(slice.resource)
+                && (isReportDue || (slice.idle < slice.refillCeiling && isBelowLowWaterMark(slice)));
     }
 
-    private boolean isBelowLowWaterMark(Slice slice, long waitingAmount) {
-        long expectedDemand = slice.getExpectedDemand(refillTime.getDemandWindow());
-        return slice.idle - waitingAmount < policy.getLowWaterMark(slice.allowance, expectedDemand);
+    private boolean isBelowLowWaterMark(Slice slice) {
+        return slice.idle - slice.queuedAmount
+                < Math.max(
+                        AllocationPolicy.getLowWaterMark(slice.allowance, slice.reportedDemand),
+                        slice.getExpectedDemand(refillTime.getDemandWindow()));
     }
 
     private int getShard(Slice slice) {

@@ -31,7 +31,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 public final class Lender {
     private final OpeningAllocation opening;
-    private final AllocationPolicy policy;
+
     private final LongUnaryOperator capacityOf;
     private final HolderChannels holders;
     private final Rebalancer rebalancer;
@@ -65,10 +65,10 @@ public final class Lender {
             MessageSink sink,
             LongUnaryOperator capacityOf) {
         this.opening = opening;
-        this.policy = policy;
+
         this.capacityOf = capacityOf;
         this.holders = new HolderChannels(sink);
-        this.rebalancer = new Rebalancer(layout, policy, holders);
+        this.rebalancer = new Rebalancer(layout, holders);
         this.limitBalancer = new LimitBalancer(layout, opening, holders);
         this.openingFills = new OpeningFills(opening);
         int holderCount = layout.gatewayCount() + layout.engineCount();
@@ -308,6 +308,8 @@ public final class Lender {
         }
         Pool pool = getPool(request.resource());
         Loan loan = getOrAddLoan(pool, holder, request.epoch());
+        loan.demand = Math.max(0, request.steadyDemand());
+        pool.recordPeakClaim(request.peakClaim());
         pool.requests.removeIf(previous -> previous.loan == loan);
         pool.requests.add(new WaitingRequest(loan, request, nowNs));
         markDirty(pool);
@@ -350,7 +352,7 @@ public final class Lender {
             Loan loan = new Loan(openingHolders[index], 0);
             pool.loans.add(loan);
             pool.lendCredit(loan, opening.getSlice(resource, loan.holder));
-            loan.allowance = policy.getAllowance(loan.outstanding, 0);
+            loan.allowance = opening.getAllowance(resource, loan.outstanding);
             loan.idleLimit = loan.allowance;
             loan.share = loan.outstanding;
             pool.settleFill(loan, openingFills.getAmount(resource, index));

@@ -1,5 +1,6 @@
 package io.tidemark.escrow;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -9,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 final class Loan {
     static final long NO_DENIAL = 0;
 
-    /** How long a holder is exempt from trims after a request, or after a trim that its demand prevented. */
+    /** How long a holder is exempt from trims after a trim that its demand prevented. */
     private static final long BUSY_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
     /** A holder that owes a return for this long is regarded as unreachable. */
@@ -52,9 +53,17 @@ final class Loan {
     /** For a position limit: a gateway's weight among the gateways, or an engine's reserve in weighted lots. */
     long share;
 
+    /** For funds: the steady demand in the latest request. */
+    long demand;
+
     Loan(int holder, int epoch) {
         this.holder = holder;
         this.epoch = epoch;
+    }
+
+    /** Returns the estimate of the idle amount. */
+    long getLevel() {
+        return Math.min(outstanding, AllocationPolicy.toLevel(allowance));
     }
 
     /** Returns the most that a sweep or a reclaim can recover. A fence frees the frozen part too. */
@@ -78,16 +87,13 @@ final class Loan {
         return nowNs >= busyUntilNs && !isReturnDue();
     }
 
-    void markBusy(long nowNs) {
-        busyUntilNs = nowNs + BUSY_DURATION_NS;
-    }
-
     /** Returns whether the holder must answer this allocation with a return. */
     boolean recordAllocation(long amount, long newAllowance, boolean isTrim, long nowNs) {
         allocationNumber++;
         grantedTotal += amount;
-        // At allowance 0 the holder uses what it can of a grant at once. The rest counts as available until it answers.
-        boolean isExactGrant = newAllowance == 0 && amount > 0;
+        // The holder uses what it can of a grant above its allowance at once. The rest counts as available until it
+        // answers.
+        boolean isExactGrant = amount > newAllowance;
         boolean requiresReturn =
                 isTrim || isExactGrant || newAllowance < allowance || allocationNumber == awaitedNumber;
         if (requiresReturn) {
@@ -109,8 +115,8 @@ final class Loan {
             returnDueSinceNs = nowNs;
             return;
         }
-        if (isReturnDue() && keptAllowance > allowance / 2) {
-            markBusy(nowNs);
+        if (isReturnDue() && keptAllowance >= allowance) {
+            busyUntilNs = nowNs + BUSY_DURATION_NS;
         }
         // An allocation that crossed this return has set the holder's allowance again.
         if (seenNumber == allocationNumber) {
@@ -130,7 +136,8 @@ final class Loan {
                 || returnedTotal != 0
                 || denialThreshold != NO_DENIAL
                 || isFenced
-                || provisional != 0;
+                || provisional != 0
+                || demand != 0;
         output.writeBoolean(hasProtocolState);
         if (hasProtocolState) {
             output.writeLong(idleLimit);
@@ -144,6 +151,7 @@ final class Loan {
             output.writeInt(awaitedNumber);
             output.writeBoolean(isFenced);
             output.writeLong(provisional);
+            output.writeLong(demand);
         }
     }
 
@@ -165,6 +173,7 @@ final class Loan {
             loan.awaitedNumber = input.readInt();
             loan.isFenced = input.readBoolean();
             loan.provisional = input.readLong();
+            loan.demand = Snapshots.getVersion(input) >= 3 ? input.readLong() : 0;
         }
         return loan;
     }

@@ -37,6 +37,8 @@ public final class OpeningAllocation {
     /** The part of the room of a limit that starts at the engines. */
     private final int enginePercent;
 
+    private final OpeningRule rule;
+
     private final int[][] gatewaysByMember;
     private final int[][] gatewaysByGroup;
 
@@ -57,7 +59,8 @@ public final class OpeningAllocation {
     public OpeningAllocation(Exchange exchange, GroupLayout layout, AllocationPolicy policy) {
         this.referenceData = exchange.referenceData();
         this.layout = layout;
-        enginePercent = exchange.openingRule() == OpeningRule.V0_1_0 ? 0 : 50;
+        rule = exchange.openingRule();
+        enginePercent = rule == OpeningRule.V0_1_0 ? 0 : 50;
         gatewaysByMember = collectGateways(referenceData.getMemberCount(), referenceData::getAccountMember);
         gatewaysByGroup = collectGateways(referenceData.getGroupCount(), referenceData::getAccountGroup);
         limitPolicy = policy.limitPolicy();
@@ -106,8 +109,7 @@ public final class OpeningAllocation {
         if (ResourceIds.isFunds(resource)) {
             return getFundsSlice(free, gateways.length, holder);
         }
-        // A sole gateway misses only if the limit is exceeded.
-        long enginePart = gateways.length == 1 ? 0 : free * enginePercent / 100;
+        long enginePart = gateways.length == 1 && rule == OpeningRule.V0_2_0 ? 0 : free * enginePercent / 100;
         if (holder >= layout.gatewayCount()) {
             return getEngineShare(resource, holder, enginePart);
         }
@@ -130,6 +132,13 @@ public final class OpeningAllocation {
             committed += getSlice(resource, holder);
         }
         return committed;
+    }
+
+    /** Returns the allowance of an opening slice of {@code amount}. */
+    long getAllowance(long resource, long amount) {
+        return rule == OpeningRule.V0_3_0 && ResourceIds.isFunds(resource)
+                ? AllocationPolicy.toAllowance(amount)
+                : MarginMath.multiplySaturated(amount, 4);
     }
 
     /** Returns the gateways of the owner's accounts, then the engines that may have an opening slice. */
@@ -166,11 +175,11 @@ public final class OpeningAllocation {
         return weight == 0 ? 0 : MarginMath.multiplyDivide(enginePart, weight, engineWeightTotals[product]);
     }
 
-    /** Half of the free funds starts at the holders. */
     private long getFundsSlice(long free, int gatewayCount, int holder) {
         long enginePart = free / ENGINE_FUNDS_DIVISOR;
+        int gatewayPercent = rule == OpeningRule.V0_3_0 ? 80 : 50;
         return holder < layout.gatewayCount()
-                ? (free - enginePart) / (2L * gatewayCount)
+                ? MarginMath.multiplyDivide(free - enginePart, gatewayPercent, 100L * gatewayCount)
                 : enginePart / (2L * layout.engineCount());
     }
 

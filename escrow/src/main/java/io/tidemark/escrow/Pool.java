@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * pending. Only the {@link Lender} changes a pool.
  */
 public final class Pool {
+    private static final int CLAIM_DECAY_DIVISOR = 16;
+
     final long resource;
     final List<Loan> loans;
     final List<WaitingRequest> requests = new ArrayList<>(0);
@@ -31,7 +33,7 @@ public final class Pool {
     /** The amount that a withdrawal keeps from being granted. */
     long hold;
 
-    /** The peak claim of the latest holder with a grant: a smaller slice is of no use. */
+    /** The largest recent claim of all holders. It decays with each request. */
     long claimSize;
 
     /** When a holder last returned credit without being asked. */
@@ -213,13 +215,8 @@ public final class Pool {
         return total;
     }
 
-    /** Returns the number of loans to gateways, and at least 1. */
-    int countGateways(GroupLayout layout) {
-        int count = 0;
-        for (Loan loan : loans) {
-            count += loan.holder < layout.gatewayCount() ? 1 : 0;
-        }
-        return Math.max(1, count);
+    void recordPeakClaim(long peakClaim) {
+        claimSize = Math.max(peakClaim, claimSize - claimSize / CLAIM_DECAY_DIVISOR);
     }
 
     long getDeficit() {

@@ -14,9 +14,6 @@ import java.util.concurrent.TimeUnit;
  * credit in transit and so deepens a shortage, which is why a sweep waits until nothing else can serve a claim.
  */
 final class Rebalancer {
-    /** One trim lowers the mean allowance by at most this factor. */
-    private static final int TRIM_FACTOR = 4;
-
     /** How long a sweep waits for the responses to a trim, or for the next release. */
     static final int SWEEP_DELAY_ROUND_TRIPS = 2;
 
@@ -26,18 +23,16 @@ final class Rebalancer {
     /** How long a denial waits for engines to decide the orders that hold the funds. After it they count as accepted. */
     private static final long PROVISIONAL_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private final GroupLayout layout;
-    private final AllocationPolicy policy;
+    private final FundsTargets targets;
     private final HolderChannels holders;
     private final Granter granter;
 
     private long nowNs;
 
-    Rebalancer(GroupLayout layout, AllocationPolicy policy, HolderChannels holders) {
-        this.layout = layout;
-        this.policy = policy;
+    Rebalancer(GroupLayout layout, HolderChannels holders) {
+        targets = new FundsTargets(layout);
         this.holders = holders;
-        this.granter = new Granter(layout, policy, holders);
+        this.granter = new Granter(targets, holders);
     }
 
     void beginEntry(long logTimeNs) {
@@ -57,9 +52,11 @@ final class Rebalancer {
             granter.grantRequests(pool, /* isExact= */ isSweepDue || nowNs < pool.exhaustedUntilNs, nowNs);
         }
         if (!isSweepDue) {
+            targets.computeTargets(pool, nowNs);
             restoreSlices(pool, /* hasGranted= */ pool.getFree() < freeBefore);
             trimAllowances(pool);
         }
+
         long sweepTimeNs = isSweepDue ? nowNs : getSweepTimeNs(pool);
         if (sweepTimeNs <= nowNs) {
             sweepPool(pool);
@@ -76,7 +73,7 @@ final class Rebalancer {
      */
     void recallSlices(Pool pool) {
         long allowanceTotal = pool.getAllowanceTotal();
-        long budget = Math.min(pool.getGrantable() - pool.getGrantable() / 8, allowanceTotal / 4);
+        long budget = Math.min(pool.getGrantable() - pool.getGrantable() / 8, AllocationPolicy.toLevel(allowanceTotal));
         for (Loan loan : pool.loans) {
             if (loan.isFenced) {
                 loan.awaitedNumber = Integer.MAX_VALUE;
@@ -156,20 +153,14 @@ final class Rebalancer {
         return nextDenialTimeNs;
     }
 
-    /** Asks the holders with large allowances for the credit that they do not need, before the pool is empty. */
+    /** Lowers the slices that exceed their targets, before the pool is empty. */
     private void trimAllowances(Pool pool) {
-        long allowanceTotal = pool.getAllowanceTotal();
-        long reserve = Math.max(0, pool.getGrantable() - pool.getBacklog());
-        if (pool.loans.size() == 1 || !policy.isReserveLow(reserve, allowanceTotal)) {
+        if (pool.getGrantable() - pool.getBacklog() >= targets.getMinReserve()) {
             return;
         }
-        int gatewayCount = pool.countGateways(layout);
-        long claimSize = reserve > 0 ? pool.claimSize : pool.claimSize / TRIM_FACTOR;
-        long shareAllowance = policy.getAllowance(policy.getShare(reserve, gatewayCount), claimSize);
-        long target = Math.max(shareAllowance, allowanceTotal / gatewayCount / TRIM_FACTOR);
         for (Loan loan : pool.loans) {
-            if (target > 0 && loan.allowance / 2 > target && loan.canBeTrimmed(nowNs)) {
-                holders.sendTrim(pool, loan, target);
+            if (targets.exceedsTarget(loan) && loan.canBeTrimmed(nowNs)) {
+                holders.sendTrim(pool, loan, targets.getLevel(loan));
             }
         }
     }
@@ -189,28 +180,30 @@ final class Rebalancer {
             return;
         }
         // After a release or a gain, the holders that were refusing orders should not have to ask first.
-        grantShares(pool, listStaleDenials(pool));
+        raiseLevels(pool, listStaleDenials(pool));
         // While every claim is denied the slices stay empty, so a member without funds causes no messages.
         if (pool.isRestoreDue && (hasGranted || pool.denialCount == 0)) {
-            pool.isRestoreDue = false;
-            grantShares(pool, listResponsiveLoans(pool));
+            pool.isRestoreDue = !raiseLevels(pool, listResponsiveLoans(pool));
         }
     }
 
-    /** Raises each of {@code loans} that has less than half of an even share to a share. */
-    private void grantShares(Pool pool, List<Loan> loans) {
-        long grantable = pool.getGrantable();
-        int gatewayCount = pool.countGateways(layout);
-        if (policy.getShare(grantable, gatewayCount) < pool.claimSize) {
-            return;
+    /** Raises each of {@code loans} to its target. Returns false if the pool lacks some of that. */
+    private boolean raiseLevels(Pool pool, List<Loan> loans) {
+        long deficitTotal = 0;
+        for (Loan loan : loans) {
+            deficitTotal += targets.getDeficit(loan, loan.getLevel());
+        }
+        long budget = Math.min(deficitTotal, pool.getGrantable() - targets.getMinReserve());
+        if (deficitTotal == 0 || budget <= deficitTotal / 2) {
+            return deficitTotal == 0;
         }
         for (Loan loan : loans) {
-            long share = policy.getShare(layout, grantable, gatewayCount, loan.holder);
-            long allowance = policy.getAllowance(share, 0);
-            if (loan.allowance < allowance / 2) {
-                holders.sendAllocation(pool, loan, share, allowance);
+            long amount = MarginMath.multiplyDivide(budget, targets.getDeficit(loan, loan.getLevel()), deficitTotal);
+            if (amount > 0) {
+                holders.sendAllocation(pool, loan, amount, AllocationPolicy.toAllowance(loan.getLevel() + amount));
             }
         }
+        return budget == deficitTotal;
     }
 
     private boolean isCutComplete(Pool pool) {

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A holder's moving average of the round trip to the ledger, and the intervals that follow from it. */
 final class RefillTime {
-    private static final long MIN_DEMAND_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long DEMAND_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** A request, a trim and a sweep take one round trip each. The fourth allows for the slowest holder. */
     static final int ROUND_TRIPS_PER_DECISION = 4;
@@ -39,15 +39,14 @@ final class RefillTime {
         return meanNs;
     }
 
-    /** Returns the number of the current demand window, which is a little longer than half of a round trip. */
+    /** Returns the number of the current demand window. */
     long getDemandWindow() {
         return demandWindow;
     }
 
     void advanceDemandWindow(long nowNs) {
-        long windowNs = MIN_DEMAND_WINDOW_NS + meanNs / 2;
-        long elapsedCount = (nowNs - windowStartNs) / windowNs;
-        windowStartNs += elapsedCount * windowNs;
+        long elapsedCount = (nowNs - windowStartNs) / DEMAND_WINDOW_NS;
+        windowStartNs += elapsedCount * DEMAND_WINDOW_NS;
         demandWindow += elapsedCount;
     }
 

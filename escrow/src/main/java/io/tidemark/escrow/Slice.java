@@ -1,8 +1,11 @@
 package io.tidemark.escrow;
 
+import io.tidemark.margin.MarginMath;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of one resource that one holder alone may spend. The handle stays valid across epochs. */
@@ -13,11 +16,19 @@ public final class Slice {
     /** The peak claim decays by 1/128 with each claim. */
     private static final int PEAK_DECAY_SHIFT = 7;
 
-    /**
-     * A busy holder's releases balance its claims on average, so its net demand says little about the next burst. Its trend
-     * is at least its gross demand divided by this.
-     */
-    private static final int GROSS_DEMAND_DIVISOR = 2;
+    /** The part of the gross demand that remains after one demand window, for a mean over about 1 s. */
+    private static final double GROSS_DECAY_FACTOR = 0.99;
+
+    /** The powers of {@link #GROSS_DECAY_FACTOR}. Higher ones count as 0. */
+    private static final double[] GROSS_DECAY_POWERS = DoubleStream.iterate(1, power -> GROSS_DECAY_FACTOR * power)
+            .limit(512)
+            .toArray();
+
+    /** The steady demand is the sum of the claims of this many demand windows. */
+    private static final int STEADY_WINDOW_COUNT = 10;
+
+    /** The forecast of a burst is this multiple of the net demand. */
+    private static final int BURST_FACTOR = 4;
 
     // The order path touches only the first eleven fields, which the JVM lays out in this order.
     long idle;
@@ -35,7 +46,7 @@ public final class Slice {
 
     long demandWindow;
 
-    /** Like {@link #netDemand}, without the releases. */
+    /** The sum of the claims, with exponential decay. */
     long grossDemand;
 
     /** A claim of at least this amount is denied without asking the ledger. */
@@ -73,6 +84,16 @@ public final class Slice {
 
     int allocationNumber;
     long requestCount;
+
+    /** The demand window in which {@link #grossDemand} last rose from 0. */
+    long firstDemandWindow;
+
+    /** The steady demand in the latest request. */
+    long reportedDemand;
+
+    /** Whether the steady demand has changed so much that the ledger should move the slice's level. */
+    boolean isReportDue;
+
     boolean isReturnDue;
     boolean isDirty;
 
@@ -103,37 +124,57 @@ public final class Slice {
     }
 
     void addDemand(long amount, long currentWindow) {
-        netDemand = SaturatingMath.add(decayDemand(netDemand, currentWindow), amount);
-        grossDemand = SaturatingMath.add(decayDemand(grossDemand, currentWindow), amount);
-        demandWindow = currentWindow;
+        if (currentWindow != demandWindow) {
+            netDemand = decayNetDemand(currentWindow);
+            grossDemand = decayGrossDemand(currentWindow);
+            demandWindow = currentWindow;
+            isReportDue = AllocationPolicy.isReportDue(getSteadyDemand(currentWindow), reportedDemand, allowance);
+        }
+        if (grossDemand == 0) {
+            firstDemandWindow = currentWindow;
+        }
+        netDemand = SaturatingMath.add(netDemand, amount);
+        grossDemand = SaturatingMath.add(grossDemand, amount);
     }
 
     void subtractDemand(long amount) {
         netDemand = Math.max(0, netDemand - amount);
     }
 
-    private long decayDemand(long demand, long currentWindow) {
-        return demand >> Math.min(currentWindow - demandWindow, Long.SIZE - 1);
+    private long decayNetDemand(long currentWindow) {
+        return netDemand >> Math.min(currentWindow - demandWindow, Long.SIZE - 1);
     }
 
-    /** Returns what the slice needs until a refill can arrive. One large claim is not a trend. */
+    private long decayGrossDemand(long currentWindow) {
+        return (long) (grossDemand * getGrossDecay(currentWindow - demandWindow));
+    }
+
+    private static double getGrossDecay(long windowCount) {
+        return windowCount < GROSS_DECAY_POWERS.length ? GROSS_DECAY_POWERS[(int) windowCount] : 0;
+    }
+
+    /** Returns the mean sum of the claims of 100 ms. The mean starts at the first claim, so it is unbiased at the open. */
+    long getSteadyDemand(long currentWindow) {
+        double windowCount = (1 - getGrossDecay(currentWindow - firstDemandWindow + 1)) / (1 - GROSS_DECAY_FACTOR);
+        return (long) (STEADY_WINDOW_COUNT / windowCount * Math.max(0, decayGrossDemand(currentWindow) - peakClaim));
+    }
+
+    /** Returns what the slice needs in a burst until a refill can arrive. One large claim is not a trend. */
     long getExpectedDemand(long currentWindow) {
-        long demand = decayDemand(Math.max(netDemand, grossDemand / GROSS_DEMAND_DIVISOR), currentWindow);
-        long trend = Math.max(0, demand - peakClaim);
-        return SaturatingMath.add(SaturatingMath.add(trend, trend), peakClaim);
+        return MarginMath.multiplySaturated(Math.max(0, decayNetDemand(currentWindow) - peakClaim), BURST_FACTOR);
     }
 
-    /** Returns down to half of the allowance, so that the next releases cause no further message. */
+    /** Returns down to the level, so that the next releases cause no further message. */
     void enforceAllowance() {
         if (idle > allowance) {
-            returnSurplus(allowance / 2);
+            returnSurplus(AllocationPolicy.toLevel(allowance));
         }
     }
 
-    /** Lowers the allowance toward {@code target}, but neither it nor the idle amount below {@code demand}. */
-    void trimAllowance(long target, long demand) {
-        allowance = Math.min(allowance, Math.max(target, demand));
-        returnSurplus(Math.max(demand, allowance / 2));
+    /** Lowers the level to {@code targetLevel}, but the idle amount not below {@code demand}. */
+    void trimAllowance(long targetLevel, long demand) {
+        returnSurplus(Math.max(targetLevel, demand));
+        allowance = Math.min(allowance, AllocationPolicy.toAllowance(Math.max(targetLevel, idle)));
     }
 
     void returnSurplus(long level) {
@@ -159,6 +200,7 @@ public final class Slice {
         requestTimeNs = NO_REQUEST;
         allocationNumber = 0;
         isReturnDue = false;
+        reportedDemand = 0;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -183,6 +225,9 @@ public final class Slice {
         }
         output.writeInt(allocationNumber);
         output.writeLong(requestCount);
+        output.writeLong(firstDemandWindow);
+        output.writeLong(reportedDemand);
+        output.writeBoolean(isReportDue);
         boolean hasRareFields = provisional != 0 || isProvisionalReported || returning != 0 || isReturnDue;
         output.writeBoolean(hasRareFields);
         if (hasRareFields) {
@@ -213,6 +258,11 @@ public final class Slice {
         slice.shortage = input.readBoolean() ? Shortage.readSnapshot(input) : null;
         slice.allocationNumber = input.readInt();
         slice.requestCount = input.readLong();
+        if (Snapshots.getVersion(input) >= 3) {
+            slice.firstDemandWindow = input.readLong();
+            slice.reportedDemand = input.readLong();
+            slice.isReportDue = input.readBoolean();
+        }
         if (input.readBoolean()) {
             slice.provisional = input.readLong();
             slice.isProvisionalReported = input.readBoolean();

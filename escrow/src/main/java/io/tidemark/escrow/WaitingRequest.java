@@ -84,6 +84,10 @@ final class WaitingRequest {
         return Math.max(0, idleAmount + getGrantedAmount() - requiredAmount);
     }
 
+    long getUnmetForecast() {
+        return Math.max(0, expectedDemand - getProjectedIdle());
+    }
+
     /** Returns the time at which the request will have waited here for {@code count} of its holder's round trips. */
     long getTimeAfterRoundTripsNs(int count) {
         return arrivalTimeNs + count * getRoundTripNs();

@@ -1,6 +1,7 @@
 package io.tidemark.escrow;
 
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.OpeningRule;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.GroupLayout;
@@ -32,7 +33,7 @@ final class EscrowFixture {
 
     static final GroupLayout LAYOUT = new GroupLayout(GATEWAY_COUNT, 1, 1);
     private static final AllocationPolicy POLICY = AllocationPolicy.createDefault();
-    private static final OpeningAllocation OPENING = new OpeningAllocation(createExchange(), LAYOUT, POLICY);
+    private final OpeningAllocation opening;
 
     final long resource;
     final Holder[] holders = new Holder[HOLDER_COUNT];
@@ -52,6 +53,13 @@ final class EscrowFixture {
     private final Map<Long, ClaimResult> claimResults = new HashMap<>();
 
     EscrowFixture(long resource) {
+        this(resource, OpeningRule.LATEST);
+    }
+
+    EscrowFixture(long resource, OpeningRule rule) {
+        Exchange exchange = createExchange();
+        opening = new OpeningAllocation(
+                new Exchange(exchange.referenceData(), exchange.positions(), rule), LAYOUT, POLICY);
         this.resource = resource;
         createTiers();
     }
@@ -173,7 +181,7 @@ final class EscrowFixture {
     private void createTiers() {
         lender = new Lender(
                 LAYOUT,
-                OPENING,
+                opening,
                 POLICY,
                 (group, buffer, offset, length) -> enqueue(toHolder.get(group), buffer, offset, length),
                 unused -> CAPACITY);
@@ -182,7 +190,7 @@ final class EscrowFixture {
             holders[holder] = new Holder(
                     holder,
                     LAYOUT,
-                    OPENING,
+                    opening,
                     POLICY,
                     new MessageSink() {
                         @Override

@@ -8,6 +8,7 @@ import static io.tidemark.escrow.EscrowFixture.CAPACITY;
 import static io.tidemark.escrow.EscrowFixture.FUNDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.OpeningRule;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -18,7 +19,8 @@ class RebalancingTest {
     private static final long ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final EscrowFixture escrow = new EscrowFixture(FUNDS);
+    /** The amounts below assume that half of the funds start in the pool. */
+    private final EscrowFixture escrow = new EscrowFixture(FUNDS, OpeningRule.V0_2_0);
 
     @Test
     void oneGrantCoversTheWholeQueue() {
@@ -42,6 +44,7 @@ class RebalancingTest {
 
         assertThat(escrow.holders[0].getRequestCount()).isEqualTo(2);
         assertThat(escrow.getPool().getFree()).isPositive().isGreaterThan(free - 20_000);
+        escrow.deliverToHolder(0);
         escrow.deliverToHolder(0);
         assertThat(escrow.getResult(claimId)).isEqualTo(GRANTED);
     }
@@ -116,6 +119,22 @@ class RebalancingTest {
         }
 
         assertThat(escrow.getResult(claimId)).isEqualTo(GRANTED);
+    }
+
+    @Test
+    void depositThatCoversTwoClaimsServesEachInOneRoundTrip() {
+        escrow.completeClaim(2, CAPACITY);
+        escrow.advanceTime(SECOND_NS);
+        escrow.runLenderEntry(pool -> {
+            escrow.lender.setCapacityTarget(pool, CAPACITY + 200);
+            escrow.lender.retainDeposit(pool);
+        });
+
+        List<Long> claimIds = List.of(escrow.startClaim(0, 100), escrow.startClaim(1, 100));
+        completeRoundTrip(0);
+        completeRoundTrip(1);
+
+        assertThat(claimIds).map(escrow::getResult).containsOnly(GRANTED);
     }
 
     private void announceQueue(int holder, long amount) {

@@ -3,7 +3,6 @@ package io.tidemark.gateway;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.OffMarketLoss;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
@@ -114,15 +113,6 @@ final class Admission {
         } else {
             events.emitReplaceRejected(account, request, order, reason);
         }
-    }
-
-    /** Returns {@link ReferenceData#NOT_FOUND} for an unknown contract, and for a replace without a live order. */
-    int findContract(Request request, AccountState account) {
-        if (!request.isReplace) {
-            return contracts.isKnown(request.contract) ? request.contract : ReferenceData.NOT_FOUND;
-        }
-        Order order = orders.findOrder(account.index, request.orderId);
-        return order == null ? ReferenceData.NOT_FOUND : order.contract;
     }
 
     /** Returns whether the request only lowers the quantity of a live order. */

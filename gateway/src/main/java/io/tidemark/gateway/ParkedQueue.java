@@ -3,13 +3,14 @@ package io.tidemark.gateway;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /** The undecided requests of one account, in order of arrival. A cancel finds those of its order in constant time. */
 final class ParkedQueue {
@@ -18,8 +19,7 @@ final class ParkedQueue {
     /** A {@code HashMap} keeps colliding keys in a tree, so chosen order ids cannot slow it. */
     private final Map<Long, Deque<Request>> requestsByOrderId = new HashMap<>();
 
-    /** The contracts of the requests that have joined the queue, including those that have left it. */
-    final BitSet contracts = new BitSet();
+    private final Int2IntCounterMap countsByContract = new Int2IntCounterMap(0);
 
     /** The log time at which the ledger last answered the first request. */
     long progressTimeNs;
@@ -41,18 +41,30 @@ final class ParkedQueue {
         return orderRequests == null ? List.of() : List.copyOf(orderRequests);
     }
 
+    @Nullable
+    Request findFirstRequest(long orderId) {
+        Deque<Request> orderRequests = requestsByOrderId.get(orderId);
+        return orderRequests == null ? null : orderRequests.peekFirst();
+    }
+
     boolean hasRequests(long orderId) {
         return requestsByOrderId.containsKey(orderId);
     }
 
+    boolean hasRequestsInContract(int contract) {
+        return countsByContract.get(contract) > 0;
+    }
+
     void add(Request request) {
         requests.add(request);
+        countsByContract.incrementAndGet(request.contract);
         requestsByOrderId
                 .computeIfAbsent(request.orderId, orderId -> new ArrayDeque<>(1))
                 .add(request);
     }
 
     void remove(Request request) {
+        countsByContract.decrementAndGet(request.contract);
         requests.remove(request);
         Deque<Request> orderRequests = requireNonNull(requestsByOrderId.get(request.orderId));
         orderRequests.remove(request);

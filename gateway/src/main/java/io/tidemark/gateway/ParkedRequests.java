@@ -76,6 +76,9 @@ final class ParkedRequests {
         if (account.queue != null) {
             admission.announceClaim(request, account);
         }
+        if (request.isReplace) {
+            request.contract = findContract(request, account);
+        }
         enqueueRequest(request, account);
         scheduleLeaseTimeout(account);
         return false;
@@ -152,7 +155,6 @@ final class ParkedRequests {
             output.writeInt(account.index);
             Snapshots.writeEach(output, getQueue(account).listRequests(), request -> request.writeSnapshot(output));
             output.writeLong(getQueue(account).progressTimeNs);
-            Snapshots.writeBits(output, getQueue(account).contracts);
         });
     }
 
@@ -163,12 +165,12 @@ final class ParkedRequests {
             Snapshots.readEach(input, () -> {
                 Request request = new Request();
                 request.readSnapshot(input, account);
+                if (request.isReplace && Snapshots.getVersion(input) < 3) {
+                    request.contract = findContract(request, account);
+                }
                 enqueueRequest(request, account);
             });
             getQueue(account).progressTimeNs = input.readLong();
-            if (Snapshots.getVersion(input) >= 3) {
-                Snapshots.readBits(input, getQueue(account).contracts);
-            }
         });
     }
 
@@ -177,8 +179,17 @@ final class ParkedRequests {
         Order order = orders.findOrder(account.index, replace.orderId);
         return !queue.hasRequests(replace.orderId)
                 && (order == null
-                        || !queue.contracts.get(order.contract)
+                        || !queue.hasRequestsInContract(order.contract)
                         || !order.canTradeMore(replace.quantity, replace.price));
+    }
+
+    private int findContract(Request replace, AccountState account) {
+        Order order = orders.findOrder(account.index, replace.orderId);
+        if (order != null) {
+            return order.contract;
+        }
+        Request queuedOrder = account.queue == null ? null : account.queue.findFirstRequest(replace.orderId);
+        return queuedOrder == null ? ReferenceData.NOT_FOUND : queuedOrder.contract;
     }
 
     private boolean hasCapacity(AccountState account, int limitFactor) {
@@ -191,11 +202,8 @@ final class ParkedRequests {
             account.queue = new ParkedQueue();
             parkedAccounts.add(account);
         }
+
         account.queue.add(request);
-        int contract = admission.findContract(request, account);
-        if (contract != ReferenceData.NOT_FOUND) {
-            account.queue.contracts.set(contract);
-        }
         requestCount++;
     }
 

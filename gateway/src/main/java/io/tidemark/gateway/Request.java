@@ -27,8 +27,10 @@ final class Request {
     long price;
     long arrivalNs;
 
-    // Of a new order only.
+    /** Of a replace, it is set only while the request is queued. */
     int contract;
+
+    // Of a new order only.
     boolean isBuy;
     boolean isAutomaticEffect;
     boolean isImmediateOrCancel;
@@ -99,8 +101,8 @@ final class Request {
         output.writeBoolean(hasWaitedForLedger);
         output.writeShort(stepDenial.value());
         output.writeLong(claimedCents);
+        output.writeInt(contract);
         if (!isReplace) {
-            output.writeInt(contract);
             output.writeBoolean(isBuy);
             output.writeBoolean(isAutomaticEffect);
             output.writeBoolean(isImmediateOrCancel);
@@ -121,8 +123,10 @@ final class Request {
         hasWaitedForLedger = input.readBoolean();
         stepDenial = Snapshots.getVersion(input) >= 3 ? Reason.get(input.readShort()) : Reason.NONE;
         claimedCents = input.readLong();
-        if (!isReplace) {
+        if (!isReplace || Snapshots.getVersion(input) >= 3) {
             contract = input.readInt();
+        }
+        if (!isReplace) {
             isBuy = input.readBoolean();
             isAutomaticEffect = input.readBoolean();
             isImmediateOrCancel = input.readBoolean();

@@ -59,8 +59,8 @@ class FundsTest {
 
     @Test
     void correctionDuringAFreezeLeavesTheLossPendingUntilTheOrderIsCancelled() {
-        exchange.executeTrade("S0", "X1", Side.BUY, 5, "100");
         cluster.cutChannel(cluster.layout.getShardGroup(0), 1);
+        exchange.executeTrade("S0", "X1", Side.BUY, 5, "100");
         exchange.sendMark("X1", "82");
         cluster.runFor(Duration.ofMillis(20));
         long orderId = exchange.placeBuyOrder("S1", 2, "60");

@@ -9,8 +9,11 @@ public enum OpeningRule {
     V0_1_0,
 
     /** Half of a limit's room starts at the engines, and half at the gateways. */
-    V0_2_0;
+    V0_2_0,
+
+    /** The gateways start with 80% of the free funds instead of half, and a sole gateway shares a limit with the engines too. */
+    V0_3_0;
 
     /** The rule of a new cluster. */
-    public static final OpeningRule LATEST = V0_2_0;
+    public static final OpeningRule LATEST = V0_3_0;
 }

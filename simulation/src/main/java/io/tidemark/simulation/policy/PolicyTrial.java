@@ -4,6 +4,7 @@ import io.tidemark.audit.history.FalseRejectCounter;
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AllocationDecoder;
@@ -61,21 +62,22 @@ public final class PolicyTrial {
     }
 
     private PolicyTrial(
-            Workload workload, AllocationPolicy policy, Duration commitTime, Consumer<AuditedEvent> eventListener) {
+            Workload workload, AllocationPolicy policy, CommitTimes commitTimes, Consumer<AuditedEvent> eventListener) {
         this.eventListener = eventListener;
         referenceData = workload.exchange().referenceData();
         falseRejectCounter = new FalseRejectCounter(workload.exchange());
-        exchange = new UnreplicatedExchange(workload.exchange(), policy, commitTime, this::recordEvent);
+        exchange = new UnreplicatedExchange(workload.exchange(), policy, commitTimes, this::recordEvent);
         startNs = exchange.getTimeNs();
     }
 
-    public static PolicyTrial runTrial(Workload workload, Duration commitTime, Consumer<AuditedEvent> eventListener) {
-        return runTrial(workload, AllocationPolicy.createDefault(), commitTime, eventListener);
+    public static PolicyTrial runTrial(
+            Workload workload, CommitTimes commitTimes, Consumer<AuditedEvent> eventListener) {
+        return runTrial(workload, AllocationPolicy.createDefault(), commitTimes, eventListener);
     }
 
     public static PolicyTrial runTrial(
-            Workload workload, AllocationPolicy policy, Duration commitTime, Consumer<AuditedEvent> eventListener) {
-        PolicyTrial trial = new PolicyTrial(workload, policy, commitTime, eventListener);
+            Workload workload, AllocationPolicy policy, CommitTimes commitTimes, Consumer<AuditedEvent> eventListener) {
+        PolicyTrial trial = new PolicyTrial(workload, policy, commitTimes, eventListener);
         trial.playTape(workload.tape());
         return trial;
     }
@@ -87,6 +89,19 @@ public final class PolicyTrial {
     /** Returns a percentile of the simulated time in which new orders were accepted or rejected. */
     public Duration getResponseLatency(double percentile) {
         return Duration.ofNanos(responseLatenciesNs.getValueAtPercentile(percentile));
+    }
+
+    /** Returns the part of the credit checks that a gateway decided alone. */
+    public double getSliceHitRatio() {
+        return exchange.getSliceHitRatio();
+    }
+
+    /** Returns the requests for funds that the gateways have sent for {@code member}. */
+    public long countFundsRequests(String member) {
+        long funds = ResourceIds.getFunds(referenceData.requireMember(member));
+        return exchange.listGateways().stream()
+                .mapToLong(gateway -> gateway.getHolder().getSlice(funds).getRequestCount())
+                .sum();
     }
 
     public Counts getCounts() {

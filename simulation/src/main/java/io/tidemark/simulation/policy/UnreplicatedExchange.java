@@ -9,10 +9,10 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
-import io.tidemark.protocol.wire.ReservationRequestDecoder;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
@@ -43,9 +43,6 @@ final class UnreplicatedExchange {
     private static final int CLIENT = -1;
     private static final long CLIENT_ID = 1;
 
-    /** Commit times are log-normal with this deviation, so that 1 in 100 takes twice the median. */
-    private static final double COMMIT_TIME_DEVIATION = 0.3;
-
     private record Input(int sourceGroup, UnsafeBuffer buffer) {}
 
     /** At {@code timeNs} the group's entry commits, or one of its deadlines may be due. */
@@ -53,12 +50,13 @@ final class UnreplicatedExchange {
 
     private final Exchange exchange;
     private final GroupLayout layout;
-    private final long commitTimeNs;
+    private final CommitTimes commitTimes;
     private final List<Group> groups = new ArrayList<>();
     private final Queue<Wakeup> wakeups = new PriorityQueue<>(Comparator.comparingLong(Wakeup::timeNs)
             .thenComparingInt(Wakeup::group)
             .thenComparing(Wakeup::isCommit));
     private final SplittableRandom random = new SplittableRandom(1);
+    private final SplittableRandom stallSeeds;
 
     private final long[] messageCountsByTemplate = new long[1 << Byte.SIZE];
     private long nowNs;
@@ -72,6 +70,8 @@ final class UnreplicatedExchange {
         int entryLength = -1;
 
         long entryTimeNs;
+        final SplittableRandom stallRandom = stallSeeds.split();
+        long nextStallNs = commitTimes.drawNextStallNs(stallRandom, nowNs);
         long scheduledDeadlineNs = StateMachine.NO_DEADLINE;
         long nextRequestId = CLIENT_ID;
         boolean hasApplied;
@@ -118,8 +118,13 @@ final class UnreplicatedExchange {
         void startEntry() {
             entryLength = inputs.size();
             entryTimeNs = nowNs;
-            long durationNs = (long) (commitTimeNs * StrictMath.exp(COMMIT_TIME_DEVIATION * random.nextGaussian()));
-            wakeups.add(new Wakeup(nowNs + durationNs, index, true));
+            long commitNs = nowNs + commitTimes.drawCommitTimeNs(random);
+            while (nextStallNs <= commitNs) {
+                long stallEndNs = nextStallNs + commitTimes.drawStallDurationNs(stallRandom);
+                commitNs = Math.max(commitNs, stallEndNs);
+                nextStallNs = commitTimes.drawNextStallNs(stallRandom, stallEndNs);
+            }
+            wakeups.add(new Wakeup(commitNs, index, true));
         }
 
         void applyEntry() {
@@ -152,11 +157,12 @@ final class UnreplicatedExchange {
         }
     }
 
-    /** Returns an exchange whose gateways accept orders. {@code commitTime} is the median time of one commit. */
+    /** Returns an exchange whose gateways accept orders.  */
     UnreplicatedExchange(
-            Exchange exchange, AllocationPolicy policy, Duration commitTime, Consumer<AuditedEvent> eventListener) {
+            Exchange exchange, AllocationPolicy policy, CommitTimes commitTimes, Consumer<AuditedEvent> eventListener) {
         this.exchange = exchange;
-        commitTimeNs = commitTime.toNanos();
+        this.commitTimes = commitTimes;
+        stallSeeds = new SplittableRandom(commitTimes.stallSeed());
         layout = new GroupLayout(
                 exchange.referenceData().getGatewayCount(),
                 exchange.referenceData().getEngineCount(),
@@ -193,9 +199,7 @@ final class UnreplicatedExchange {
     }
 
     private void forwardCommand(int group, DirectBuffer buffer, int offset, int length) {
-        if (Messages.getTemplateId(buffer, offset) == ReservationRequestDecoder.TEMPLATE_ID) {
-            groups.get(group).addInput(new Input(CLIENT, copyMessage(buffer, offset, length)));
-        }
+        groups.get(group).addInput(new Input(CLIENT, copyMessage(buffer, offset, length)));
     }
 
     private UnsafeBuffer copyMessage(DirectBuffer buffer, int offset, int length) {
@@ -227,7 +231,18 @@ final class UnreplicatedExchange {
                 .sum();
     }
 
-    private List<Gateway> listGateways() {
+    double getSliceHitRatio() {
+        double hitCount = sumGatewayCounters(Counters.SLICE_HITS);
+        return hitCount / (hitCount + sumGatewayCounters(Counters.SLICE_MISSES));
+    }
+
+    private long sumGatewayCounters(String name) {
+        return listGateways().stream()
+                .mapToLong(gateway -> gateway.getView().getCounters().values().getOrDefault(name, 0L))
+                .sum();
+    }
+
+    List<Gateway> listGateways() {
         return groups.subList(0, layout.gatewayCount()).stream()
                 .map(group -> (Gateway) group.machine)
                 .toList();

@@ -26,30 +26,40 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Guards the false-reject and message counts, which a bad policy raises without breaking any safety test. */
 class AllocationPolicyTest {
     private static final int GATEWAY_COUNT = 8;
-    private static final Duration COMMIT_TIME = Duration.ofMillis(2);
+    private static final CommitTimes COMMIT_TIME = CommitTimes.createWithoutStalls(Duration.ofMillis(2));
 
     /** A response from the slice then takes about 18 ms, and a refill 36 ms. */
-    private static final Duration SLOW_COMMIT_TIME = Duration.ofMillis(12);
+    private static final CommitTimes SLOW_COMMIT_TIME = CommitTimes.createWithoutStalls(Duration.ofMillis(12));
 
     private final List<AuditedEvent> events = new ArrayList<>();
 
     @ParameterizedTest
     @EnumSource(names = {"ORDINARY", "PRICE_MOVE", "OPENING_BURST"})
-    void realisticLimitsCauseFewFalseRejects(Scenario scenario) {
+    void realisticLimitsCauseAtMostOneFalseReject(Scenario scenario) {
         PolicyTrial trial = runTrial(createOptions(scenario), COMMIT_TIME);
 
-        verifyFalseRejects(trial, scenario == Scenario.ORDINARY ? 1 : 0);
+        verifyFalseRejects(trial);
         assertThat(trial.getCounts().requestCount()).isLessThan(350);
         assertThat(trial.getLaterCounts().getForwardedRatio()).isLessThan(0.02);
     }
 
     @Test
-    void limitsWithoutAnyRoomCauseFewFalseRejects() {
+    void limitsWithoutAnyRoomCauseAtMostOneFalseReject() {
         PolicyTrial trial = runTrial(
                 createOptions(Scenario.ORDINARY).limitRoomOrders(0).quoteLifetime(Duration.ofMillis(30)), COMMIT_TIME);
 
-        verifyFalseRejects(trial, 3);
+        verifyFalseRejects(trial);
         assertThat(trial.getCounts().requestCount()).isLessThan(500);
+    }
+
+    @Test
+    void slicesOfTheMarketMakerOutlastStalls() {
+        PolicyTrial trial = runTrial(
+                createOptions(Scenario.ORDINARY).ordersPerSecond(50_000),
+                new CommitTimes(COMMIT_TIME.median(), /* hasStalls= */ true, /* stallSeed= */ 1));
+
+        assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
+                .isZero();
     }
 
     @Test
@@ -139,14 +149,12 @@ class AllocationPolicyTest {
         PolicyTrial ordinary = runTrial(createOptions(Scenario.ORDINARY).limitRoomOrders(16), COMMIT_TIME);
         PolicyTrial flood = runTrial(createOptions(Scenario.UNFUNDED_FLOOD).limitRoomOrders(16), COMMIT_TIME);
 
-        assertThat(ordinary.getCounts().getForwardedRatio()).isLessThan(0.001);
+        assertThat(ordinary.getSliceHitRatio()).isGreaterThanOrEqualTo(0.999);
         assertThat(ordinary.getCounts().getRequestsPerThousandOrders()).isLessThan(10);
         assertThat(events)
                 .filteredOn(event -> event.reason() == Reason.INSUFFICIENT_FUNDS)
                 .hasSizeGreaterThan(9_000);
-        // The flood also shifts the entry boundaries, which changes the other members' count by a few requests.
-        assertThat(flood.getCounts().requestCount() - ordinary.getCounts().requestCount())
-                .isLessThan(3L * GATEWAY_COUNT);
+        assertThat(flood.countFundsRequests("UNFUNDED")).isBetween(1L, 3L * GATEWAY_COUNT - 1);
     }
 
     @Test
@@ -172,21 +180,16 @@ class AllocationPolicyTest {
      * milliseconds. That happens once in these 30,000 orders.
      */
     private void verifyFalseRejects(PolicyTrial trial) {
-        verifyFalseRejects(trial, 0);
-    }
-
-    /** {@code regressionCount} is the known excess over the bounds of release 0.2.0 (journal/unfinished-designs.md). */
-    private void verifyFalseRejects(PolicyTrial trial, int regressionCount) {
         long cancelledCount = events.stream()
                 .filter(event -> event.type() != HistoryType.CANCELLED && event.reason() == Reason.CANCEL_REQUESTED)
                 .count();
         assertThat(trial.countFalseRejects().getTotal().falseRejectCount())
-                .isLessThanOrEqualTo(Math.min(1 + regressionCount, cancelledCount));
+                .isLessThanOrEqualTo(Math.min(1, cancelledCount));
         assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
-                .isLessThanOrEqualTo(regressionCount);
+                .isZero();
     }
 
-    private PolicyTrial runTrial(WorkloadOptions.Builder options, Duration commitTime) {
+    private PolicyTrial runTrial(WorkloadOptions.Builder options, CommitTimes commitTime) {
         return PolicyTrial.runTrial(WorkloadGenerator.generate(options.build()), commitTime, events::add);
     }
 
