@@ -51,6 +51,7 @@
     <field name="quantity" id="4" type="int32" description="The new total, filled lots included"/>
     <field name="gatewayQuantity" id="5" type="int32" sinceVersion="2" description="As in PlaceOrder, filled lots included"/>
     <field name="refusal" id="6" type="Reason" sinceVersion="2" description="Unless NONE, the replace is refused for this reason, or for a limit that it exceeds"/>
+    <field name="effect" id="7" type="Effect" sinceVersion="3" description="OPEN also turns a close into an opening order. Any other value keeps the effect"/>
   </sbe:message>
 
   <!-- Engine to gateway. The order ends when its fills reach its last confirmed quantity. -->

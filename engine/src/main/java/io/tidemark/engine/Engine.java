@@ -183,9 +183,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
 
     /** Returns what the opening orders hold of the limits. */
     public List<OrderLots> listOrderLots() {
-        return orders.selectOrders(BookOrder::isOpening).stream()
-                .map(lots::copyLots)
-                .toList();
+        return orders.selectOrders(order -> true).stream().map(lots::copyLots).toList();
     }
 
     public List<LotReservation> listReservations() {
@@ -531,6 +529,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                     isFromFirstRelease ? message.quantity() : message.gatewayQuantity(),
                     message.price(),
                     message.lotMargin(),
+                    order.isOpening() || message.effectRaw() == Effect.OPEN.value(),
                     haltReason != Reason.NONE || isFromFirstRelease ? haltReason : message.refusal());
         }
     }

@@ -205,11 +205,11 @@ final class EngineLots {
         LotWait wait = findWait(order);
         List<OrderLots.Version> versions = new ArrayList<>();
         if (!order.isUndecided()) {
-            versions.add(new OrderLots.Version(order.getQuantity(), order.getGatewayQuantity()));
+            versions.add(new OrderLots.Version(order.getQuantity(), order.getGatewayQuantity(), order.isOpening()));
         }
         if (wait != null) {
-            wait.versions.forEach(
-                    version -> versions.add(new OrderLots.Version(version.quantity(), version.gatewayQuantity())));
+            wait.versions.forEach(version -> versions.add(
+                    new OrderLots.Version(version.quantity(), version.gatewayQuantity(), version.isOpening())));
         }
         long weightedLots = toWeightedLots(order, order.getEngineLots());
         long reservedLots = wait == null ? 0 : wait.reservedLots[MEMBER_LIMIT];

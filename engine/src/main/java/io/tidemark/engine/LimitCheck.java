@@ -36,6 +36,7 @@ final class LimitCheck {
                     order.getGatewayQuantity(),
                     order.getPrice(),
                     order.getLotMargin(),
+                    order.isOpening(),
                     refusal);
         } else if (deferredOrders.hasEarlierRequest(order) && !deferredOrders.hasCapacity(order)) {
             matcher.endOrder(order, Reason.OVERLOADED);
@@ -52,11 +53,12 @@ final class LimitCheck {
             int gatewayQuantity,
             long price,
             long lotMargin,
+            boolean isOpening,
             Reason refusal) {
         LotWait wait = lots.findWait(order);
         int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
         if (wait == null && (extraLots <= 0 || lots.tryTakeLots(order, extraLots))) {
-            decideVersion(order, sequence, quantity, gatewayQuantity, price, lotMargin, refusal);
+            decideVersion(order, sequence, quantity, gatewayQuantity, price, lotMargin, isOpening, refusal);
             return;
         }
         if (!deferredOrders.hasCapacity(order)) {
@@ -68,7 +70,7 @@ final class LimitCheck {
             }
             return;
         }
-        var version = new LotWait.Version(sequence, quantity, gatewayQuantity, price, lotMargin, refusal);
+        var version = new LotWait.Version(sequence, quantity, gatewayQuantity, price, lotMargin, isOpening, refusal);
         if (wait != null) {
             lots.addVersion(wait, version);
             return;
@@ -112,6 +114,7 @@ final class LimitCheck {
                     version.gatewayQuantity(),
                     version.price(),
                     version.lotMargin(),
+                    version.isOpening(),
                     version.refusal());
         }
         lots.endWait(wait);
@@ -125,6 +128,7 @@ final class LimitCheck {
             int gatewayQuantity,
             long price,
             long lotMargin,
+            boolean isOpening,
             Reason refusal) {
         int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
         if (refusal != Reason.NONE || quantity <= order.getFilledQuantity()) {
@@ -138,6 +142,7 @@ final class LimitCheck {
         } else {
             lots.releaseLots(order, Math.max(0, -extraLots));
             order.setGatewayQuantity(gatewayQuantity);
+            order.setOpening(isOpening);
             matcher.amendOrder(order, quantity, price, lotMargin, sequence);
         }
     }

@@ -11,7 +11,14 @@ import java.util.Queue;
 /** An order's wait for lots of a position limit from the ledger. */
 final class LotWait {
     /** The terms of a new order or of a replace. Unless {@code refusal} is {@code NONE}, they are only checked. */
-    record Version(long sequence, int quantity, int gatewayQuantity, long price, long lotMargin, Reason refusal) {}
+    record Version(
+            long sequence,
+            int quantity,
+            int gatewayQuantity,
+            long price,
+            long lotMargin,
+            boolean isOpening,
+            Reason refusal) {}
 
     final BookOrder order;
 
@@ -40,6 +47,7 @@ final class LotWait {
             output.writeInt(version.gatewayQuantity);
             output.writeLong(version.price);
             output.writeLong(version.lotMargin);
+            output.writeBoolean(version.isOpening);
             output.writeShort(version.refusal.value());
         });
     }
@@ -58,6 +66,7 @@ final class LotWait {
                         input.readInt(),
                         input.readLong(),
                         input.readLong(),
+                        Snapshots.getVersion(input) < 3 || input.readBoolean(),
                         Reason.get(input.readShort()))));
     }
 

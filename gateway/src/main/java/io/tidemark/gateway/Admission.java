@@ -138,7 +138,7 @@ final class Admission {
             return request.isAutomaticEffect ? isCoveredByPosition(request, account) : !request.isOpening;
         }
         Order order = orders.findOrder(account.index, request.orderId);
-        return order != null && !order.isOpening;
+        return order != null && !isOpeningReplace(request, order);
     }
 
     /** {@code denial} is {@code NONE} unless the request's claim has already failed. */
@@ -319,10 +319,24 @@ final class Admission {
                     request.price);
             return Reason.NONE;
         }
-        int extraLots = exposure.computeFigures(order).computeLotsWith((int) request.quantity) - order.heldLots;
-        return order.isOpening
+        request.isOpening = isOpeningReplace(request, order);
+        int extraLots = exposure.computeExtraLots((int) request.quantity, request.isOpening);
+        return request.isOpening
                 ? evaluateOpeningReplace(request, account, order, extraLots, denial)
                 : evaluateClosingReplace(request, account, order, extraLots, denial);
+    }
+
+    /** An {@code auto} close that grows beyond the position opens, as a new order of that size would. Computes the exposure. */
+    private boolean isOpeningReplace(Request request, Order order) {
+        return exposure.computeFigures(order).isLatestOpening()
+                || (order.isAutomaticEffect
+                        && exceedsPosition(
+                                order, exposure.computeExtraLots((int) request.quantity, /* isOpening= */ false)));
+    }
+
+    private boolean exceedsPosition(Order close, int extraLots) {
+        return extraLots > 0
+                && extraLots > positions.getUnreservedLots(close.account, close.contract, close.isLongSide());
     }
 
     private Reason validateReplace(Request request, AccountState account, Order order) {
@@ -355,8 +369,7 @@ final class Admission {
 
     private Reason evaluateClosingReplace(
             Request request, AccountState account, Order order, int extraLots, Reason denial) {
-        if (extraLots > 0
-                && extraLots > positions.getUnreservedLots(order.account, order.contract, order.isLongSide())) {
+        if (exceedsPosition(order, extraLots)) {
             return Reason.INSUFFICIENT_POSITION;
         }
         int openLots = (int) request.quantity - order.filledQuantity;

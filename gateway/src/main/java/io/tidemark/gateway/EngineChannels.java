@@ -4,6 +4,7 @@ import io.tidemark.margin.OrderSelection;
 import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.PlaceOrderEncoder;
@@ -72,6 +73,7 @@ final class EngineChannels {
                 .lotMargin(version.lotMargin)
                 .quantity(version.quantity)
                 .gatewayQuantity(version.gatewayQuantity)
+                .effect(version.isOpening ? Effect.OPEN : Effect.CLOSE)
                 .refusal(refusal);
         amend.sendTo(contracts.getEngineGroup(order.contract));
     }

@@ -21,7 +21,9 @@ final class Exposure {
     private long latestPrice;
     private int latestQuantity;
     private long cents;
-    private int lots;
+    private int closingLots;
+    private int openingLots;
+    private boolean isLatestOpening;
     private int gatewayQuantity;
 
     /** Computes the figures of {@code order}, which replace those of the previous call. */
@@ -29,13 +31,14 @@ final class Exposure {
         filledQuantity = order.filledQuantity;
         maxLotMargin = 0;
         cents = 0;
-        lots = 0;
-        gatewayQuantity = order.gatewayQuantity;
-        addVersion(order.quantity, order.price, order.lotMargin, order.freezePrice);
+        closingLots = 0;
+        openingLots = 0;
+        gatewayQuantity = order.isOpening ? order.gatewayQuantity : 0;
+        addVersion(order.quantity, order.price, order.lotMargin, order.freezePrice, order.isOpening);
         for (UnconfirmedRequest pending = order.firstPending; pending != null; pending = pending.next) {
             if (pending.kind == UnconfirmedRequest.Kind.AMENDMENT) {
-                gatewayQuantity = Math.max(gatewayQuantity, pending.gatewayQuantity);
-                addVersion(pending.quantity, pending.price, pending.lotMargin, pending.freezePrice);
+                gatewayQuantity = Math.max(gatewayQuantity, pending.isOpening ? pending.gatewayQuantity : 0);
+                addVersion(pending.quantity, pending.price, pending.lotMargin, pending.freezePrice, pending.isOpening);
             }
         }
         return this;
@@ -45,8 +48,13 @@ final class Exposure {
         return cents;
     }
 
-    int getLots() {
-        return lots;
+    /** Returns the open lots of the largest version with that effect. */
+    int getLots(boolean isOpening) {
+        return isOpening ? openingLots : closingLots;
+    }
+
+    boolean isLatestOpening() {
+        return isLatestOpening;
     }
 
     /** Returns the most that the order can still spend of the gateway's slices of the limits. */
@@ -68,9 +76,9 @@ final class Exposure {
         return Math.max(cents, MarginMath.multiplySaturated(openQuantity, Math.max(maxLotMargin, lotMargin)));
     }
 
-    /** Returns what {@link #getLots} would be with one more version. */
-    int computeLotsWith(int quantity) {
-        return Math.max(lots, quantity - filledQuantity);
+    /** Returns what one more version would add to {@link #getLots}. */
+    int computeExtraLots(int quantity, boolean isOpening) {
+        return Math.max(0, quantity - filledQuantity - getLots(isOpening));
     }
 
     /** Returns whether one more version would need no more cents if it kept the freeze price of the latest. */
@@ -88,11 +96,16 @@ final class Exposure {
         return quantity < latestQuantity && price == latestPrice;
     }
 
-    private void addVersion(int quantity, long price, long lotMargin, long freezePrice) {
+    private void addVersion(int quantity, long price, long lotMargin, long freezePrice, boolean isOpening) {
         latestPrice = price;
         latestQuantity = quantity;
         cents = computeCentsWith(quantity, lotMargin);
-        lots = computeLotsWith(quantity);
+        if (isOpening) {
+            openingLots += computeExtraLots(quantity, isOpening);
+        } else {
+            closingLots += computeExtraLots(quantity, isOpening);
+        }
+        isLatestOpening = isOpening;
         maxLotMargin = Math.max(maxLotMargin, lotMargin);
         latestLotMargin = lotMargin;
         latestFreezePrice = freezePrice;

@@ -111,21 +111,18 @@ public final class GatewayReader implements GroupView.GatewayView {
                 .toList();
     }
 
-    /** Returns what the opening orders hold of the limits, the undecided ones included. */
+    /** Returns what the orders hold of the limits, the undecided ones included. */
     public List<OrderLots> listOrderLots() {
-        return orders.listOrders().stream()
-                .filter(order -> order.isOpening)
-                .map(this::copyLots)
-                .toList();
+        return orders.listOrders().stream().map(this::copyLots).toList();
     }
 
     private OrderLots copyLots(Order order) {
         List<OrderLots.Version> versions =
-                new ArrayList<>(List.of(new OrderLots.Version(order.quantity, order.gatewayQuantity)));
+                new ArrayList<>(List.of(new OrderLots.Version(order.quantity, order.gatewayQuantity, order.isOpening)));
         for (UnconfirmedRequest pending = order.firstPending;
                 pending != null && pending.isAtEngine();
                 pending = pending.next) {
-            versions.add(new OrderLots.Version(pending.quantity, pending.gatewayQuantity));
+            versions.add(new OrderLots.Version(pending.quantity, pending.gatewayQuantity, pending.isOpening));
         }
         long weightedLots = (long) order.gatewayLots * contracts.getWeight(order.contract);
         return new OrderLots(

@@ -37,13 +37,13 @@ final class Order implements GatewayLookup.OrderState {
     /** The cents that the order holds, for the confirmed version and the unconfirmed ones. */
     long frozen;
 
-    /** The open lots of its largest version. A close holds them of the position. */
+    /** The open lots of its largest version with the confirmed effect. A close holds them of the position. */
     int heldLots;
 
     /** The first lots of the confirmed version, which the gateway's slices of the limits cover. The engine's cover the rest. */
     int gatewayQuantity;
 
-    /** What an opening order holds of the gateway's slices of the limits, for all of its versions. */
+    /** What the order holds of the gateway's slices of the limits, for all of its versions. */
     int gatewayLots;
 
     /** Whether the order awaits its engine's check of the limits, and so is neither accepted nor rejected. */
@@ -53,7 +53,13 @@ final class Order implements GatewayLookup.OrderState {
     int contract;
     int epoch;
     boolean isBuy;
+
+    /** Of the confirmed version. */
     boolean isOpening;
+
+    /** Whether the client chose the effect {@code auto}, so that a replace may turn a close into an opening order. */
+    boolean isAutomaticEffect;
+
     boolean isMarket;
 
     /** Whether the engine has a price nearer to the mark than {@link #price}, whose loss is not secured. */
@@ -204,6 +210,7 @@ final class Order implements GatewayLookup.OrderState {
         output.writeBoolean(isOpening);
         output.writeBoolean(isMarket);
         output.writeBoolean(isProtected);
+        output.writeBoolean(isAutomaticEffect);
         output.writeBoolean(isImmediateOrCancel);
         output.writeLong(cancelRequestId);
         output.writeShort(cancelReason);
@@ -237,6 +244,7 @@ final class Order implements GatewayLookup.OrderState {
         isOpening = input.readBoolean();
         isMarket = input.readBoolean();
         isProtected = Snapshots.getVersion(input) >= 3 && input.readBoolean();
+        isAutomaticEffect = Snapshots.getVersion(input) >= 3 && input.readBoolean();
         isImmediateOrCancel = input.readBoolean();
         cancelRequestId = input.readLong();
         cancelReason = input.readShort();

@@ -68,6 +68,7 @@ final class OrderLifecycle {
         order.epoch = holder.getEpoch();
         order.isBuy = request.isBuy;
         order.isOpening = request.isOpening;
+        order.isAutomaticEffect = request.isAutomaticEffect;
         order.isImmediateOrCancel = request.isImmediateOrCancel;
         order.isMarket = request.price == Messages.NO_PRICE;
         order.price = contracts.getWorstPrice(request.contract, request.isBuy, request.price);
@@ -102,10 +103,11 @@ final class OrderLifecycle {
                 order, UnconfirmedRequest.Kind.AMENDMENT, request.requestId, (int) request.quantity, request.price);
         version.freezePrice = request.freezePrice;
         version.lotMargin = lotMargin;
+        version.isOpening = request.isOpening;
         order.securesLoss |= request.lotLoss > 0;
-        holdExposure(order, account, extraLots, extraCents);
+        holdExposure(order, account, version.isOpening == order.isOpening ? extraLots : 0, extraCents);
         reserves.addReserve(account, request.addedReserve);
-        if (order.isOpening) {
+        if (version.isOpening) {
             version.gatewayQuantity = Math.min(version.quantity, order.filledQuantity + order.gatewayLots);
             version.provisionalCents = version.gatewayQuantity < version.quantity ? extraCents : 0;
             addProvisional(order, account, version.provisionalCents);
@@ -200,6 +202,9 @@ final class OrderLifecycle {
             order.price = version.price;
             order.freezePrice = version.freezePrice;
             order.lotMargin = version.lotMargin;
+            if (version.isOpening && !order.isOpening) {
+                convertToOpening(order, account);
+            }
             releaseExcess(order, account);
             events.emitReplaced(account, order, version.requestId);
         } else {
@@ -222,10 +227,9 @@ final class OrderLifecycle {
         if (order.securesLoss) {
             returnSecuredLoss(order, account);
         }
-        if (order.isOpening) {
-            releaseExcess(order, account);
-        } else {
-            releaseLimits(order, account, lots);
+        releaseExcess(order, account);
+        if (!order.isOpening) {
+            releaseLimits(order, account, order.isLongSide(), lots);
             holder.expireDenial(account.member.getFundsSlice());
         }
         events.emitFilled(account, order, fill);
@@ -319,12 +323,17 @@ final class OrderLifecycle {
         }
     }
 
+    private void convertToOpening(Order close, AccountState account) {
+        releaseExposure(close, account, close.heldLots, /* cents= */ 0);
+        close.isOpening = true;
+        close.heldLots = exposure.computeFigures(close).getLots(/* isOpening= */ true);
+    }
+
     private void releaseExcess(Order order, AccountState account) {
         exposure.computeFigures(order);
-        if (order.isOpening) {
-            releaseGatewayLots(order, account, order.gatewayLots - exposure.getGatewayLots());
-        }
-        releaseExposure(order, account, order.heldLots - exposure.getLots(), order.frozen - exposure.getCents());
+        releaseGatewayLots(order, account, order.gatewayLots - exposure.getGatewayLots());
+        releaseExposure(
+                order, account, order.heldLots - exposure.getLots(order.isOpening), order.frozen - exposure.getCents());
     }
 
     private long releaseExposure(Order order, AccountState account, int lots, long cents) {
@@ -343,15 +352,15 @@ final class OrderLifecycle {
 
     private void releaseGatewayLots(Order order, AccountState account, int lots) {
         order.gatewayLots -= lots;
-        releaseLimits(order, account, lots);
+        releaseLimits(order, account, /* isLong= */ order.isBuy, lots);
     }
 
-    private void releaseLimits(Order order, AccountState account, int lots) {
+    private void releaseLimits(Order order, AccountState account, boolean isLong, int lots) {
         if (lots != 0) {
             limits.releaseLots(
                     account,
                     contracts.getProduct(order.contract),
-                    order.isLongSide(),
+                    isLong,
                     (long) lots * contracts.getWeight(order.contract),
                     order.epoch);
         }

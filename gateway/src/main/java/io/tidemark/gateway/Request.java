@@ -35,7 +35,7 @@ final class Request {
     boolean isAutomaticEffect;
     boolean isImmediateOrCancel;
 
-    /** For the effect {@code auto}, the result of the latest evaluation. */
+    /** For the effect {@code auto} and for a replace, the result of the latest evaluation. */
     boolean isOpening;
 
     /** The freeze price of the latest evaluation, or {@link Messages#NO_PRICE}. */

@@ -23,6 +23,9 @@ final class UnconfirmedRequest {
     int quantity;
     int gatewayQuantity;
 
+    /** The versions of a close can change to opening, and never back. */
+    boolean isOpening;
+
     /** What an amendment has added to the freeze, if its engine may refuse it for a limit. */
     long provisionalCents;
 

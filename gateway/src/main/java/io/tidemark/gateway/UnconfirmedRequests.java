@@ -57,6 +57,7 @@ final class UnconfirmedRequests {
         pending.freezePrice = Messages.NO_PRICE;
         pending.lotMargin = 0;
         pending.gatewayQuantity = quantity;
+        pending.isOpening = order.isOpening;
         pending.provisionalCents = 0;
         pending.next = null;
 
@@ -103,6 +104,7 @@ final class UnconfirmedRequests {
                 output.writeLong(pending.lotMargin);
                 output.writeInt(pending.gatewayQuantity);
                 output.writeLong(pending.provisionalCents);
+                output.writeBoolean(pending.isOpening);
             }
         }
     }
@@ -117,6 +119,7 @@ final class UnconfirmedRequests {
             pending.lotMargin = input.readLong();
             pending.gatewayQuantity = input.readInt();
             pending.provisionalCents = input.readLong();
+            pending.isOpening = Snapshots.getVersion(input) >= 3 ? input.readBoolean() : order.isOpening;
         });
     }
 

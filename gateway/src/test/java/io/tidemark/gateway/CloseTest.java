@@ -68,6 +68,55 @@ class CloseTest extends GatewayFixture {
     }
 
     @Test
+    void automaticCloseThatGrowsBeyondThePositionOpensAndFreesThePosition() {
+        sendSell(1, 8, Effect.AUTO);
+        sendReplace(HOLDING_ACCOUNT, 1, 10, 100);
+        sendReplace(HOLDING_ACCOUNT, 1, 12, 100);
+        sendReplace(HOLDING_ACCOUNT, 1, 9, 100);
+        sendSell(2, 1, Effect.CLOSE);
+        runEngine();
+        sendSell(3, 10, Effect.CLOSE);
+        fillOrder(1, 9, 100);
+
+        expectEvents(
+                "accepted 1 x8 0.00",
+                "rejected 2 insufficient_position",
+                "replaced 1 x10 120.00",
+                "replaced 1 x12 120.00",
+                "replaced 1 x9 90.00",
+                "accepted 3 x10 0.00",
+                "filled 1 x9 90.00");
+        assertThat(events)
+                .filteredOn(event -> event.orderId() == 1)
+                .map(Event::effect)
+                .containsExactly(Effect.CLOSE, Effect.CLOSE, Effect.OPEN, Effect.OPEN, Effect.OPEN);
+    }
+
+    @Test
+    void fillThatOvertakesAConversionClosesAndLowersTheFreeze() {
+        sendSell(1, 8, Effect.AUTO);
+        runEngine();
+        sendReplace(HOLDING_ACCOUNT, 1, 12, 100);
+        fillOrder(1, 5, 100);
+        assertThat(view.getFrozenFunds(MEMBER)).isEqualTo(70_00);
+        runEngine();
+
+        expectEvents("accepted 1 x8 0.00", "filled 1 x5 0.00", "replaced 1 x12 70.00");
+        assertThat(events).map(Event::effect).containsExactly(Effect.CLOSE, Effect.CLOSE, Effect.OPEN);
+    }
+
+    @Test
+    void conversionWithoutFundsLeavesTheClose() {
+        sendSell(1, 10, Effect.AUTO);
+        setMarginCall(true);
+        sendReplace(HOLDING_ACCOUNT, 1, 11, 100);
+        runEngine();
+        fillOrder(1, 10, 100);
+
+        expectEvents("accepted 1 x10 0.00", "replace_rejected 1 margin_call", "filled 1 x10 0.00");
+    }
+
+    @Test
     void closePassesWithNoFreeFundsInAMarginCallAndWithoutALease() {
         placeOrder(ACCOUNT, 1, 100, 100);
         setMarginCall(true);

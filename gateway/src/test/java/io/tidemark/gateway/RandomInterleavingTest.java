@@ -119,7 +119,10 @@ class RandomInterleavingTest extends GatewayFixture {
         for (LiveOrder order : orders) {
             ScriptedEngine.EngineOrder engineOrder = getEngineOrder(order.orderId());
             int openQuantity = engineOrder.quantity - engineOrder.filledQuantity;
-            assertThat(order.heldLots()).isGreaterThanOrEqualTo(openQuantity);
+            // A close that the engine has already converted holds its lots of the limits instead of the position.
+            if (engineOrder.isOpening == (order.effect() == Effect.OPEN)) {
+                assertThat(order.heldLots()).isGreaterThanOrEqualTo(openQuantity);
+            }
             assertThat(order.frozen()).isGreaterThanOrEqualTo(openQuantity * engineOrder.lotMargin);
         }
     }

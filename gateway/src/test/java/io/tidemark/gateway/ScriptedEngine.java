@@ -213,6 +213,7 @@ final class ScriptedEngine {
         if (reason == Reason.NONE) {
             order.gatewayQuantity = amendment.gatewayQuantity();
             order.quantity = amendment.quantity();
+            order.isOpening |= amendment.effect() == Effect.OPEN;
             order.price = amendment.price();
             order.lotMargin = amendment.lotMargin();
         }

@@ -3,7 +3,7 @@ package io.tidemark.protocol;
 import java.util.List;
 
 /**
- * A copy of what one opening order holds of the position limits at a gateway or an engine, for the audit.
+ * A copy of what one order holds of the position limits at a gateway or an engine, for the audit.
  *
  * @param versions the confirmed version, then the replaces that the engine has not decided
  * @param memberLots the weighted lots that it holds of this holder's slice of the member's limit
@@ -24,6 +24,6 @@ public record OrderLots(
         long groupLots,
         long undecidedCents,
         long reservableRequestId) {
-    /** The gateway's slices cover the first {@code gatewayQuantity} lots, and the engine's the rest. */
-    public record Version(int quantity, int gatewayQuantity) {}
+    /** The gateway's slices cover the first {@code gatewayQuantity} lots, and the engine's the rest. A close needs none. */
+    public record Version(int quantity, int gatewayQuantity, boolean isOpening) {}
 }

@@ -9,8 +9,9 @@ import java.util.Optional;
 /** An accepted order, as of its latest event. */
 final class LiveOrder {
     final CsvRow acceptance;
-    final Position position;
-    final boolean isOpening;
+    Position position;
+    boolean isOpening;
+    boolean isAutomaticEffect;
     final List<Reservation> reservations = new ArrayList<>(3);
     Optional<BigDecimal> limitPrice = Optional.empty();
     long openLots;

@@ -159,6 +159,7 @@ final class OrderCheck {
         findings.checkRule(Promise.MATCHING, isAsRequested, "contract, side and effect are as requested", event);
 
         var order = new LiveOrder(event, exchange);
+        order.isAutomaticEffect = request.hasText("effect", "auto");
         account.liveOrders.put(orderId, order);
         confirmVersion(order, event, request);
         if (order.isOpening) {
@@ -182,7 +183,18 @@ final class OrderCheck {
     }
 
     private void replaceOrder(LiveOrder order, CsvRow event, CsvRow request) {
+        boolean isConversion = !order.isOpening && event.hasText("effect", "open");
+        if (isConversion) {
+            findings.checkRule(
+                    Promise.MATCHING, order.isAutomaticEffect, "only an auto close becomes an opening order", event);
+            setOpenLots(order, 0, event);
+            order.position = LiveOrder.getPosition(event, exchange);
+            order.isOpening = true;
+        }
         confirmVersion(order, event, request);
+        if (isConversion) {
+            credit.startReservations(order);
+        }
         // The amount also covers the replaces that are still in flight.
         findings.checkRule(
                 Promise.MARGIN_FORMULA,

@@ -107,7 +107,8 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
 
     /** An accepted order as of the latest received row. The ideal exchange lags behind it. */
     private static final class ReceivedOrder {
-        final IdealOrder order;
+        IdealOrder order;
+        boolean isAutomaticEffect;
 
         /** The step of an ioc order's request, which waits until it is known how many lots were cancelled. */
         final @Nullable Step iocStep;
@@ -347,7 +348,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         boolean closing = (response.effect() == Effect.NULL_VAL ? request.row : response).effect() == Effect.CLOSE;
         IdealOrder order = new IdealOrder(account, contract, request.row.side() == Side.BUY, !closing);
         if (response.type() == HistoryType.REJECTED) {
-            return reviewRejection(order, request, response);
+            return reviewRejection(order, /* isConvertible= */ false, request, response);
         } else if (contract == ReferenceData.NOT_FOUND) {
             // It was listed on the running cluster.
             return markHistoryPartial();
@@ -355,7 +356,9 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
 
         boolean isIoc = request.row.timeInForce() == TimeInForce.IOC || request.row.price() == HistoryRow.ABSENT;
 
-        orders.liveOrders.put(response.orderId(), new ReceivedOrder(order, isIoc ? request : null, response));
+        var received = new ReceivedOrder(order, isIoc ? request : null, response);
+        received.isAutomaticEffect = request.row.effect() == Effect.AUTO;
+        orders.liveOrders.put(response.orderId(), received);
         request.effect = isIoc ? null : new OrderChange(order, response);
         return NO_EFFECT;
     }
@@ -365,11 +368,15 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         switch (row.type()) {
             case REPLACED -> {
                 received.quantity = row.quantity();
-                return backdateEffect(request, new OrderChange(order, row));
+                return backdateEffect(
+                        request,
+                        order.opening || row.effect() != Effect.OPEN
+                                ? new OrderChange(order, row)
+                                : createConversionEffect(received, row));
             }
             case REPLACE_REJECTED -> {
                 return request != null && request.row.quantity() > received.filledLots
-                        ? reviewRejection(order, request, row)
+                        ? reviewRejection(order, received.isAutomaticEffect, request, row)
                         : NO_EFFECT;
             }
             case FILLED -> {
@@ -397,6 +404,16 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
                 update -> ideal.applyFill(order, lots, price, update));
     }
 
+    private Runnable createConversionEffect(ReceivedOrder received, HistoryRow version) {
+        IdealOrder close = received.order;
+        received.order = close.toOpeningOrder(received.filledLots);
+        Runnable versionEffect = new OrderChange(received.order, version);
+        return () -> {
+            ideal.removeLots(close, close.getOpenLots());
+            versionEffect.run();
+        };
+    }
+
     /** On the ideal exchange an ioc order holds, beyond the instant of its arrival, only the lots that fill. */
     private void endOrder(ReceivedOrder received, long orderId) {
         accounts[received.order.account].liveOrders.remove(orderId);
@@ -408,11 +425,11 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         }
     }
 
-    private Runnable reviewRejection(IdealOrder order, Step request, HistoryRow rejection) {
+    private Runnable reviewRejection(IdealOrder order, boolean isConvertible, Step request, HistoryRow rejection) {
         if (!RejectReview.isReviewable(referenceData, order.contract, request.row, rejection)) {
             return NO_EFFECT;
         }
-        RejectReview review = new RejectReview(ideal, order, request.row, rejection);
+        RejectReview review = new RejectReview(ideal, order, isConvertible, request.row, rejection);
         request.effect = () -> review.start(referenceData);
         return () -> {
             switch (review.classifyReject()) {

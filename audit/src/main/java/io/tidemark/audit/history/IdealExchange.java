@@ -156,6 +156,10 @@ final class IdealExchange {
         refreshIfWatched(getFunds(order.account));
     }
 
+    long getClosableLots(IdealOrder close) {
+        return closes.getPosition(close).closableLots.get();
+    }
+
     /** Passes the limits or the position that {@code order} uses to {@code visitor}, each with its share of {@code lots}. */
     void visitLotResources(IdealOrder order, long lots, ResourceVisitor visitor) {
         if (!order.opening) {

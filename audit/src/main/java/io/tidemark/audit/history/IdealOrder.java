@@ -28,6 +28,13 @@ final class IdealOrder {
         this.opening = opening;
     }
 
+    /** Returns the opening order, without lots yet, into which a replace turns this close. */
+    IdealOrder toOpeningOrder(long filledLots) {
+        var order = new IdealOrder(account, contract, buy, /* opening= */ true);
+        order.removedLots = filledLots;
+        return order;
+    }
+
     long getOpenLots() {
         return Math.max(0, quantity - removedLots);
     }

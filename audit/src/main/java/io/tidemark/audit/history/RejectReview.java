@@ -33,14 +33,20 @@ final class RejectReview {
             Reason.NOT_AUTHORIZED);
 
     private final IdealExchange exchange;
-    private final IdealOrder order;
+    private IdealOrder order;
+
+    /** Whether the request replaces an {@code auto} order, which opens if the position does not cover it. */
+    private final boolean isConvertible;
+
     private final HistoryRow request;
     private final HistoryRow rejection;
     private final List<Headroom.Watch> watches = new ArrayList<>();
     private boolean fittedAtStart;
     private long addedCents;
 
-    RejectReview(IdealExchange exchange, IdealOrder order, HistoryRow request, HistoryRow rejection) {
+    RejectReview(
+            IdealExchange exchange, IdealOrder order, boolean isConvertible, HistoryRow request, HistoryRow rejection) {
+        this.isConvertible = isConvertible;
         this.exchange = exchange;
         this.order = order;
         this.request = request;
@@ -66,6 +72,9 @@ final class RejectReview {
     void start(ReferenceData referenceData) {
         fittedAtStart = request.type() != HistoryType.NEW || request.orderId() > exchange.getLastOrderId(order.account);
         long openLots = Math.max(0, request.quantity() - order.removedLots);
+        if (isConvertible && !order.opening && openLots - order.getOpenLots() > exchange.getClosableLots(order)) {
+            order = order.toOpeningOrder(order.removedLots);
+        }
         exchange.visitLotResources(order, openLots - order.getOpenLots(), this::watchNeed);
         // Valuing the funds is expensive, and cannot change the verdict on a request that lacks the lots.
         if (!fittedAtStart) {

@@ -228,7 +228,7 @@ final class GatewayChecker extends GroupChecker {
             }
             closeFunding.addLiveCloses(event.account(), 1);
         }
-        if (order != null && !opening && order.getOpenLots() == 0) {
+        if (order != null && (opening ? order.isConverted() : order.getOpenLots() == 0)) {
             closeFunding.addLiveCloses(event.account(), -1);
         }
         if (order == null) {

@@ -32,13 +32,13 @@ import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the opening orders on the channels between gateways and engines, at one end, and charges that end's slices of the
+ * Follows the orders on the channels between gateways and engines, at one end, and charges that end's slices of the
  * position limits with its part of each order. Both ends read the same messages, so their parts add up to the whole order.
  */
 final class LotCoverage {
     private record OrderKey(int gateway, long key) {}
 
-    /** An opening order in the version that its engine has confirmed. */
+    /** An order in the version that its engine has confirmed. */
     static final class CoveredOrder {
         final int account;
         final int contract;
@@ -163,7 +163,9 @@ final class LotCoverage {
     CoveredOrder observeMessage(int gateway, DirectBuffer buffer, int offset) {
         switch (Messages.getTemplateId(buffer, offset)) {
             case PlaceOrderDecoder.TEMPLATE_ID -> {
-                return Messages.wrapDecoder(place, buffer, offset).effect() == Effect.OPEN ? placeOrder(gateway) : null;
+                Messages.wrapDecoder(place, buffer, offset);
+                CoveredOrder order = placeOrder(gateway);
+                return order.version.isOpening() ? order : null;
             }
             case OrderAdmittedDecoder.TEMPLATE_ID -> {
                 return admitOrder(new OrderKey(
@@ -192,7 +194,10 @@ final class LotCoverage {
                 CoveredOrder order = orders.get(new OrderKey(
                         gateway, Messages.wrapDecoder(amend, buffer, offset).orderKey()));
                 if (order != null) {
-                    order.replaces.add(createVersion(amend.quantity(), amend.gatewayQuantity()));
+                    order.replaces.add(createVersion(
+                            amend.quantity(),
+                            amend.gatewayQuantity(),
+                            order.version.isOpening() || amend.effectRaw() == Effect.OPEN.value()));
                 }
             }
             case OrderAmendedDecoder.TEMPLATE_ID -> {
@@ -215,7 +220,7 @@ final class LotCoverage {
                         gateway, Messages.wrapDecoder(removed, buffer, offset).orderKey()));
                 if (order != null) {
                     removeUndecidedOrder(removed.orderKey(), order);
-                    order.version = new Version(order.filledQuantity, 0);
+                    order.version = new Version(order.filledQuantity, 0, order.version.isOpening());
                     chargeOrder(order, 0);
                 }
             }
@@ -225,7 +230,7 @@ final class LotCoverage {
     }
 
     private CoveredOrder placeOrder(int gateway) {
-        Version version = createVersion(place.quantity(), place.gatewayQuantity());
+        Version version = createVersion(place.quantity(), place.gatewayQuantity(), place.effect() == Effect.OPEN);
         var order =
                 new CoveredOrder(place.account(), place.contract(), place.side() == Side.BUY, place.epoch(), version);
         var key = new OrderKey(gateway, place.orderKey());
@@ -335,6 +340,9 @@ final class LotCoverage {
     }
 
     private void chargeOrder(CoveredOrder order, int spentLots) {
+        if (!order.version.isOpening()) {
+            return;
+        }
         int gatewayLots = Math.max(0, order.version.gatewayQuantity() - order.filledQuantity);
         int engineLots = order.isAccepted ? order.version.quantity() - order.filledQuantity - gatewayLots : 0;
         int addedLots = (isEngine ? engineLots : gatewayLots) - order.chargedLots;
@@ -355,7 +363,7 @@ final class LotCoverage {
     }
 
     /** A message of release 0.1.0 has a negative null value, and its gateway covered every lot. */
-    private static Version createVersion(int quantity, int gatewayQuantity) {
-        return new Version(quantity, gatewayQuantity < 0 ? quantity : gatewayQuantity);
+    private static Version createVersion(int quantity, int gatewayQuantity, boolean isOpening) {
+        return new Version(quantity, gatewayQuantity < 0 ? quantity : gatewayQuantity, isOpening);
     }
 }

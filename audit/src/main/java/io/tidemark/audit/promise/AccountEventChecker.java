@@ -142,6 +142,8 @@ public final class AccountEventChecker {
                     "has quantity %d, but %d of the order's %d lots are filled"
                             .formatted(event.quantity(), order.filledLots, order.quantity));
         }
+        order.isConverted = order.effect != event.effect();
+        order.effect = event.effect();
         switch (event.type()) {
             case REPLACED -> order.quantity = event.quantity();
             case FILLED -> order.filledLots += event.quantity();

@@ -161,6 +161,26 @@ class FalseRejectCounterTest {
     }
 
     @Test
+    void automaticCloseThatGrowsBeyondThePositionNeedsTheFundsOfAnOpeningOrder() {
+        script.acceptOrder("A", 1, 3).add(HistoryType.FILLED, "A", 1, 3);
+        script.side = Side.SELL;
+        script.effect = Effect.AUTO;
+        script.add(HistoryType.NEW, "A", 2, 3);
+        script.effect = Effect.CLOSE;
+        script.add(HistoryType.ACCEPTED, "A", 2, 3);
+        // The position leaves funds for seven lots.
+        for (int quantity : List.of(7, 8)) {
+            script.add(HistoryType.REPLACE, "A", 2, quantity)
+                    .add(HistoryType.REPLACE_REJECTED, "A", 2, quantity, Reason.INSUFFICIENT_POSITION);
+        }
+        script.effect = Effect.OPEN;
+        script.add(HistoryType.REPLACE, "A", 2, 5).add(HistoryType.REPLACED, "A", 2, 5);
+        script.rejectOrder("B", 1, 2, Reason.INSUFFICIENT_FUNDS).rejectOrder("B", 2, 3, Reason.INSUFFICIENT_FUNDS);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(4, 2, 0));
+    }
+
+    @Test
     void orderFarFromTheMarkNeedsItsLossToo() {
         script.price = 120 * Prices.ONE;
         // A lot needs 120 of margin and 140 for its loss.

@@ -52,6 +52,16 @@ class AllocationPolicyTest {
         assertThat(trial.getCounts().requestCount()).isLessThan(500);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"ORDINARY", "OPENING_BURST", "MARKET_MAKER_DRAIN"})
+    void hedgedMarketMakersHaveNoFalseRejects(Scenario scenario) {
+        PolicyTrial trial = runTrial(createOptions(scenario).hedgesMarketMakers(true), COMMIT_TIME);
+
+        assertThat(trial.countFalseRejects().getTotal().falseRejectCount()).isZero();
+        assertThat(events).noneMatch(event -> event.reason() == Reason.INSUFFICIENT_POSITION);
+        assertThat(trial.getCounts().getRequestsPerThousandOrders()).isLessThan(10);
+    }
+
     @Test
     void slicesOfTheMarketMakerOutlastStalls() {
         PolicyTrial trial = runTrial(

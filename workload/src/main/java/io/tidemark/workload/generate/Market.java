@@ -93,12 +93,15 @@ final class Market {
         enterOrder(order, timeInForce);
     }
 
-    /** Replaces a resting order, which loses its priority. {@code openLots} excludes the filled lots. */
+    /** Replaces a resting order, which loses its priority. An {@code auto} close that grows beyond the position opens. {@code openLots} excludes the filled lots. */
     void replaceOrder(long timeUs, ModelOrder order, long openLots, long price) {
         tape.addReplace(advanceRank(timeUs), order.account, order.orderId, order.filledLots + openLots, price);
         usage.advanceTime(timeUs);
         getBookSide(order.contract, order.buy).remove(order);
         unreserveLots(order, order.openLots);
+        if (!order.opening && unreservedLots.getLots(order.account, order.contract, !order.buy) < openLots) {
+            usage.convertToOpening(order);
+        }
         order.openLots = openLots;
         order.price = price;
         enterOrder(order, TimeInForce.DAY);

@@ -136,12 +136,10 @@ final class OrderFlow implements ArrivalFlow.Listener {
         timeline.scheduleEvent(cancelTimeUs, new Cancel(order));
     }
 
-    /** A quote or an order with effect {@code open} changes its quantity. Only an opening one grows, because a close needs the position for that. */
+    /** A quote or an order with effect {@code open} changes its quantity.  */
     private void replaceOrder(long timeUs, ModelOrder order, Effect effect) {
         if (order.openLots > 0) {
-            long change = order.isQuote || effect == Effect.OPEN
-                    ? Math.min(random.nextInt(-2, 3), order.opening ? Long.MAX_VALUE : 0)
-                    : 0;
+            long change = order.isQuote || effect == Effect.OPEN ? random.nextInt(-2, 3) : 0;
             market.replaceOrder(timeUs, order, Math.max(1, order.openLots + change), drawRestingPrice(order));
         }
     }

@@ -41,7 +41,12 @@ final class UsageLog {
         }
     }
 
-    void releaseOrder(ModelOrder order) {
+    void convertToOpening(ModelOrder close) {
+close.opening = true;
+updates.add(new Usage.Change(nowUs, close.account, close.contract, close.buy, /* cents= */ 0, close.frozenLots, /* recordsPeak= */ false));
+}
+
+void releaseOrder(ModelOrder order) {
         updates.add(setFreeze(order, 0, 0, /* recordsPeak= */ false));
     }
 

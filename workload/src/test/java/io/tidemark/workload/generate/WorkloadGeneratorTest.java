@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,27 @@ class WorkloadGeneratorTest {
                         .filter(row -> tape.getAction(row) == Action.REPLACE)
                         .count())
                 .isGreaterThan(listOrders(tape).count() * 9 / 10);
+    }
+
+    @Test
+    void marketMakerReplacesIncreaseAndDecreaseTheQuantityEquallyOften() {
+        Workload workload = generate(Scenario.ORDINARY);
+        Tape tape = workload.tape();
+        var quantityByOrder = new HashMap<List<Long>, Long>();
+        var countBySign = new HashMap<Integer, Integer>();
+        for (int row = 0; row < tape.getRowCount(); row++) {
+            boolean hasQuantity = tape.getAction(row) == Action.NEW || tape.getAction(row) == Action.REPLACE;
+            if (hasQuantity && workload.exchange().referenceData().getAccountMember(tape.getAccount(row)) == 0) {
+                Long previousQuantity = quantityByOrder.put(
+                        List.of((long) tape.getAccount(row), tape.getOrderId(row)), tape.getQuantity(row));
+                if (previousQuantity != null) {
+                    countBySign.merge(Long.signum(tape.getQuantity(row) - previousQuantity), 1, Integer::sum);
+                }
+            }
+        }
+
+        assertThat((double) countBySign.getOrDefault(1, 0) / countBySign.getOrDefault(-1, 0))
+                .isBetween(0.9, 1.1);
     }
 
     @Test
