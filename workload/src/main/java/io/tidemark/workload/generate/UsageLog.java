@@ -42,11 +42,18 @@ final class UsageLog {
     }
 
     void convertToOpening(ModelOrder close) {
-close.opening = true;
-updates.add(new Usage.Change(nowUs, close.account, close.contract, close.buy, /* cents= */ 0, close.frozenLots, /* recordsPeak= */ false));
-}
+        close.opening = true;
+        updates.add(new Usage.Change(
+                nowUs,
+                close.account,
+                close.contract,
+                close.buy,
+                /* cents= */ 0,
+                close.frozenLots,
+                /* recordsPeak= */ false));
+    }
 
-void releaseOrder(ModelOrder order) {
+    void releaseOrder(ModelOrder order) {
         updates.add(setFreeze(order, 0, 0, /* recordsPeak= */ false));
     }
 
