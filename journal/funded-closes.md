@@ -79,8 +79,34 @@ them a market maker's, and 3.4 credit requests in 1,000 orders.
 | Freeze all inter-product credits | Rejected on paper: it is rigorous, but a single close would cost the account all its credits |
 | Add a bound for each lot ordered or filled, capped at the bounds of all closes | Chosen. The cap releases a cancelled close in constant time, with no state in the order |
 
-`CloseBounds` held in 25,000 random fills with spread ratios of 1 and one contract in each product. It is not rigorous for other ratios, or
-for months of unequal margin. The next search, within 500 ms, corrects that.
+### A rigorous bound
+
+The first bound held only for spread ratios of 1 and equal margins of all months. In `SkewedHedgeTest` a close froze 140 and could raise
+the requirement by 860. **No bound for each lot can be right:** the credit of one unit of delta is `scan / delta`, which has no limit when
+months offset each other.
+
+So the bounds of the lots now apply to a smooth requirement, with fractional counts and one margin `u` for each unit of a product's delta.
+One slack for each portfolio covers the distance to the true requirement:
+
+| Part | Amount | Why it suffices |
+|---|---|---|
+| Skew | Twice `abs(sum(net * (lot_margin - weight * u)))` for each product with spreads | A product adds `scan * (1 - f)` with `f` between 0 and 1, and its scan is within that sum of the smooth one, before and after the fills. Each lot's bound includes what it adds to the sum |
+| Rounding | For each spread, the largest fraction of a count times its credit and its effect on later spreads, and 2 cents | Round the spreads down one after the other. Each step changes the later, still smooth ones by at most their bounds |
+
+`CloseBoundsPropertyTest` passes 200,000 random exchanges, against the true requirement and against the search. Without the rounding it fails
+at seed 0, and without the skew at seed 88. The bounds hold at fixed marks, as the search does.
+
+At full size a market maker's account has a slack of 0.17 to 0.21 million, half of it rounding. Its reserve is 0.4 to 14 million, and its
+gateway's idle funds are 10 to 350 million. Ten seeds of three small tapes, on the policy with [target levels](stalls.md):
+
+| | Without the slack | With it |
+|---|---|---|
+| False `credit_unavailable` of a market maker beyond its credit | 0 | 0 |
+| p99 after a switch of gateway, ms | 65 to 92 | 64 to 87 |
+| False rejects of short-lived quotes, in all | 21 | 25 |
+
+On the earlier policy, the slack moved four single-seed cases of `AllocationPolicyTest` beyond their bounds. We rejected on paper a bound that rounds
+each count of a chain up: one lot then never decays along 3:2 spreads, and costs tens of lot margins.
 
 ## One step for a member
 

@@ -47,6 +47,10 @@ final class AccountState {
     // Owned by CloseReserves. While the reserve is an estimate: the bounds of the live closes, and of those filled
     // since the search.
     boolean isReserveEstimated;
+
+    /** Of an estimate: what its next close or fill must add besides its own bound. */
+    long unfundedSlack;
+
     long liveCloseBound;
     long filledCloseBound;
 

@@ -217,8 +217,9 @@ final class Admission {
         long increase = 0;
         boolean isEstimated = false;
         if (extraLots > 0 && !reserves.getExits().isExempt(account.member)) {
-            long bound = contracts.getCloseCalculator().computeBound(contract, extraLots);
-            isEstimated = reserves.getSearches().isDeferred(account)
+            boolean isDeferred = reserves.getSearches().isDeferred(account);
+            long bound = isDeferred ? reserves.computeEstimatedIncrease(account, contract, extraLots) : 0;
+            isEstimated = isDeferred
                     && ((denial == Reason.NONE
                                     && credit.hasIdleFunds(account, bound + CloseReserves.capCents(lossCents)))
                             || !reserves.getSearches().allowsUrgentSearch(account));
@@ -237,7 +238,7 @@ final class Admission {
         if (outcome == Reason.NONE) {
             request.addedReserve = increase;
             if (isEstimated) {
-                reserves.addBound(account, increase);
+                reserves.addEstimatedClose(account, contract, extraLots);
             }
         } else if (outcome != Request.PARKED && !isEstimated && lossCents == 0) {
             credit.abandonClaim(request, account);

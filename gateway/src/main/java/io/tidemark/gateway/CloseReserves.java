@@ -4,6 +4,7 @@ import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.Slice;
+import io.tidemark.margin.CloseCalculator;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
@@ -21,7 +22,8 @@ import java.util.List;
  * difference, and the caller cancels the closes if the claim fails.
  *
  * <p>The exact reserve takes a search of the portfolio. While {@link CloseSearches} defers that, the reserve is an estimate: it
- * grows by a bound for each lot that is ordered or filled, and never exceeds the sum of the bounds of the closes.
+ * grows by a bound for each lot that is ordered or filled, and once by the portfolio's slack. It never exceeds the sum of that slack
+ * and the bounds of the closes.
  */
 final class CloseReserves {
     /** The id of a reserve's claim is this plus the account. Smaller ids are of parked requests. */
@@ -88,17 +90,18 @@ final class CloseReserves {
         return increase;
     }
 
-    /** Adds the {@code bound} of lots that the positions do not count as closing, and makes the reserve an estimate. */
-    void addBound(AccountState account, long bound) {
-        dropFencedReserve(account);
-        if (!account.isReserveEstimated) {
-            account.isReserveEstimated = true;
-            account.liveCloseBound = Math.max(
-                    account.closeReserve,
-                    contracts.getCloseCalculator().sumBounds(positions.getClosingLots(), account.index));
-            searches.scheduleSearch(account);
-        }
-        account.liveCloseBound = capCents(account.liveCloseBound + bound);
+    /** Returns what an estimate must add for a further close of {@code lots}. */
+    long computeEstimatedIncrease(AccountState account, int contract, int lots) {
+        long slack = account.isReserveEstimated ? account.unfundedSlack : computeUnfundedSlack(account);
+        return capCents(contracts.getCloseCalculator().computeBound(contract, lots) + slack);
+    }
+
+    /** Follows the funding of {@link #computeEstimatedIncrease}, before the positions count the lots as closing. */
+    void addEstimatedClose(AccountState account, int contract, int lots) {
+        startEstimate(account);
+        account.unfundedSlack = 0;
+        account.liveCloseBound =
+                capCents(account.liveCloseBound + contracts.getCloseCalculator().computeBound(contract, lots));
     }
 
     /** Releases what the estimates of a member that is short of funds hold in excess. Returns whether there was any. */
@@ -325,21 +328,49 @@ final class CloseReserves {
         long closedBound = order.isOpening ? 0 : bound;
         removeBound(account, closedBound);
         account.filledCloseBound = capCents(account.filledCloseBound + closedBound);
+        if (order.isOpening) {
+            account.liveCloseBound = capCents(
+                    account.liveCloseBound + contracts.getCloseCalculator().computeAddedSlack(order.contract, lots));
+        }
         // Any fill can lower the current requirement, and an opening one can also raise the worst.
         long extraCents = Math.min(
-                order.isOpening ? 2 * bound : bound,
+                (order.isOpening ? 2 * bound : bound) + account.unfundedSlack,
                 account.liveCloseBound + account.filledCloseBound - account.closeReserve);
         if (extraCents > 0 && !holder.tryTake(account.member.getFundsSlice(), extraCents)) {
             return false;
         }
         addReserve(account, extraCents);
+        account.unfundedSlack = 0;
         return true;
     }
 
     /** Removes the {@code bound} of lots that the positions no longer count as closing. */
     private void removeBound(AccountState account, long bound) {
         account.liveCloseBound = Math.max(0, account.liveCloseBound - bound);
-        addBound(account, 0);
+        startEstimate(account);
+    }
+
+    private void startEstimate(AccountState account) {
+        dropFencedReserve(account);
+        if (!account.isReserveEstimated) {
+            account.isReserveEstimated = true;
+            account.unfundedSlack = computeUnfundedSlack(account);
+            account.liveCloseBound = Math.max(account.closeReserve, computeMaxNeed(account));
+            searches.scheduleSearch(account);
+        }
+    }
+
+    /** The worst and the current requirement can each exceed the bounds of later fills by the slack. */
+    private long computeUnfundedSlack(AccountState account) {
+        dropFencedReserve(account);
+        long slack = contracts.getCloseCalculator().computeSlack(positions.getHeldLots(), account.index);
+        return Math.max(0, Math.min(2 * slack, computeMaxNeed(account) - account.closeReserve));
+    }
+
+    private long computeMaxNeed(AccountState account) {
+        CloseCalculator calculator = contracts.getCloseCalculator();
+        return capCents(calculator.sumBounds(positions.getClosingLots(), account.index)
+                + calculator.computeSlack(positions.getHeldLots(), account.index));
     }
 
     /** Ends the estimate after a search. */
@@ -352,6 +383,7 @@ final class CloseReserves {
             holder.releaseCredit(account.member.getFundsSlice(), excess - filledCents, holder.getEpoch());
         }
         account.isReserveEstimated = false;
+        account.unfundedSlack = 0;
         account.liveCloseBound = 0;
         account.filledCloseBound = 0;
     }

@@ -104,6 +104,7 @@ final class CloseSearches {
         Snapshots.writeEach(output, scheduledAccounts, account -> {
             output.writeInt(account.index);
             output.writeBoolean(account.isReserveEstimated);
+            output.writeLong(account.unfundedSlack);
             output.writeLong(account.liveCloseBound);
             output.writeLong(account.filledCloseBound);
         });
@@ -118,6 +119,7 @@ final class CloseSearches {
         Snapshots.readEach(input, () -> {
             AccountState account = accounts.getAccount(input.readInt());
             account.isReserveEstimated = input.readBoolean();
+            account.unfundedSlack = input.readLong();
             account.liveCloseBound = input.readLong();
             account.filledCloseBound = input.readLong();
             addScheduledAccount(account);

@@ -1,67 +1,141 @@
 package io.tidemark.margin;
 
 import io.tidemark.protocol.Money;
+import java.util.Arrays;
 
 /**
- * Bounds what one lot more or less of a contract adds to the requirement of any portfolio. Immutable.
+ * Bounds how far fills can change the requirement of any portfolio at the current marks: by a bound for each lot, plus one
+ * <em>slack</em> for the portfolio. The derivation is in journal/funded-closes.md. Not thread-safe.
  *
- * <p>A change of one product's delta changes the count of one spread, which changes the remaining delta of its other leg, and
- * so on through spreads of lower priority. The bound follows the chain that loses most credit. It rounds only the first count
- * of a chain, and values a delta at its product's highest lot margin, so a portfolio can exceed it (journal/funded-closes.md).
+ * <p>The lots' bounds hold for a smooth requirement, in which spread counts are fractions, and each unit of a product's delta has
+ * the same margin. A change of one delta changes the count of one spread, which changes the remaining delta of its other leg, and
+ * so on through spreads of lower priority. The bound follows the chain that loses most credit.
+ *
+ * <p>The slack covers the distance of the true requirement from the smooth one: the rounding of each count, and the
+ * <em>skew</em>, by which the margins of a product's contracts differ from the uniform one.
  */
 final class CloseBounds {
-    // By contract, in cents: the charges and lost credits of a lot that enlarges or reduces its product's delta.
-    private final long[] enlargementCosts;
-    private final long[] reductionCosts;
+    private final PortfolioTerms terms;
+    private final PortfolioCalculator portfolio;
 
-    CloseBounds(ReferenceData referenceData) {
-        PortfolioTerms terms = referenceData.portfolioTerms;
-        // By product, in cents for each unit of delta.
-        double[] margins = new double[referenceData.getProductCount()];
-        double[] enlargementLosses = new double[margins.length];
-        double[] reductionLosses = new double[margins.length];
-        for (int contract = 0; contract < terms.products.length; contract++) {
-            double lotMargin = (double) referenceData.computeLotMargin(
-                    contract, referenceData.getContract(contract).getMarketFreezePrice());
-            int product = terms.products[contract];
-            margins[product] = Math.max(margins[product], lotMargin / terms.weights[contract]);
+    // By product, in cents for each unit of delta.
+    private final double[] unitMargins;
+    private final double[] maxUnitMargins;
+    private final double[] enlargementLosses;
+    private final double[] reductionLosses;
+
+    /** By product, within {@link #computeSlack}. */
+    private final double[] skews;
+
+    private double roundingSlack;
+    private long marginVersion = -1;
+
+    CloseBounds(PortfolioTerms terms, PortfolioCalculator portfolio) {
+        this.terms = terms;
+        this.portfolio = portfolio;
+        int productCount = terms.calendarCharges.length;
+        unitMargins = new double[productCount];
+        maxUnitMargins = new double[productCount];
+        enlargementLosses = new double[productCount];
+        reductionLosses = new double[productCount];
+        skews = new double[productCount];
+    }
+
+    long computeLotBound(int contract) {
+        updateLosses();
+        int product = terms.products[contract];
+        double weight = terms.weights[contract];
+        double skew = computeSkew(contract);
+        double margin = portfolio.getLotMargin(contract) - skew;
+        double change =
+                Math.max(weight * enlargementLosses[product] + margin, weight * reductionLosses[product] - margin);
+        return roundUpToCents(change + weight * terms.calendarCharges[product] + 2 * Math.abs(skew));
+    }
+
+    /** Returns the most that one lot adds to {@link #computeSlack}. {@link #computeLotBound} includes it. */
+    long computeLotSlack(int contract) {
+        updateLosses();
+        return roundUpToCents(2 * Math.abs(computeSkew(contract)));
+    }
+
+    long computeSlack(PositionStore held, int account) {
+        updateLosses();
+        int entryCount = held.getEntryCount(account);
+        for (int entry = 0; entry < entryCount; entry++) {
+            int contract = held.getEntryContract(account, entry);
+            long netLots = held.getEntryLongLots(account, entry) - held.getEntryShortLots(account, entry);
+            skews[terms.products[contract]] += netLots * computeSkew(contract);
         }
-        long[] maxRatios = new long[margins.length];
+        double slack = roundingSlack;
+        for (int entry = 0; entry < entryCount; entry++) {
+            int product = terms.products[held.getEntryContract(account, entry)];
+            slack += 2 * Math.abs(skews[product]);
+            skews[product] = 0;
+        }
+        return roundUpToCents(slack);
+    }
+
+    /** A product without spreads earns no credit, so its margins need not be uniform. */
+    private double computeSkew(int contract) {
+        int product = terms.products[contract];
+        return terms.linkedProducts[product].length == 0
+                ? 0
+                : portfolio.getLotMargin(contract) - terms.weights[contract] * unitMargins[product];
+    }
+
+    private void updateLosses() {
+        if (marginVersion == portfolio.getMarginVersion()) {
+            return;
+        }
+        marginVersion = portfolio.getMarginVersion();
+        updateUnitMargins();
+        Arrays.fill(enlargementLosses, 0);
+        Arrays.fill(reductionLosses, 0);
+        roundingSlack = 0;
         for (int index = terms.spreads.length - 1; index >= 0; index--) {
-            Spread spread = terms.spreads[index];
-            int[] legs = {spread.productA(), spread.productB()};
-            long[] ratios = {spread.ratioA(), spread.ratioB()};
-            double credit = (ratios[0] * margins[legs[0]] + ratios[1] * margins[legs[1]])
-                    * spread.creditRate()
-                    / Bounds.RATE_ONE;
-            double[] lossesIfFreed = {ratios[0] * enlargementLosses[legs[0]], ratios[1] * enlargementLosses[legs[1]]};
-            double[] lossesIfUsed = {ratios[0] * reductionLosses[legs[0]], ratios[1] * reductionLosses[legs[1]]};
-            for (int leg = 0; leg < legs.length; leg++) {
-                int product = legs[leg];
-                reductionLosses[product] =
-                        Math.max(reductionLosses[product], (lossesIfFreed[1 - leg] + credit) / ratios[leg]);
-                enlargementLosses[product] =
-                        Math.max(enlargementLosses[product], (lossesIfUsed[1 - leg] - credit) / ratios[leg]);
-                maxRatios[product] = Math.max(maxRatios[product], ratios[leg]);
-            }
-        }
-        enlargementCosts = new long[terms.products.length];
-        reductionCosts = new long[terms.products.length];
-        for (int contract = 0; contract < terms.products.length; contract++) {
-            int product = terms.products[contract];
-            double weight = terms.weights[contract];
-            double charge = weight * terms.calendarCharges[product];
-            enlargementCosts[contract] = roundUpToCents(charge + weight * enlargementLosses[product]);
-            reductionCosts[contract] =
-                    roundUpToCents(charge + (weight + maxRatios[product] - 1) * reductionLosses[product]);
+            prependSpread(terms.spreads[index]);
         }
     }
 
-    long computeLotBound(int contract, long lotMargin) {
-        return Math.max(enlargementCosts[contract] + lotMargin, reductionCosts[contract] - lotMargin);
+    /** Takes the middle of each product's range. */
+    private void updateUnitMargins() {
+        Arrays.fill(unitMargins, Double.MAX_VALUE);
+        Arrays.fill(maxUnitMargins, 0);
+        for (int contract = 0; contract < terms.products.length; contract++) {
+            int product = terms.products[contract];
+            double unitMargin = (double) portfolio.getLotMargin(contract) / terms.weights[contract];
+            unitMargins[product] = Math.min(unitMargins[product], unitMargin);
+            maxUnitMargins[product] = Math.max(maxUnitMargins[product], unitMargin);
+        }
+        for (int product = 0; product < unitMargins.length; product++) {
+            double max = maxUnitMargins[product];
+            unitMargins[product] = (Math.min(unitMargins[product], max) + max) / 2;
+        }
+    }
+
+    private void prependSpread(Spread spread) {
+        int productA = spread.productA();
+        int productB = spread.productB();
+        double ratioA = spread.ratioA();
+        double ratioB = spread.ratioB();
+        double credit = (ratioA * unitMargins[productA] + ratioB * unitMargins[productB])
+                * spread.creditRate()
+                / Bounds.RATE_ONE;
+        // What the later spreads can lose if one count of this spread frees or uses a leg.
+        double freedLossA = ratioA * enlargementLosses[productA];
+        double freedLossB = ratioB * enlargementLosses[productB];
+        double usedLossA = ratioA * reductionLosses[productA];
+        double usedLossB = ratioB * reductionLosses[productB];
+        double maxFraction = 1 - 1 / Math.max(ratioA, ratioB);
+        // Each leg's credit is also rounded down to a cent.
+        roundingSlack += maxFraction * (freedLossA + freedLossB + Math.max(credit, usedLossA + usedLossB)) + 2;
+        reductionLosses[productA] = Math.max(reductionLosses[productA], (freedLossB + credit) / ratioA);
+        reductionLosses[productB] = Math.max(reductionLosses[productB], (freedLossA + credit) / ratioB);
+        enlargementLosses[productA] = Math.max(enlargementLosses[productA], (usedLossB - credit) / ratioA);
+        enlargementLosses[productB] = Math.max(enlargementLosses[productB], (usedLossA - credit) / ratioB);
     }
 
     private static long roundUpToCents(double cents) {
-        return Math.min((long) Math.ceil(cents), Money.MAX_CENTS);
+        return Math.min((long) Math.ceil(cents), Money.MAX_CENTS + 1);
     }
 }

@@ -48,7 +48,7 @@ public final class CloseCalculator {
         this.referenceData = referenceData;
         this.portfolio = portfolio;
         group = new HedgeGroup(referenceData.portfolioTerms);
-        bounds = new CloseBounds(referenceData);
+        bounds = new CloseBounds(referenceData.portfolioTerms, portfolio);
         scenario = new ProductTotals(referenceData.portfolioTerms, ALL_CLOSES + 1);
         closingSides = new int[referenceData.getProductCount()];
         closingBounds = new long[referenceData.getProductCount()];
@@ -60,10 +60,22 @@ public final class CloseCalculator {
         return held.getEntryCount(account) > MAX_SMALL_PORTFOLIO_CONTRACT_COUNT;
     }
 
-    /** Returns, in constant time, the {@linkplain CloseBounds bound} on what a fill of {@code lots} adds to a requirement. */
+    /**
+     * Returns the {@linkplain CloseBounds bound} of {@code lots}. Fills change a requirement by at most the sum of their bounds plus
+     * one {@link #computeSlack}. It takes constant time unless a mark has changed.
+     */
     public long computeBound(int contract, long lots) {
-        long lotBound = bounds.computeLotBound(contract, portfolio.getLotMargin(contract));
-        return Math.min(MarginMath.multiplySaturated(lots, lotBound), Money.MAX_CENTS + 1);
+        return Math.min(MarginMath.multiplySaturated(lots, bounds.computeLotBound(contract)), Money.MAX_CENTS + 1);
+    }
+
+    /** Returns how far any set of fills can exceed the sum of their bounds. It takes time linear in the portfolio. */
+    public long computeSlack(PositionStore held, int account) {
+        return bounds.computeSlack(held, account);
+    }
+
+    /** Returns the most that a fill of {@code lots} adds to {@link #computeSlack}. Its bound includes that amount. */
+    public long computeAddedSlack(int contract, long lots) {
+        return Math.min(MarginMath.multiplySaturated(lots, bounds.computeLotSlack(contract)), Money.MAX_CENTS + 1);
     }
 
     /** Returns the sum of {@link #computeBound} over the live closes. */
@@ -172,7 +184,7 @@ public final class CloseCalculator {
         applyOutcomeToAll(NO_CLOSES);
         long current = scenario.computeRequirement();
         if (closingProductCount > MAX_SEARCHED_PRODUCT_COUNT) {
-            return Math.max(0, Math.min(bound, computeWorstWithoutCredits() - current));
+            return Math.max(0, Math.min(bound + computeSlack(held, account), computeWorstWithoutCredits() - current));
         }
         long worst = closingProductCount == 1 ? current : selectWorstDirection(current);
         int passCount = closingProductCount == 1 ? 1 : MAX_PASS_COUNT;

@@ -14,6 +14,8 @@ public final class PortfolioCalculator {
     private final long[] lotMargins;
     private final long[] lotValues;
 
+    private long marginVersion;
+
     /** Creates a calculator whose marks are the settlement prices. */
     public PortfolioCalculator(ReferenceData referenceData) {
         this.referenceData = referenceData;
@@ -35,7 +37,9 @@ public final class PortfolioCalculator {
     /** Sets a mark. The caller checks an operator's price with {@link Contract#isValidMark}. */
     public void setMark(int contract, long price) {
         marks[contract] = price;
-        lotMargins[contract] = referenceData.computeLotMargin(contract, price);
+        long lotMargin = referenceData.computeLotMargin(contract, price);
+        marginVersion += lotMargin == lotMargins[contract] ? 0 : 1;
+        lotMargins[contract] = lotMargin;
         lotValues[contract] = referenceData.computeLotValue(contract, price);
     }
 
@@ -46,6 +50,11 @@ public final class PortfolioCalculator {
     /** Returns the margin of one lot at the mark, in cents. */
     public long getLotMargin(int contract) {
         return lotMargins[contract];
+    }
+
+    /** Returns a number that changes with every lot margin. */
+    long getMarginVersion() {
+        return marginVersion;
     }
 
     /** Returns the value of one lot at the mark, in units of 10<sup>-4</sup>. */

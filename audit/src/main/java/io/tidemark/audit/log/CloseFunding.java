@@ -55,7 +55,10 @@ final class CloseFunding {
         long lotLoss = calculator.computeSecuredLoss(held, noCloses, account, contract, isLong, lots, sentPrice);
         long lossCents = MarginMath.multiplySaturated(lots, lotLoss);
         if (CloseCalculator.isLargePortfolio(held, account)
-                && acceptance.amount() == calculator.computeBound(contract, lots) + lossCents) {
+                && acceptance.amount()
+                        == calculator.computeBound(contract, lots)
+                                + calculator.computeSlack(held, account)
+                                + lossCents) {
             return acceptance.amount();
         }
         boolean mayBeStep = lotLoss == 0 && (lots <= MAX_STEP_LOTS || increase <= MAX_STEP_LOTS * maxLotMargin);
@@ -68,6 +71,12 @@ final class CloseFunding {
             referenceData = gateway.getReferenceData();
             portfolio = new PortfolioCalculator(referenceData);
             calculator = new CloseCalculator(referenceData, portfolio);
+        }
+        // The bounds of a large portfolio depend on the marks of all linked products.
+        if (CloseCalculator.isLargePortfolio(held, account)) {
+            for (int contract = 0; contract < referenceData.getContractCount(); contract++) {
+                portfolio.setMark(contract, gateway.getView().getMark(contract));
+            }
         }
         long maxLotMargin = 0;
         for (int entry = 0; entry < held.getEntryCount(account); entry++) {

@@ -1,0 +1,129 @@
+package io.tidemark.margin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Random spread ratios, weights, marks of each month and portfolios, whose months often offset each other almost entirely. */
+class CloseBoundsPropertyTest {
+    private static final int TRIAL_COUNT = Integer.getInteger("seedCount", 3_000);
+    private static final int ACCOUNT = 0;
+
+    private static final class Trial {
+        final SplittableRandom random;
+        final PositionStore held = new PositionStore();
+        final ReferenceData data;
+        final PortfolioCalculator portfolio;
+        final CloseCalculator calculator;
+        final int markRange;
+
+        Trial(long seed, int productCount) {
+            random = new SplittableRandom(seed);
+            markRange = random.nextInt(3) == 0 ? 0 : random.nextInt(1, 30);
+            data = drawReferenceData(productCount);
+            portfolio = new PortfolioCalculator(data);
+            calculator = new CloseCalculator(data, portfolio);
+            int baseLots = 1 << random.nextInt(10);
+            for (int contract = 0; contract < data.getContractCount(); contract++) {
+                boolean isLong = random.nextInt(4) == 0 ? random.nextBoolean() : contract % 2 == 0;
+                held.addLots(ACCOUNT, contract, isLong, baseLots + random.nextInt(12));
+            }
+            // The bounds must follow marks that change after their first use.
+            calculator.computeSlack(held, ACCOUNT);
+            for (int contract = 0; contract < data.getContractCount(); contract++) {
+                long price = data.getContract(contract).settlementPrice();
+                portfolio.setMark(contract, price + price / 100 * random.nextInt(-markRange, markRange + 1));
+            }
+        }
+
+        long computeRequirement() {
+            return portfolio.computeRequirement(held, ACCOUNT);
+        }
+
+        private ReferenceData drawReferenceData(int productCount) {
+            ReferenceDataBuilder builder = ReferenceData.builder();
+            int maxRatio = random.nextInt(1, 6);
+            int maxWeight = random.nextInt(1, 4);
+            for (int product = 0; product < productCount; product++) {
+                String name = "P" + product;
+                builder.addProduct(name, "0.1", random.nextBoolean() ? "0" : "3", 1_000_000, 1_000_000);
+                int multiplier = 1 << random.nextInt(6);
+                for (int month = random.nextInt(3); month >= 0; month--) {
+                    int weight = random.nextInt(1, maxWeight + 1);
+                    builder.addContract(
+                            name + "M" + month,
+                            name,
+                            0,
+                            String.valueOf(multiplier * weight),
+                            "1",
+                            "100",
+                            "50",
+                            "150",
+                            "0",
+                            weight);
+                }
+                for (int link = random.nextInt(3); link > 0 && product > 0; link--) {
+                    builder.addSpread(
+                            "P" + random.nextInt(product),
+                            random.nextInt(1, maxRatio + 1),
+                            name,
+                            random.nextInt(1, maxRatio + 1),
+                            "0." + random.nextInt(1, 100));
+                }
+            }
+            return builder.addMember("M", "0").addAccount("A", "M", 0, "").build();
+        }
+    }
+
+    @Test
+    void boundsAndOneSlackCoverEverySequenceOfFills() {
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            var trial = new Trial(seed, 2 + seed % 6);
+            for (int sequence = 0; sequence < 20; sequence++) {
+                long requirement = trial.computeRequirement();
+                long slack = trial.calculator.computeSlack(trial.held, ACCOUNT);
+                long bound = slack;
+                for (int fill = trial.random.nextInt(4); fill >= 0; fill--) {
+                    int contract = trial.random.nextInt(trial.data.getContractCount());
+                    int lots = trial.random.nextBoolean() ? 1 : trial.random.nextInt(1, 40);
+                    trial.held.addLots(ACCOUNT, contract, trial.random.nextBoolean(), lots);
+                    bound += trial.calculator.computeBound(contract, lots);
+                    slack += trial.calculator.computeAddedSlack(contract, lots);
+
+                    assertThat(Math.abs(trial.computeRequirement() - requirement))
+                            .as("seed %d", seed)
+                            .isLessThanOrEqualTo(bound);
+                    // The sum of the skews may be rounded up once more.
+                    assertThat(trial.calculator.computeSlack(trial.held, ACCOUNT))
+                            .as("seed %d", seed)
+                            .isLessThanOrEqualTo(slack + 1);
+                }
+            }
+        }
+    }
+
+    @Test
+    void boundsAndOneSlackCoverTheSearch() {
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            var trial = new Trial(seed, 2 + seed % 6);
+            var closing = new PositionStore();
+            for (int close = 0; close < 4; close++) {
+                addClose(trial, closing, trial.random.nextInt(trial.data.getContractCount()));
+
+                assertThat(trial.calculator.computeIncrease(trial.held, closing, ACCOUNT))
+                        .as("seed %d", seed)
+                        .isLessThanOrEqualTo(trial.calculator.sumBounds(closing, ACCOUNT)
+                                + trial.calculator.computeSlack(trial.held, ACCOUNT));
+            }
+        }
+    }
+
+    /** Adds a close of one lot, unless all lots of {@code contract} are closing. */
+    private static void addClose(Trial trial, PositionStore closing, int contract) {
+        boolean isLong = trial.held.getLots(ACCOUNT, contract, true) > 0;
+        if (closing.getLots(ACCOUNT, contract, isLong) < trial.held.getLots(ACCOUNT, contract, isLong)) {
+            closing.addLots(ACCOUNT, contract, isLong, 1);
+        }
+    }
+}
