@@ -59,4 +59,4 @@ Not built: splitting the ideal exchange by member gains at most 2x, since one ma
 
 One audit of a cluster that had been killed with SIGKILL while idle failed with "the log lacks committed entries": a gateway had applied 22
 bytes more than a shard's segments produced. The shard's segments had been written 0.3 s before the gateway's. Its last entry was probably only
-in the nodes' write-ahead logs, which the audit does not read. The same cluster had passed while it ran.
+in the nodes' write-ahead logs, which the audit read only from 988ded9 on. The same cluster had passed while it ran.

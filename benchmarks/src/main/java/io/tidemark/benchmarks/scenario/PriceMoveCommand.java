@@ -1,5 +1,8 @@
 package io.tidemark.benchmarks.scenario;
 
+import io.tidemark.workload.replay.LatencyDistribution;
+import io.tidemark.workload.replay.LatencyKind;
+import java.util.stream.LongStream;
 import io.tidemark.client.desk.MemberFigures;
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Prices;
@@ -23,10 +26,8 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.collections.MutableLong;
 import picocli.CommandLine.Command;
 
-@Command(name = "price-move", description = "All prices fall by 7%% in the middle of the tape.")
+@Command(name = "price-move", description = "All prices fall by 7%% in the middle of the tape, and orders double and fills triple.")
 final class PriceMoveCommand extends ScenarioCommand {
-    private static final long SECOND_US = 1_000_000;
-
     /** Above this number of accounts both time targets are 1 s. */
     private static final int BASE_ACCOUNT_COUNT = 90_000;
 
@@ -40,7 +41,12 @@ final class PriceMoveCommand extends ScenarioCommand {
     @Override
     void measureFigures(WorkloadOptions options, ScenarioRun run, FigureTable table)
             throws IOException, InterruptedException {
-        ReplayReport report = run.playTape(Replay.ProgressListener.NONE).report();
+        ScenarioRun.Outcome outcome = run.playTape(Replay.ProgressListener.NONE);
+        ReplayReport report = outcome.report();
+        table.addFigure(
+                "False rejects per 100,000 orders",
+                1e5 * outcome.requireFalseRejects().getTotal().getFalseRejectRatio(),
+                Target.atMost(1));
         boolean isLarge = options.accountCount() > BASE_ACCOUNT_COUNT;
         table.addFigure(
                 "Fills per second",
@@ -53,7 +59,7 @@ final class PriceMoveCommand extends ScenarioCommand {
                 "Mark to corrected credit at the slowest gateway, ms",
                 queryLongestMs(run, Role.GATEWAY, Counters.CORRECTION_DELAY),
                 Target.atMost(isLarge ? 1_000 : 250));
-        addLatencyFigures(run, options.duration().toSeconds() * SECOND_US / 2, table);
+        addLatencyFigures(report.getLatency(LatencyKind.ACCEPT), options.duration().toSeconds() / 2, table);
         table.addFigure(
                 "Margin calls",
                 run.queryCounter(Role.LEDGER, "margin_calls_total").getSum(),
@@ -84,18 +90,16 @@ final class PriceMoveCommand extends ScenarioCommand {
                 Target.equalTo(0));
     }
 
-    private static void addLatencyFigures(ScenarioRun run, long moveTimeUs, FigureTable table) {
-        Latencies duringMove = new Latencies();
-        Latencies usual = new Latencies();
-        run.readAcceptances((row, tapeTimeUs) -> {
-            if (tapeTimeUs >= SECOND_US) {
-                (tapeTimeUs >= moveTimeUs && tapeTimeUs < moveTimeUs + SECOND_US ? duringMove : usual)
-                        .recordResponse(row);
-            }
-        });
-        table.addFigure("Accept p99 in the other seconds after the first, ms", usual.getPercentileMs(99));
-        table.addFigure("Accept p99 in the second of the move, ms", duringMove.getPercentileMs(99));
-        table.addFigure("  ratio", duringMove.getPercentileMs(99) / usual.getPercentileMs(99), Target.atMost(1.5));
+    private static void addLatencyFigures(LatencyDistribution accept, long moveSecond, FigureTable table) {
+        double usualMs = accept.getPercentileUs(99, 1, moveSecond) / 1e3;
+        double worstMs = LongStream.range(moveSecond, accept.getSecondCount())
+                        .map(second -> accept.getPercentileUs(99, second, second + 1))
+                        .max()
+                        .orElse(0)
+                / 1e3;
+        table.addFigure("Accept p99 before the move, without the first second, ms", usualMs);
+        table.addFigure("Accept p99 in the worst second from the move on, ms", worstMs);
+        table.addFigure("  ratio", worstMs / usualMs, Target.atMost(3));
     }
 
     /** A history does not show whether a contract's last trade preceded its mark, so the marks are set again. */

@@ -48,7 +48,7 @@ final class ArrivalFlow {
         return (cumulativeWeights.length - 1) / INTERVALS_PER_CHUNK + 2;
     }
 
-    /** Together, the chunks have exactly the order count of the options. */
+    /** Together, the chunks have exactly the order count of the pattern. */
     void generateChunk(Listener listener) {
         while (nextInterval < cumulativeWeights.length) {
             generateInterval(nextInterval, listener);
@@ -60,7 +60,7 @@ final class ArrivalFlow {
     }
 
     private void generateInterval(int interval, Listener listener) {
-        double ordersPerWeight = pattern.options.getOrderCount() / cumulativeWeights[cumulativeWeights.length - 1];
+        double ordersPerWeight = pattern.getOrderCount() / cumulativeWeights[cumulativeWeights.length - 1];
         long startUs = interval * INTERVAL_US;
         long endUs = Math.min(pattern.options.getDurationUs(), startUs + INTERVAL_US);
         long count = Math.round(cumulativeWeights[interval] * ordersPerWeight) - orderCount;

@@ -27,7 +27,8 @@ final class OrderFlow implements ArrivalFlow.Listener {
     /** The carried lots that remain even if every order that may close has filled, whatever the cluster's timing. */
     private final PositionStore closableLots;
 
-    private long orderCount;
+    /** The orders so far, each weighted with the fill factor of its time. */
+    private double weightedOrderCount;
 
     private abstract static class OrderEvent extends Timeline.Event {
         final ModelOrder order;
@@ -99,15 +100,16 @@ final class OrderFlow implements ArrivalFlow.Listener {
         long timeUs = arrival.timeUs();
         var order = new ModelOrder(arrival.account(), arrival.orderId(), arrival.contract(), random.nextBoolean());
         market.setRank(arrival.rank());
-        double aggressiveShare = market.getFillCount() * ORDERS_PER_FILL < orderCount
+        double fillFactor = pattern.getFillFactor(timeUs);
+        double aggressiveShare = market.getFillCount() * ORDERS_PER_FILL < weightedOrderCount
                 ? AGGRESSIVE_SHARE_BELOW_FILL_TARGET
                 : AGGRESSIVE_SHARE_ABOVE_FILL_TARGET;
-        if (random.nextDouble() < aggressiveShare) {
+        if (random.nextDouble() < aggressiveShare * fillFactor) {
             addAggressiveOrder(timeUs, order);
         } else {
             addRestingOrder(timeUs, order);
         }
-        orderCount++;
+        weightedOrderCount += fillFactor;
     }
 
     private void addAggressiveOrder(long timeUs, ModelOrder order) {

@@ -6,7 +6,8 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
- * Every price falls by 7% halfway through the tape, and trading continues at the new prices. One member in twenty is
+ * Every price falls by 7% halfway through the tape, and trading continues at the new prices. For the next 2 s, or a quarter
+ * of the tape if that is shorter, orders double and fills triple, on top of the tape's rate. One member in twenty is
  * leveraged: it carries only long positions, has 5% of headroom, and leaves sell orders resting through the move. It
  * gets a margin call, and those orders are cancelled for the shortfall.
  */
@@ -15,13 +16,18 @@ final class PriceMovePattern extends TrafficPattern {
     private static final int LEVERAGED_MEMBER_INTERVAL = 20;
     private static final int LEVERAGED_EQUITY_PERCENT = 105;
     private static final long RESTING_WINDOW_US = 500_000;
+    private static final long MAX_BURST_US = 2_000_000;
+    private static final int BURST_ORDER_FACTOR = 2;
+    private static final double BURST_FILL_FACTOR = 3;
 
     private final long moveTimeUs;
+    private final long burstUs;
     private final long[] peakUseBeforeMoveCents;
 
     PriceMovePattern(WorkloadOptions options, Population population) {
         super(options, population);
         moveTimeUs = options.getDurationUs() / 2;
+        burstUs = Math.min(MAX_BURST_US, options.getDurationUs() / 4);
         peakUseBeforeMoveCents = new long[options.memberCount()];
     }
 
@@ -53,6 +59,21 @@ final class PriceMovePattern extends TrafficPattern {
     }
 
     @Override
+    long getOrderCount() {
+        return super.getOrderCount() + (BURST_ORDER_FACTOR - 1) * burstUs * options.ordersPerSecond() / 1_000_000;
+    }
+
+    @Override
+    double getIntensity(long timeUs) {
+        return isInBurst(timeUs) ? BURST_ORDER_FACTOR : 1;
+    }
+
+    @Override
+    double getFillFactor(long timeUs) {
+        return isInBurst(timeUs) ? BURST_FILL_FACTOR / BURST_ORDER_FACTOR : 1;
+    }
+
+    @Override
     long drawCancelTimeUs(long timeUs, ModelOrder order, SplittableRandom random) {
         long cancelTimeUs = super.drawCancelTimeUs(timeUs, order, random);
         if (timeUs >= moveTimeUs) {
@@ -72,6 +93,10 @@ final class PriceMovePattern extends TrafficPattern {
         return isLeveragedMember(member)
                 ? MarginMath.multiplyDivide(peakUseBeforeMoveCents[member], LEVERAGED_EQUITY_PERCENT, 100)
                 : super.chooseEquityCents(member, peakUseCents, random);
+    }
+
+    private boolean isInBurst(long timeUs) {
+        return timeUs >= moveTimeUs && timeUs < moveTimeUs + burstUs;
     }
 
     private boolean isLeveragedAccount(int account) {

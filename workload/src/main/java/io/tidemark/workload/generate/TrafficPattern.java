@@ -37,6 +37,16 @@ class TrafficPattern {
     /** Schedules rows on top of the random traffic. They draw from their own {@code random}, so they do not alter it. */
     void scheduleScript(Timeline timeline, Market market, SplittableRandom random) {}
 
+    /** Returns the number of new orders, without the scripted ones. */
+    long getOrderCount() {
+        return options.getOrderCount();
+    }
+
+    /** Returns the fills for each order at {@code timeUs}, relative to ordinary traffic. */
+    double getFillFactor(long timeUs) {
+        return 1;
+    }
+
     /** Returns the relative order rate at {@code timeUs}, before random bursts. */
     double getIntensity(long timeUs) {
         return 1;

@@ -1,5 +1,8 @@
 package io.tidemark.workload.generate;
 
+import io.tidemark.margin.Exchange;
+import java.util.SplittableRandom;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -242,6 +245,36 @@ class WorkloadGeneratorTest {
 
         assertThat(listOrders(tape).filter(row -> tape.getTimeUs(row) < 250_000).count() / (ORDER_COUNT / 16.0))
                 .isBetween(6.3, 7.7);
+    }
+
+    @Test
+    void priceMoveDoublesTheOrdersAndTriplesTheFills() {
+        WorkloadOptions options = WorkloadOptions.builder(Preset.SMALL, Scenario.PRICE_MOVE)
+                .ordersPerSecond(20_000)
+                .duration(Duration.ofSeconds(8))
+                .build();
+        var random = new SplittableRandom(1);
+        var population = new Population(options, random);
+        var pattern = new PriceMovePattern(options, population);
+        var exchange = new Exchange(population.getReferenceData(), pattern.createCarriedPositions());
+        var market = new Market(exchange, 1);
+        var timeline = new Timeline();
+        pattern.schedulePriceChanges(timeline, market);
+        List<Long> fillCounts = new ArrayList<>();
+        timeline.scheduleEvenly(4, options.getDurationUs(), timeUs -> fillCounts.add(market.getFillCount()));
+
+        var flow = new OrderFlow(exchange, pattern, market, timeline, random);
+        var arrivals = new ArrivalFlow(pattern, random);
+        IntStream.range(0, arrivals.getChunkCount()).forEach(chunk -> arrivals.generateChunk(flow));
+
+        Tape tape = WorkloadGenerator.generate(options).tape();
+        long[] orderCounts = new long[4];
+        listOrders(tape).forEach(row -> orderCounts[(int) (tape.getTimeUs(row) / 2_000_000)]++);
+        assertThat(orderCounts[1]).isBetween(38_000L, 42_000L);
+        assertThat(orderCounts[2]).isBetween(76_000L, 84_000L);
+        assertThat(orderCounts[3]).isBetween(38_000L, 42_000L);
+        assertThat(fillCounts.get(2) - fillCounts.get(1)).isBetween(3_800L, 4_200L);
+        assertThat(fillCounts.get(3) - fillCounts.get(2)).isBetween(11_400L, 12_600L);
     }
 
     @Test
