@@ -20,6 +20,22 @@ acknowledgement that was 1 s late stopped the lease renewals.
 
 At 70% of the capacity, stalls of 50 and 200 ms and a leader's power loss in each group reject nothing, with each bottleneck.
 
+`scenario overload` on three nodes with 4 gateways and 2 engines, one run each. The machine was shared, with a load average of 12 to 200 on 32 cores, so
+the capacity differs between the rows. No run had a fence, a refused transfer or an unusable deposit.
+
+| Orders/s sent | Seconds | Accepted/s | Rejection | Confirmed cancel | Transfer | p99 before; from 2 s after | Note |
+|---|---|---|---|---|---|---|---|
+| 70,000 | 30 | 45,249 | 586 | 745 | 163 | 229; 33 | |
+| 160,000 | 30 | 84,821 | 239 | 498 | 146 | 4.0; 3.2 | |
+| 225,000 | 30 | 82,555 | 412 | 507 | 142 | 19; 13 | |
+| 480,000 | 10 | 92,405 | **1,854** | 465 | 43 | 3.4; 5.1 | Not diagnosed |
+| 60,000 | 30 | 11,812 | **2,634** | **3,039** | 199 | 283; 354 | The usual rate, 20,000, was also shed |
+| 240,000 | 30 | 4,409 | **27,443** | **27,558** | 108 | 886; 676 | The same at 12,000. The rejections alone exceeded the CPU time |
+| 180,000 | 10 | 24,044 | **1,089** | **1,273** | 151 | 49; 87 | On two cores, before an overload resumed without a wait |
+
+Only the last run was confined. The others were meant to be, but the affinity was set after the tape. Five times the capacity is therefore met
+only in the simulator, and the full size is not measured.
+
 ## Decision
 
 Back pressure first, and rejection only if it lasts. Congestion anywhere stops the gateway's reading, so the backlog stays in the sockets, where
