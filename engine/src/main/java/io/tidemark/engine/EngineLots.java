@@ -35,6 +35,7 @@ final class EngineLots {
     private final DemandReporter reporter;
     private final Int2ObjectHashMap<LotWait> waitsBySlot = new Int2ObjectHashMap<>();
     private final Map<Long, LotWait> waitsByClaimId = new TreeMap<>();
+    private final Map<Integer, Integer> largestQuantitiesByMember = new TreeMap<>();
     private long lastClaimId;
     private long nowNs;
 
@@ -68,9 +69,9 @@ final class EngineLots {
                 || !holder.tryTake(member.getSlice(), weightedLots)) {
             return false;
         }
-        reporter.recordMiss(member, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
+        recordMiss(member, order, weightedLots);
         if (group != null && holder.tryTake(group.getSlice(), weightedLots)) {
-            reporter.recordMiss(group, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
+            recordMiss(group, order, weightedLots);
         }
         return true;
     }
@@ -98,7 +99,7 @@ final class EngineLots {
         for (int limit = 0; limit < countLimits(order); limit++) {
             LimitDemand demand = getDemand(order, limit);
             holder.addProvisional(demand.getSlice(), -weightedLots, holder.getEpoch());
-            reporter.recordMiss(demand, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
+            recordMiss(demand, order, weightedLots);
         }
     }
 
@@ -134,7 +135,7 @@ final class EngineLots {
         }
         for (int limit = 0; lots > 0 && limit < countLimits(order); limit++) {
             wait.reservedLots[limit] = 0;
-            reporter.recordMiss(getDemand(order, limit), order.getGateway(), order.getEpoch(), weightedLots, nowNs);
+            recordMiss(getDemand(order, limit), order, weightedLots);
         }
         return true;
     }
@@ -259,6 +260,13 @@ final class EngineLots {
             wait.versions.forEach(version -> deferredOrders.addWaitingRequest(wait.order, version.sequence()));
             waitsByClaimId.put(wait.claimId, wait);
         });
+    }
+
+    private void recordMiss(LimitDemand demand, BookOrder order, long weightedLots) {
+        int member = settings.getReferenceData().getAccountMember(order.getAccount());
+        int largestQuantity = largestQuantitiesByMember.merge(member, order.getQuantity(), Math::max);
+        reporter.setMinPeakFrozen(toWeightedLots(order, largestQuantity));
+        reporter.recordMiss(demand, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
     }
 
     private void endLots(BookOrder order, int lots, boolean isFilled) {
