@@ -35,7 +35,6 @@ final class EngineLots {
     private final DemandReporter reporter;
     private final Int2ObjectHashMap<LotWait> waitsBySlot = new Int2ObjectHashMap<>();
     private final Map<Long, LotWait> waitsByClaimId = new TreeMap<>();
-    private final Map<Integer, Integer> largestQuantitiesByMember = new TreeMap<>();
     private long lastClaimId;
     private long nowNs;
 
@@ -69,9 +68,9 @@ final class EngineLots {
                 || !holder.tryTake(member.getSlice(), weightedLots)) {
             return false;
         }
-        recordMiss(member, order, weightedLots);
+        reporter.recordMiss(member, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
         if (group != null && holder.tryTake(group.getSlice(), weightedLots)) {
-            recordMiss(group, order, weightedLots);
+            reporter.recordMiss(group, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
         }
         return true;
     }
@@ -99,7 +98,7 @@ final class EngineLots {
         for (int limit = 0; limit < countLimits(order); limit++) {
             LimitDemand demand = getDemand(order, limit);
             holder.addProvisional(demand.getSlice(), -weightedLots, holder.getEpoch());
-            recordMiss(demand, order, weightedLots);
+            reporter.recordMiss(demand, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
         }
     }
 
@@ -135,7 +134,7 @@ final class EngineLots {
         }
         for (int limit = 0; lots > 0 && limit < countLimits(order); limit++) {
             wait.reservedLots[limit] = 0;
-            recordMiss(getDemand(order, limit), order, weightedLots);
+            reporter.recordMiss(getDemand(order, limit), order.getGateway(), order.getEpoch(), weightedLots, nowNs);
         }
         return true;
     }
@@ -260,13 +259,6 @@ final class EngineLots {
             wait.versions.forEach(version -> deferredOrders.addWaitingRequest(wait.order, version.sequence()));
             waitsByClaimId.put(wait.claimId, wait);
         });
-    }
-
-    private void recordMiss(LimitDemand demand, BookOrder order, long weightedLots) {
-        int member = settings.getReferenceData().getAccountMember(order.getAccount());
-        int largestQuantity = largestQuantitiesByMember.merge(member, order.getQuantity(), Math::max);
-        reporter.setMinPeakFrozen(toWeightedLots(order, largestQuantity));
-        reporter.recordMiss(demand, order.getGateway(), order.getEpoch(), weightedLots, nowNs);
     }
 
     private void endLots(BookOrder order, int lots, boolean isFilled) {

@@ -29,7 +29,6 @@ public final class DemandReporter {
     private final long[] epochsByGateway;
     private final long reportIntervalNs;
     private long reportCount;
-    private long minPeakFrozen;
 
     public DemandReporter(GroupLayout layout, OpeningAllocation opening, Holder holder, MessageSink sink) {
         this.layout = layout;
@@ -77,11 +76,6 @@ public final class DemandReporter {
         demand.frozen -= lots;
     }
 
-    /** Sets the least peak use that the next report states. */
-    public void setMinPeakFrozen(long lots) {
-        minPeakFrozen = lots;
-    }
-
     public long getReportCount() {
         return reportCount;
     }
@@ -108,7 +102,7 @@ public final class DemandReporter {
         }
         LimitDemandEncoder.MissesEncoder misses = writer.begin(encoder)
                 .resource(demand.slice.resource)
-                .peakFrozen(Math.max(minPeakFrozen, demand.peakFrozen))
+                .peakFrozen(demand.peakFrozen)
                 .missesCount(gatewayCount);
         for (int gateway = 0; includesMisses && gateway < demand.missCounts.length; gateway++) {
             if (demand.missCounts[gateway] > 0) {
