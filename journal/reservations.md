@@ -47,7 +47,10 @@ five planted bugs within ten seeds. The verifier reads only clients' histories, 
 | Engines keep at least 38% or 50% of the room | 8, 10 | | | 7.40, 7.56 over 10 s |
 | Engines open with 60% of every limit | | 4 | 0 | 7.80 |
 | **A sole gateway no longer gets all** | 0 | 0 | 14 | 7.60 |
-GROUPROW
+| **And engines open with 60% of a group's limit** | | 0 on seed 81 | 0 | 7.60 |
+
+The last row was derived from the rejects of these same seeds, all of which were under a group's limit.
+
 - The guess was that large orders outgrow a decayed reserve. On the default tape, seven of eight were small orders of groups with one gateway.
   They missed their member's slice, and their engine then had none of the group's limit.
 - The largest order changed nothing with `--limit-room 0` either: 16 against 16 on seed 1 with commits of 6 ms. Those limits never get a report,

@@ -28,6 +28,9 @@ public final class OpeningAllocation {
     /** An engine whose contracts are small still gets this fraction of the share for the product's largest contract. */
     private static final int BASE_WEIGHT_DIVISOR = 8;
 
+    /** One order often needs half of a group's limit. This leaves that much to the engine of the full-size contracts. */
+    private static final int GROUP_ENGINE_PERCENT = 60;
+
     private static final int ENGINE_FUNDS_DIVISOR = 32;
 
     private final ReferenceData referenceData;
@@ -109,7 +112,7 @@ public final class OpeningAllocation {
         if (ResourceIds.isFunds(resource)) {
             return getFundsSlice(free, gateways.length, holder);
         }
-        long enginePart = gateways.length == 1 && rule == OpeningRule.V0_2_0 ? 0 : free * enginePercent / 100;
+        long enginePart = gateways.length == 1 && rule == OpeningRule.V0_2_0 ? 0 : free * getEnginePercent(resource) / 100;
         if (holder >= layout.gatewayCount()) {
             return getEngineShare(resource, holder, enginePart);
         }
@@ -181,6 +184,10 @@ public final class OpeningAllocation {
         return holder < layout.gatewayCount()
                 ? MarginMath.multiplyDivide(free - enginePart, gatewayPercent, 100L * gatewayCount)
                 : enginePart / (2L * layout.engineCount());
+    }
+
+    private int getEnginePercent(long limit) {
+        return rule == OpeningRule.V0_3_0 && ResourceIds.isGroupLimit(limit) ? GROUP_ENGINE_PERCENT : enginePercent;
     }
 
     private int[][] computeEngineWeights() {

@@ -11,7 +11,10 @@ public enum OpeningRule {
     /** Half of a limit's room starts at the engines, and half at the gateways. */
     V0_2_0,
 
-    /** The gateways start with 80% of the free funds instead of half, and a sole gateway shares a limit with the engines too. */
+    /**
+     * The gateways start with 80% of the free funds instead of half, a sole gateway shares a limit with the engines too, and the
+     * engines start with 60% of a group's limit.
+     */
     V0_3_0;
 
     /** The rule of a new cluster. */
