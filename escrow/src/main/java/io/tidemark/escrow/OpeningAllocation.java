@@ -112,7 +112,8 @@ public final class OpeningAllocation {
         if (ResourceIds.isFunds(resource)) {
             return getFundsSlice(free, gateways.length, holder);
         }
-        long enginePart = gateways.length == 1 && rule == OpeningRule.V0_2_0 ? 0 : free * getEnginePercent(resource) / 100;
+        long enginePart =
+                gateways.length == 1 && rule == OpeningRule.V0_2_0 ? 0 : free * getEnginePercent(resource) / 100;
         if (holder >= layout.gatewayCount()) {
             return getEngineShare(resource, holder, enginePart);
         }

@@ -115,6 +115,19 @@ final class Admission {
         }
     }
 
+    /** Returns the contract of a new order, or of the live or parked order that a replace names. */
+    int findContract(Request request, AccountState account) {
+        if (!request.isReplace) {
+            return contracts.isKnown(request.contract) ? request.contract : ReferenceData.NOT_FOUND;
+        }
+        Order order = orders.findOrder(account.index, request.orderId);
+        if (order != null) {
+            return order.contract;
+        }
+        Request queuedOrder = account.queue == null ? null : account.queue.findFirstRequest(request.orderId);
+        return queuedOrder == null ? ReferenceData.NOT_FOUND : queuedOrder.contract;
+    }
+
     /** Returns whether the request only lowers the quantity of a live order. */
     boolean isReduction(Request request, AccountState account) {
         Order order = request.isReplace ? orders.findOrder(account.index, request.orderId) : null;

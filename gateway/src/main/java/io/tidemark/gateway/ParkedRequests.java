@@ -3,7 +3,6 @@ package io.tidemark.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.escrow.ClaimResult;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.StateMachine;
@@ -77,7 +76,7 @@ final class ParkedRequests {
             admission.announceClaim(request, account);
         }
         if (request.isReplace) {
-            request.contract = findContract(request, account);
+            request.contract = admission.findContract(request, account);
         }
         enqueueRequest(request, account);
         scheduleLeaseTimeout(account);
@@ -166,7 +165,7 @@ final class ParkedRequests {
                 Request request = new Request();
                 request.readSnapshot(input, account);
                 if (request.isReplace && Snapshots.getVersion(input) < 3) {
-                    request.contract = findContract(request, account);
+                    request.contract = admission.findContract(request, account);
                 }
                 enqueueRequest(request, account);
             });
@@ -181,15 +180,6 @@ final class ParkedRequests {
                 && (order == null
                         || !queue.hasRequestsInContract(order.contract)
                         || !order.canTradeMore(replace.quantity, replace.price));
-    }
-
-    private int findContract(Request replace, AccountState account) {
-        Order order = orders.findOrder(account.index, replace.orderId);
-        if (order != null) {
-            return order.contract;
-        }
-        Request queuedOrder = account.queue == null ? null : account.queue.findFirstRequest(replace.orderId);
-        return queuedOrder == null ? ReferenceData.NOT_FOUND : queuedOrder.contract;
     }
 
     private boolean hasCapacity(AccountState account, int limitFactor) {

@@ -1,8 +1,5 @@
 package io.tidemark.benchmarks.scenario;
 
-import io.tidemark.workload.replay.LatencyDistribution;
-import io.tidemark.workload.replay.LatencyKind;
-import java.util.stream.LongStream;
 import io.tidemark.client.desk.MemberFigures;
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Prices;
@@ -12,6 +9,8 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.workload.generate.Scenario;
 import io.tidemark.workload.generate.WorkloadOptions;
 import io.tidemark.workload.history.HistoryType;
+import io.tidemark.workload.replay.LatencyDistribution;
+import io.tidemark.workload.replay.LatencyKind;
 import io.tidemark.workload.replay.Replay;
 import io.tidemark.workload.replay.ReplayReport;
 import io.tidemark.workload.tape.Action;
@@ -23,10 +22,13 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.agrona.collections.MutableLong;
 import picocli.CommandLine.Command;
 
-@Command(name = "price-move", description = "All prices fall by 7%% in the middle of the tape, and orders double and fills triple.")
+@Command(
+        name = "price-move",
+        description = "All prices fall by 7%% in the middle of the tape, and orders double and fills triple.")
 final class PriceMoveCommand extends ScenarioCommand {
     /** Above this number of accounts both time targets are 1 s. */
     private static final int BASE_ACCOUNT_COUNT = 90_000;
@@ -59,7 +61,8 @@ final class PriceMoveCommand extends ScenarioCommand {
                 "Mark to corrected credit at the slowest gateway, ms",
                 queryLongestMs(run, Role.GATEWAY, Counters.CORRECTION_DELAY),
                 Target.atMost(isLarge ? 1_000 : 250));
-        addLatencyFigures(report.getLatency(LatencyKind.ACCEPT), options.duration().toSeconds() / 2, table);
+        addLatencyFigures(
+                report.getLatency(LatencyKind.ACCEPT), options.duration().toSeconds() / 2, table);
         table.addFigure(
                 "Margin calls",
                 run.queryCounter(Role.LEDGER, "margin_calls_total").getSum(),

@@ -109,24 +109,27 @@ final class ChannelLink {
     /** Sends what is due and returns the next deadline. Messages behind a packet sent now wait for {@code nextRoundNs}. */
     long poll(long nowNs, long nextRoundNs, boolean relaysCongestion) {
         clocks.advanceTime(nowNs);
-        if (isCongestionSent != (relaysCongestion || sender.isCongested())) {
-            isCongestionSent = !isCongestionSent;
-            isResponseDue = true;
-            nextPollNs = Long.MIN_VALUE;
-        }
         // Most links of a busy leader have nothing to do in most polls. Both positions only grow, so their sum shows a
         // change.
         long positionSum = context.state().getSentPosition(peerGroup) + receiver.getCommittedPosition();
-        if (nowNs >= nextPollNs || positionSum != polledPositionSum) {
+        if (nowNs >= nextPollNs || positionSum != polledPositionSum || isCongestionChanged(relaysCongestion)) {
             polledPositionSum = positionSum;
             sender.setNextRoundNs(nextRoundNs);
-            nextPollNs = runDueSteps(nowNs);
+            nextPollNs = runDueSteps(nowNs, relaysCongestion);
         }
         return nextPollNs;
     }
 
-    private long runDueSteps(long nowNs) {
+    private boolean isCongestionChanged(boolean relaysCongestion) {
+        return isCongestionSent != (relaysCongestion || sender.isCongested());
+    }
+
+    private long runDueSteps(long nowNs, boolean relaysCongestion) {
         sender.updateResponsiveness(nowNs);
+        if (isCongestionChanged(relaysCongestion)) {
+            isCongestionSent = !isCongestionSent;
+            isResponseDue = true;
+        }
         isResponseDue |= route.updateInboundRoute(nowNs);
         if (route.pollSurveyResponse()) {
             broadcastPacket(0);

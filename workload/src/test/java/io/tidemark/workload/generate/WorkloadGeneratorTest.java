@@ -1,12 +1,10 @@
 package io.tidemark.workload.generate;
 
-import io.tidemark.margin.Exchange;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.csv.ExchangeReader;
@@ -19,9 +17,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
