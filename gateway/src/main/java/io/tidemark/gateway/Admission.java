@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.OffMarketLoss;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
