@@ -24,3 +24,6 @@ followers ([follower answers](follower-answers.md)). No node used either.
 
 `policies` stays, because it is the quick way to evaluate a change of the allocation rules. `state-machines` stays, because it measures
 the CPU time of each role without a cluster.
+
+Commit 8d8cc3d has `Replica.paceChannel` and its test, which limited a channel to one packet per commit latency
+([packet rate](packet-rate.md)). No node has called it since all nodes got one commit path.

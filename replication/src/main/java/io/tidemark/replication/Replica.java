@@ -93,10 +93,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         channels.openChannel(group);
     }
 
-    /** Makes messages to {@code group} share packets where the network is slow, by waiting for up to one commit latency. */
-    public void paceChannel(int group) {
-        channels.paceChannel(group);
-    }
+    
 
     /** See {@link ChannelTransport#relayCongestion}. */
     public void relayCongestion(int group) {
@@ -158,8 +155,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 return deadlineNs;
             }
             long nowNs = environment.clock().nanoTime();
-            long commitTimeNs = log.getNetworkCommitTimeNs();
-            deadlineNs = Math.min(deadlineNs, channels.poll(nowNs, commitTimeNs));
+deadlineNs = Math.min(deadlineNs, channels.poll(nowNs));
             if (!appender.tryAppendEntry(nowNs, channels)) {
                 return Math.min(deadlineNs, appender.getDeadlineNs());
             }
@@ -208,7 +204,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     /** Returns whether this replica leads, and has measured that a hop to its followers outlasts a sync. */
     public boolean isNetworkSlow() {
-        return log.getNetworkCommitTimeNs() > 0;
+        return log.isNetworkSlow();
     }
 
     /** Starts a planned transfer of leadership. Does nothing unless this node leads. */

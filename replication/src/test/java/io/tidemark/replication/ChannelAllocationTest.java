@@ -56,7 +56,7 @@ class ChannelAllocationTest {
             records.addCommand(command, 0, command.capacity());
             transport.logDeferredAcks();
             state.applyEntry(entry, 0, records.buildEntry(entry, false, 0, 0));
-            transport.poll(0, 0);
+            transport.poll(0);
         }
 
         @Override

@@ -176,21 +176,7 @@ class ChannelTest {
         assertThat(counters.getControlPacketCount()).isLessThan(10 + 2 * 10_000 / 300);
     }
 
-    @Test
-    void pacedChannelSendsOnePacketPerCommitLatencyOnASlowNetwork() {
-        cluster.simulation.getNetwork().setLatency(MILLISECONDS.toNanos(3), 0);
-        // Each term measures the network anew.
-        cluster.waitForLeader(0).getReplica().startHandover();
-        cluster.runForMs(500);
-        for (int index = 0; index < 2000; index++) {
-            cluster.sendMessages(0, 1, 1, 8);
-            cluster.runForMs(1);
-        }
-        cluster.runForMs(30);
-
-        assertThat(cluster.getMachine(1).receivedCounts[0]).isEqualTo(2000);
-        assertThat(cluster.getCounters(0).channels().getDataPacketCount()).isBetween(2000L / 8, 2000L / 5);
-    }
+    
 
     /** Otherwise its new messages would be dropped as duplicates of those that it has forgotten. */
     @Test

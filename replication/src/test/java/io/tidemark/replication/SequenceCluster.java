@@ -25,14 +25,10 @@ final class SequenceCluster {
                 .setRetentionBytes(1 << 20)
                 .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
                 .build());
-        simulation = new SimulatedCluster<>(seed, GROUP_COUNT, (node, environment) -> {
-            var replica = new Replica<>(
+        simulation = new SimulatedCluster<>(seed, GROUP_COUNT, (node, environment) -> new Replica<>(
                     configure.apply(ReplicaConfig.createDefault(node, GROUP_COUNT, logFactory)),
                     SequenceMachine::new,
-                    environment);
-            IntStream.range(0, GROUP_COUNT).forEach(replica::paceChannel);
-            return replica;
-        });
+                    environment));
         simulation.startStoppedNodes();
         runForMs(3000);
     }

@@ -106,15 +106,14 @@ final class ChannelLink {
         sender.logDeferredAck();
     }
 
-    /** Sends what is due and returns the next deadline. Messages behind a packet sent now wait for {@code nextRoundNs}. */
-    long poll(long nowNs, long nextRoundNs, boolean relaysCongestion) {
+    /** Sends what is due and returns the next deadline. */
+    long poll(long nowNs,  boolean relaysCongestion) {
         clocks.advanceTime(nowNs);
         // Most links of a busy leader have nothing to do in most polls. Both positions only grow, so their sum shows a
         // change.
         long positionSum = context.state().getSentPosition(peerGroup) + receiver.getCommittedPosition();
         if (nowNs >= nextPollNs || positionSum != polledPositionSum || isCongestionChanged(relaysCongestion)) {
             polledPositionSum = positionSum;
-            sender.setNextRoundNs(nextRoundNs);
             nextPollNs = runDueSteps(nowNs, relaysCongestion);
         }
         return nextPollNs;

@@ -14,7 +14,6 @@ final class ChannelSender {
     private long ackPosition;
     private long loggedAckPosition;
     private boolean isStallLogged;
-    private long nextRoundNs;
     private long nextFlushNs = Long.MIN_VALUE;
 
     ChannelSender(int destinationGroup, LeaderContext context) {
@@ -50,9 +49,7 @@ final class ChannelSender {
         return ackPosition < backlog.getEndPosition();
     }
 
-    void setNextRoundNs(long nextRoundNs) {
-        this.nextRoundNs = nextRoundNs;
-    }
+    
 
     void onAck(long position) {
         ackPosition = Math.max(ackPosition, position);
@@ -108,13 +105,13 @@ final class ChannelSender {
         }
     }
 
-    /** Returns when the pacing next permits a partly filled packet. */
+    /** Returns when {@code minFlushIntervalNs} next permits a partly filled packet. */
     long getNextFlushNs() {
         return nextFlushNs;
     }
 
     void onFlushed(long nowNs) {
-        nextFlushNs = Math.max(nowNs + context.config().minFlushIntervalNs(), nextRoundNs);
+        nextFlushNs = nowNs + context.config().minFlushIntervalNs();
     }
 
     private void logAck() {

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ChannelTransport implements Network.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChannelTransport.class);
-    private static final long MAX_ROUND_INTERVAL_NS = 10_000_000;
+    
 
     /** Far longer than an election. A group that has no leader for longer has lost its majority, and counts as lost. */
     private static final long MAX_LEADERLESS_NS = 2_000_000_000;
@@ -40,7 +40,6 @@ public final class ChannelTransport implements Network.Listener {
     private final ChannelPacket presencePacket = ChannelPacket.allocate(0);
     private final RelayEnvelope relayEnvelope = new RelayEnvelope();
     private final boolean[] opened;
-    private final boolean[] paced;
     private final BitSet relayedGroups = new BitSet();
     private final BitSet congestedGroups = new BitSet();
     private final @Nullable PeerLeader[] peerLeaders;
@@ -49,7 +48,7 @@ public final class ChannelTransport implements Network.Listener {
     private int leaderReplica = ReplicatedLog.NO_LEADER;
     private long presenceEndNs = Long.MIN_VALUE;
     private long loopbackPosition;
-    private long nextRoundNs = Long.MIN_VALUE;
+    
 
     /** {@code onUnsentAcknowledged} receives a group that acknowledges more than this leader's log has sent to it. */
     public ChannelTransport(
@@ -67,7 +66,6 @@ public final class ChannelTransport implements Network.Listener {
         this.clock = clock;
         presencePacket.putHeader(ChannelPacket.PRESENCE, ChannelRoute.DIRECT, 0, 0, 0);
         opened = new boolean[groupCount];
-        paced = new boolean[groupCount];
         peerLeaders = new PeerLeader[groupCount];
         links = new ChannelLink[groupCount];
     }
@@ -92,10 +90,7 @@ public final class ChannelTransport implements Network.Listener {
         opened[group] = true;
     }
 
-    /** Limits the channel to {@code group} to one partly filled packet in each round of {@link #poll}. */
-    public void paceChannel(int group) {
-        paced[group] = true;
-    }
+    
 
     /** Makes this group count as congested at all its peers while the channel from {@code group} to it is. */
     public void relayCongestion(int group) {
@@ -128,26 +123,19 @@ public final class ChannelTransport implements Network.Listener {
         congestedGroups.clear();
     }
 
-    /**
-     * Sends what is due and returns the next deadline.
-     *
-     * @param commitTimeNs the length of a round. It rises when packets queue, so that the paced channels yield
-     *     to the log (journal/packet-rate.md)
-     */
-    public long poll(long nowNs, long commitTimeNs) {
-        LeaderContext leader = context;
+    /** Sends what is due and returns the next deadline. */
+ public long poll(long nowNs) { LeaderContext leader = context;
         if (leader == null) {
             return Long.MAX_VALUE;
         }
         pollLoopback(leader);
-        advanceRound(nowNs, commitTimeNs);
         boolean relaysCongestion = hasCongestionToRelay();
         long deadlineNs = Long.MAX_VALUE;
         for (int group = 0; group < links.length; group++) {
             if (links[group] != null || (group != localGroup && isInUse(group, leader.state()))) {
                 ChannelLink link = getOrCreateLink(group, leader);
                 deadlineNs =
-                        Math.min(deadlineNs, link.poll(nowNs, paced[group] ? nextRoundNs : nowNs, relaysCongestion));
+                        Math.min(deadlineNs, link.poll(nowNs,  relaysCongestion));
                 congestedGroups.set(group, link.isCongested());
             }
         }
@@ -244,11 +232,7 @@ public final class ChannelTransport implements Network.Listener {
         }
     }
 
-    private void advanceRound(long nowNs, long commitTimeNs) {
-        if (nowNs >= nextRoundNs) {
-            nextRoundNs = nowNs + Math.min(commitTimeNs, MAX_ROUND_INTERVAL_NS);
-        }
-    }
+    
 
     private boolean hasCongestionToRelay() {
         for (int group = relayedGroups.nextSetBit(0); group >= 0; group = relayedGroups.nextSetBit(group + 1)) {

@@ -59,8 +59,8 @@ public interface ReplicatedLog extends Network.Listener {
     /** Returns true from a restart until this replica has recovered and then applied every committed entry once. */
     boolean isReplaying();
 
-    /** Returns a leader's smoothed commit latency where a network hop outlasts a sync, and otherwise 0. */
-    long getNetworkCommitTimeNs();
+    /** Returns whether this replica leads, and has measured that a network hop outlasts a sync. */
+ boolean isNetworkSlow();
 
     long getCommitIndex();
 

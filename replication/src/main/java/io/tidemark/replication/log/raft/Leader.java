@@ -61,8 +61,7 @@ final class Leader {
         return Math.max(pipeline.getNextAppendTimeNs(), isDraining(nowNs) ? handoverDeadlineNs : Long.MIN_VALUE);
     }
 
-    long getNetworkCommitTimeNs() {
-        return pipeline.getNetworkCommitTimeNs();
+    boolean isNetworkSlow() { return pipeline.isNetworkSlow();
     }
 
     long getPreviousTermStartNs() {

@@ -44,8 +44,7 @@ final class Pipeline {
         return lastAppendNs;
     }
 
-    long getNetworkCommitTimeNs() {
-        return timer.isHopSlowerThanSync() ? timer.getMeanLatencyNs() : 0;
+    boolean isNetworkSlow() { return timer.isHopSlowerThanSync();
     }
 
     ReplicationStream getPrimary() {

@@ -157,8 +157,7 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public long getNetworkCommitTimeNs() {
-        return leader == null ? 0 : leader.getNetworkCommitTimeNs();
+    public boolean isNetworkSlow() { return leader != null && leader.isNetworkSlow();
     }
 
     @Override
