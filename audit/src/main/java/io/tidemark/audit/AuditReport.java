@@ -4,7 +4,7 @@ import io.tidemark.audit.archive.ArchiveCoverage;
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.audit.log.CheckedInterval;
 import io.tidemark.audit.promise.Activity;
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +23,6 @@ public record AuditReport(
         Activity activity,
         CheckedInterval interval,
         Optional<ArchiveCoverage> archive,
-        Set<Promise> uncheckedPromises,
+        Set<AuditedPromise> uncheckedPromises,
         Optional<FalseRejectReport> falseRejects,
         List<String> notes) {}

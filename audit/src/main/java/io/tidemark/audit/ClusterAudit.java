@@ -7,7 +7,7 @@ import io.tidemark.audit.history.HistoryChecker;
 import io.tidemark.audit.history.HistoryPipeline;
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.log.LogAudit;
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Tasks;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.AllocationPolicy;
@@ -46,7 +46,7 @@ public final class ClusterAudit {
     private final HistoryChecker history;
     private final FalseRejectCounter falseRejects;
     private final List<String> notes = new ArrayList<>();
-    private final Set<Promise> uncheckedPromises = EnumSet.of(Promise.DEPOSIT_USABLE);
+    private final Set<AuditedPromise> uncheckedPromises = EnumSet.of(AuditedPromise.DEPOSIT_USABLE);
     private @Nullable Throwable countingFailure;
 
     private ClusterAudit(Exchange exchange, GroupLayout layout, AllocationPolicy policy) {
@@ -98,7 +98,7 @@ public final class ClusterAudit {
         LogAudit.Coverage coverage = LogAudit.run(logs, predecessors, disks);
         notes.addAll(coverage.notes());
         if (!coverage.isMajorityProven()) {
-            uncheckedPromises.add(Promise.DURABILITY);
+            uncheckedPromises.add(AuditedPromise.DURABILITY);
         }
         if (logs.getRestoredGroupCount() > 0) {
             notes.add(
@@ -184,7 +184,7 @@ public final class ClusterAudit {
         } else if (logs.getRestoredGroupCount() == 0) {
             // A trimmed log could hide a withdrawal or a mark that justifies a rejection.
             report.get().checkDeposits();
-            uncheckedPromises.remove(Promise.DEPOSIT_USABLE);
+            uncheckedPromises.remove(AuditedPromise.DEPOSIT_USABLE);
         }
         return report;
     }

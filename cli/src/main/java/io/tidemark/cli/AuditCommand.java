@@ -4,7 +4,7 @@ import io.tidemark.audit.AuditReport;
 import io.tidemark.audit.ClusterAudit;
 import io.tidemark.audit.history.RejectCounts;
 import io.tidemark.audit.log.CheckedInterval;
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -72,7 +72,7 @@ final class AuditCommand implements Callable<Integer> {
                         archive.fillCount(),
                         archive.transferCount(),
                         archive.statementCount()));
-        for (Promise promise : Promise.values()) {
+        for (AuditedPromise promise : AuditedPromise.values()) {
             boolean isChecked = !report.uncheckedPromises().contains(promise);
             output.printf("  %-8s %s%n", isChecked ? "ok" : "skipped", promise.getDescription());
         }

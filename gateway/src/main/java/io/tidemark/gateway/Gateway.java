@@ -103,7 +103,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final CancelOnDisconnect cancelOnDisconnect;
     private final RequestForwarder forwarder;
     private final EarlyRemovals earlyRemovals;
-    private final ExpiredPositions expiredPositions;
+    private final PositionExpiries expiredPositions;
     private final Prefetcher prefetcher;
     private final LoadShedder shedder;
     private final RequestDispatcher dispatcher;
@@ -167,7 +167,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         var missPredictor = new MissPredictor(accounts, contracts, positions, credit, leases, holder);
         forwarder = new RequestForwarder(index, deduplicator, contracts, orders, holder, missPredictor);
         earlyRemovals = new EarlyRemovals(orders, lifecycle);
-        expiredPositions = new ExpiredPositions(settings, accounts, positions, orders, reserves, listener);
+        expiredPositions = new PositionExpiries(settings, accounts, positions, orders, reserves, listener);
         shedder = new LoadShedder(index, layout, contracts, admission);
         prefetcher = new Prefetcher(accounts, contracts, positions, orders, shedder);
         dispatcher = new RequestDispatcher(

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.channel.ChannelConfig;
-import io.tidemark.replication.simulated.Fault;
+import io.tidemark.replication.simulated.SimulatedFault;
 import io.tidemark.replication.simulated.FaultInjector;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -52,7 +52,7 @@ class ChannelFaultTest {
         var cluster = new SequenceCluster(seed, config -> config.withChannels(channels));
         cluster.simulation.getNetwork().setLatency(random.nextLong(2_000_000), random.nextLong(10_000_000));
         var injector = new FaultInjector(cluster.simulation, random.split(), description -> {});
-        List<Fault> faults = List.of(Fault.values());
+        List<SimulatedFault> faults = List.of(SimulatedFault.values());
         for (int step = 0; step < 3000; step++) {
             int length = random.nextInt(200) == 0 ? Outbox.MAX_MESSAGE_LENGTH : random.nextInt(8, 200);
             cluster.sendMessages(

@@ -8,7 +8,7 @@ import io.tidemark.audit.ClusterAudit;
 import io.tidemark.audit.history.HistoryChecker;
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.log.LogAudit;
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.protocol.wire.Effect;
@@ -155,7 +155,7 @@ class LogAuditTest {
                 0));
 
         assertThatThrownBy(() -> history.checkAgainstLogs(checker))
-                .hasMessageContaining(Promise.DURABILITY.getDescription())
+                .hasMessageContaining(AuditedPromise.DURABILITY.getDescription())
                 .hasMessageContaining(expectedEvidence);
     }
 

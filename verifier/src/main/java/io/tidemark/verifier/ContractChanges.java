@@ -19,8 +19,8 @@ final class ContractChanges {
 
     private final ExchangeFiles exchange;
     private final long clockSkewUs;
-    private final Map<String, Timeline<Boolean>> halts = new HashMap<>();
-    private final Map<Contract, Timeline<Limits>> limits = new HashMap<>();
+    private final Map<String, SettingHistory<Boolean>> halts = new HashMap<>();
+    private final Map<Contract, SettingHistory<Limits>> limits = new HashMap<>();
     private final Map<Contract, CsvRow> listings = new HashMap<>();
     private final Map<Contract, CsvRow> expiries = new HashMap<>();
 
@@ -112,11 +112,11 @@ final class ContractChanges {
         return change.getLong("completed_us") + clockSkewUs;
     }
 
-    private Timeline<Boolean> getHalts(String product) {
-        return halts.computeIfAbsent(product, name -> new Timeline<>(false));
+    private SettingHistory<Boolean> getHalts(String product) {
+        return halts.computeIfAbsent(product, name -> new SettingHistory<>(false));
     }
 
-    private Timeline<Limits> getLimits(Contract contract) {
-        return limits.computeIfAbsent(contract, key -> new Timeline<>(new Limits(key.lowerLimit(), key.upperLimit())));
+    private SettingHistory<Limits> getLimits(Contract contract) {
+        return limits.computeIfAbsent(contract, key -> new SettingHistory<>(new Limits(key.lowerLimit(), key.upperLimit())));
     }
 }

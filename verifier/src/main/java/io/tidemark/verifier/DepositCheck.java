@@ -21,12 +21,12 @@ final class DepositCheck {
     private record Decision(long sentUs, CsvRow event) {}
 
     private static final class MemberState {
-        final Headroom minAvailable;
+        final HeadroomCurve minAvailable;
         final List<Decision> decisions = new ArrayList<>();
         boolean hasDeposit;
 
         MemberState(long equity) {
-            minAvailable = new Headroom(equity);
+            minAvailable = new HeadroomCurve(equity);
         }
     }
 
@@ -70,7 +70,7 @@ final class DepositCheck {
     /** Only an order that certainly fitted counts as a check. */
     void checkDecisions(Findings findings) {
         for (MemberState member : members.values()) {
-            Headroom.Steps steps = member.minAvailable.computeSteps();
+            HeadroomCurve.Steps steps = member.minAvailable.computeSteps();
             for (Decision decision : member.decisions) {
                 boolean mayHaveLackedFunds = steps.streamAmounts(
                                 decision.sentUs(), decision.event().getLong("time_us"))

@@ -21,7 +21,7 @@ record Fill(
         long orderSentUs,
         long orderConfirmedUs,
         long receivedUs,
-        List<Resource.Use> endedUses) {
+        List<TrackedResource.Use> endedUses) {
     boolean isBuy() {
         return position.isLong() == isOpening;
     }

@@ -17,14 +17,14 @@ final class OrderCheck {
     private static final BigDecimal MAX_MARK_FACTOR = BigDecimal.valueOf(4);
 
     private static final class AccountState {
-        final Map<Long, LiveOrder> liveOrders = new HashMap<>();
+        final Map<Long, AcceptedOrder> liveOrders = new HashMap<>();
         long lastSequence;
         final AcceptedIds acceptedIds = new AcceptedIds();
     }
 
     private final ExchangeFiles exchange;
     private final Trades trades;
-    private final CreditCheck credit;
+    private final DoubleSpendCheck credit;
     private final ContractChanges changes;
     private final Findings findings;
     private final Map<String, AccountState> accounts = new HashMap<>();
@@ -33,7 +33,7 @@ final class OrderCheck {
     private final Set<Account> longAccounts = new HashSet<>();
     private final Set<Account> shortAccounts = new HashSet<>();
 
-    OrderCheck(ExchangeFiles exchange, Trades trades, CreditCheck credit, ContractChanges changes, Findings findings) {
+    OrderCheck(ExchangeFiles exchange, Trades trades, DoubleSpendCheck credit, ContractChanges changes, Findings findings) {
         this.changes = changes;
         this.exchange = exchange;
         this.trades = trades;
@@ -47,11 +47,11 @@ final class OrderCheck {
         return heldLots;
     }
 
-    Stream<LiveOrder> streamLiveOrders() {
+    Stream<AcceptedOrder> streamLiveOrders() {
         return accounts.values().stream().flatMap(account -> account.liveOrders.values().stream());
     }
 
-    /** Returns by member the most that can be frozen beyond {@link LiveOrder#getFrozenCents}, since events show no marks. */
+    /** Returns by member the most that can be frozen beyond {@link AcceptedOrder#getFrozenCents}, since events show no marks. */
     Map<String, Long> computeUncertainFreezes() {
         Map<String, Long> centsByMember = new HashMap<>();
         streamLiveOrders()
@@ -83,7 +83,7 @@ final class OrderCheck {
     void addEvent(CsvRow event, CsvRow request) {
         AccountState account = getAccount(event);
         long orderId = event.getLong("order_id");
-        LiveOrder order = account.liveOrders.get(orderId);
+        AcceptedOrder order = account.liveOrders.get(orderId);
         String type = event.getText("type");
         if (type.equals("accepted")) {
             acceptOrder(account, event, request);
@@ -158,7 +158,7 @@ final class OrderCheck {
                 && (request.hasText("effect", "auto") || event.hasText("effect", request.getText("effect")));
         findings.checkRule(Promise.MATCHING, isAsRequested, "contract, side and effect are as requested", event);
 
-        var order = new LiveOrder(event, exchange);
+        var order = new AcceptedOrder(event, exchange);
         order.isAutomaticEffect = request.hasText("effect", "auto");
         account.liveOrders.put(orderId, order);
         confirmVersion(order, event, request);
@@ -182,13 +182,13 @@ final class OrderCheck {
         }
     }
 
-    private void replaceOrder(LiveOrder order, CsvRow event, CsvRow request) {
+    private void replaceOrder(AcceptedOrder order, CsvRow event, CsvRow request) {
         boolean isConversion = !order.isOpening && event.hasText("effect", "open");
         if (isConversion) {
             findings.checkRule(
                     Promise.MATCHING, order.isAutomaticEffect, "only an auto close becomes an opening order", event);
             setOpenLots(order, 0, event);
-            order.position = LiveOrder.getPosition(event, exchange);
+            order.position = AcceptedOrder.getPosition(event, exchange);
             order.isOpening = true;
         }
         confirmVersion(order, event, request);
@@ -204,7 +204,7 @@ final class OrderCheck {
         releaseCredit(order, order.versionSentUs);
     }
 
-    private void confirmVersion(LiveOrder order, CsvRow event, CsvRow request) {
+    private void confirmVersion(AcceptedOrder order, CsvRow event, CsvRow request) {
         long quantity = event.getLong("quantity");
         order.limitPrice = event.findDecimal("price");
         order.versionSentUs = request.getLong("time_us");
@@ -235,7 +235,7 @@ final class OrderCheck {
         order.maxLotFreeze = event.getCents("amount") / Math.max(1, order.openLots);
     }
 
-    private void fillOrder(LiveOrder order, CsvRow event) {
+    private void fillOrder(AcceptedOrder order, CsvRow event) {
         long lots = event.getLong("quantity");
         BigDecimal price = event.getDecimal("price");
         findings.checkRule(
@@ -273,7 +273,7 @@ final class OrderCheck {
     }
 
     /** A fence cancels an order long before its client can hear of it, so only a requested cancel has a known start. */
-    private void cancelOrder(LiveOrder order, CsvRow event, CsvRow request) {
+    private void cancelOrder(AcceptedOrder order, CsvRow event, CsvRow request) {
         findings.checkRule(
                 Promise.EXACTLY_ONCE,
                 event.getLong("quantity") == order.openLots,
@@ -284,11 +284,11 @@ final class OrderCheck {
         releaseCredit(order, isRequested ? request.getLong("time_us") : order.versionSentUs);
     }
 
-    private void releaseCredit(LiveOrder order, long earliestReleaseUs) {
+    private void releaseCredit(AcceptedOrder order, long earliestReleaseUs) {
         credit.updateReservations(order).forEach(use -> use.recordEnd(earliestReleaseUs));
     }
 
-    private void setOpenLots(LiveOrder order, long openLots, CsvRow event) {
+    private void setOpenLots(AcceptedOrder order, long openLots, CsvRow event) {
         if (!order.isOpening) {
             long reservedLots = closingLots.merge(order.position, openLots - order.openLots, Long::sum);
             findings.checkRule(

@@ -23,7 +23,7 @@ public final class Verifier {
     private final RequestCheck requests = new RequestCheck(findings);
     private final Map<TransferKey, Long> appliedTransfers = new HashMap<>();
     private final ExchangeFiles exchange;
-    private final CreditCheck credit;
+    private final DoubleSpendCheck credit;
     private final OrderCheck orders;
     private final DepositCheck deposits;
     private final FiguresCheck figures;
@@ -34,7 +34,7 @@ public final class Verifier {
     public Verifier(Path exchangeDirectory, Duration clockSkew) throws IOException {
         exchange = new ExchangeFiles(exchangeDirectory);
         trades = new Trades(exchange);
-        credit = new CreditCheck(exchange, trades, TimeUnit.MICROSECONDS.convert(clockSkew));
+        credit = new DoubleSpendCheck(exchange, trades, TimeUnit.MICROSECONDS.convert(clockSkew));
         changes = new ContractChanges(exchange, TimeUnit.MICROSECONDS.convert(clockSkew));
         orders = new OrderCheck(exchange, trades, credit, changes, findings);
         deposits = new DepositCheck(exchange);

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test shows that a correct history passes, and then plants one violation in it. */
 class VerifierTest {
-    private final HistoryScript script = new HistoryScript();
+    private final HistoryBuilder script = new HistoryBuilder();
 
     @TempDir
     Path directory;

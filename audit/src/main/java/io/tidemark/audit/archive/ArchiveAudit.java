@@ -1,6 +1,6 @@
 package io.tidemark.audit.archive;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.archive.ArchiveDay;
@@ -89,7 +89,7 @@ public final class ArchiveAudit {
                     reference = node.getKey();
                 } else if (expectedChecksum != checksum) {
                     throw new Violation(
-                            Promise.DURABILITY,
+                            AuditedPromise.DURABILITY,
                             "%s of %s differs from the records of %s"
                                     .formatted(SegmentFile.formatName(number), node.getKey(), reference));
                 }
@@ -104,7 +104,7 @@ public final class ArchiveAudit {
         }
         if (segment == null || disksByNode.size() - damagedNodes.size() < MAJORITY) {
             throw new Violation(
-                    Promise.DURABILITY,
+                    AuditedPromise.DURABILITY,
                     "%s is intact on only %d replicas; it is missing or damaged on %s"
                             .formatted(
                                     SegmentFile.formatName(number),

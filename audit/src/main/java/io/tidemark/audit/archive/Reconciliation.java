@@ -1,6 +1,6 @@
 package io.tidemark.audit.archive;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.ledger.WideSum;
 import io.tidemark.ledger.archive.ArchiveDay;
@@ -130,7 +130,7 @@ final class Reconciliation {
                 + referenceData.getMember(member).name();
         Statement statement = records.statement;
         if (statement == null) {
-            throw new Violation(Promise.EXACTLY_ONCE, "the archive has records but no statement for " + subject);
+            throw new Violation(AuditedPromise.EXACTLY_ONCE, "the archive has records but no statement for " + subject);
         }
         checkEqual("the fill count on " + subject, statement.fillCount(), records.fillCount);
         checkEqual("the deposited cents on " + subject, statement.deposits(), records.deposits);
@@ -188,7 +188,7 @@ final class Reconciliation {
     private static void checkEqual(String subject, long stated, long derived) {
         if (stated != derived) {
             throw new Violation(
-                    Promise.EXACTLY_ONCE,
+                    AuditedPromise.EXACTLY_ONCE,
                     "%s is %d, but the archived records give %d".formatted(subject, stated, derived));
         }
     }

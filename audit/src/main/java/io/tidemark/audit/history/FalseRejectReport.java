@@ -1,6 +1,6 @@
 package io.tidemark.audit.history;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.protocol.Codes;
 import io.tidemark.workload.history.HistoryRow;
@@ -19,7 +19,7 @@ public record FalseRejectReport(Map<String, RejectCounts> countsByMember, Option
     public void checkDeposits() {
         unusableDepositReject.ifPresent(row -> {
             throw new Violation(
-                    Promise.DEPOSIT_USABLE,
+                    AuditedPromise.DEPOSIT_USABLE,
                     "order %d of account %s was rejected with %s, although a deposit acknowledged over 1 s before covers it"
                             .formatted(row.orderId(), row.account(), Codes.getCode(row.reason())));
         });

@@ -6,7 +6,7 @@ import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.Activity;
 import io.tidemark.audit.promise.AuditedEvent;
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.margin.ReferenceData;
@@ -104,7 +104,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         transferredCents.forEach((transfer, cents) -> {
             if (!logs.mayHaveApplied(transfer, cents)) {
                 throw new Violation(
-                        Promise.DURABILITY,
+                        AuditedPromise.DURABILITY,
                         transfer + " was acknowledged, but the ledger's log does not change the cash by "
                                 + Money.format(cents));
             }
@@ -121,7 +121,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         long cents = request.type() == HistoryType.DEPOSIT ? request.amount() : -request.amount();
         if (!transferredCents.containsKey(transfer) && logs.hasAcknowledged(transfer, cents)) {
             throw new Violation(
-                    Promise.EXACTLY_ONCE,
+                    AuditedPromise.EXACTLY_ONCE,
                     "%s changed the cash by %s, but the history has no answer to its request"
                             .formatted(transfer, Money.format(cents)));
         }
@@ -147,7 +147,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
             TransferKey transfer = new TransferKey(row.member(), row.orderId());
             Long previousCents = transferredCents.put(transfer, cents);
             if (previousCents != null && previousCents != cents) {
-                throw new Violation(Promise.EXACTLY_ONCE, transfer + " was acknowledged with two different amounts");
+                throw new Violation(AuditedPromise.EXACTLY_ONCE, transfer + " was acknowledged with two different amounts");
             }
         }
     }
@@ -190,7 +190,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     private static void checkStart(AccountHistory account) {
         if (account.unansweredFirstOrder != null && account.prematureEvent != null) {
             throw new Violation(
-                    Promise.EVENT_ORDER,
+                    AuditedPromise.EVENT_ORDER,
                     "account %s received event %d, but not the earlier answer to its order %d"
                             .formatted(
                                     account.prematureEvent.account(),
@@ -208,7 +208,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         boolean isOwnTrade = account.hasSentRequest && requireNonNull(accounts.get(otherSide.account())).hasSentRequest;
         if (isOwnTrade && nextFill.timeUs() <= otherSide.timeUs() + MAX_FILL_DELAY_US) {
             throw new Violation(
-                    Promise.EXACTLY_ONCE,
+                    AuditedPromise.EXACTLY_ONCE,
                     "account %s received its side of trade %d, but account %s did not"
                             .formatted(otherSide.account(), nextFill.tradeId(), name));
         }
@@ -217,7 +217,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     private void addTradeSide(HistoryRow fill) {
         if (!tryAddTradeSide(fill)) {
             throw new Violation(
-                    Promise.EXACTLY_ONCE,
+                    AuditedPromise.EXACTLY_ONCE,
                     "event %d of account %s (filled, order %d) repeats or contradicts an earlier fill of trade %d"
                             .formatted(fill.sequence(), fill.account(), fill.orderId(), fill.tradeId()));
         }
@@ -236,7 +236,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
                     ? "event %d of account %s (%s, order %d)"
                             .formatted(row.sequence(), row.account(), Codes.getCode(row.type()), row.orderId())
                     : "the acknowledgement of " + new TransferKey(row.member(), row.orderId());
-            throw new Violation(Promise.EXACTLY_ONCE, subject + " answers no unanswered request with its terms");
+            throw new Violation(AuditedPromise.EXACTLY_ONCE, subject + " answers no unanswered request with its terms");
         }
         return answeredRequest;
     }

@@ -1,6 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.ResourceIds;
@@ -97,7 +97,7 @@ final class CashBook {
     void checkCash(int member) {
         if (ledger.getCash(member) != getCash(member)) {
             throw new Violation(
-                    Promise.EXACTLY_ONCE,
+                    AuditedPromise.EXACTLY_ONCE,
                     "member %s has cash of %s, but its transfers and settlements give %s"
                             .formatted(
                                     ledger.getReferenceData().getMember(member).name(),
@@ -111,7 +111,7 @@ final class CashBook {
                 loanBook.findUnreclaimedHolder(ResourceIds.getFunds(member), requestTimes.getOrDefault(key, 0L));
         if (holder.isPresent()) {
             throw new Violation(
-                    Promise.WITHDRAWAL_AFTER_RECALL,
+                    AuditedPromise.WITHDRAWAL_AFTER_RECALL,
                     key + " was acknowledged before " + layout.getGroupName(holder.getAsInt()) + " answered a recall");
         }
     }

@@ -3,7 +3,7 @@ package io.tidemark.audit.log;
 import io.tidemark.audit.archive.ArchiveAudit;
 import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.Activity;
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.engine.EngineListener;
@@ -184,7 +184,7 @@ public final class ClusterChecker {
                     sender.sentDigests[receiver.group].findDifference(receiver.receivedDigests[sender.group]);
             if (position.isPresent()) {
                 throw new Violation(
-                        Promise.EXACTLY_ONCE,
+                        AuditedPromise.EXACTLY_ONCE,
                         "the messages applied from %s differ from those it sent, in the block at channel position %d"
                                 .formatted(layout.getGroupName(sender.group), position.getAsLong()));
             }

@@ -1,6 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.LimitScope;
@@ -20,7 +20,7 @@ final class Descriptions {
                 .mapToObj(amount -> isFunds ? Money.format(amount) : amount + " weighted lots")
                 .toArray();
         return new Violation(
-                isFunds ? Promise.MARGIN_WITHIN_EQUITY : Promise.POSITION_LIMITS,
+                isFunds ? AuditedPromise.MARGIN_WITHIN_EQUITY : AuditedPromise.POSITION_LIMITS,
                 describeResource(referenceData, resource) + ": " + format.formatted(texts));
     }
 

@@ -1,6 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.engine.Engine;
 import io.tidemark.engine.EngineListener;
@@ -139,7 +139,7 @@ final class EngineChecker extends GroupChecker {
         ReferenceData referenceData = engine.getReferenceData();
         if (fill.engineQuantity() != lots.getLastFillEngineQuantity()) {
             throw new Violation(
-                    Promise.POSITION_LIMITS,
+                    AuditedPromise.POSITION_LIMITS,
                     "trade %d reports %d lots from the engine's slices instead of %d"
                             .formatted(fill.tradeId(), fill.engineQuantity(), lots.getLastFillEngineQuantity()));
         }
@@ -180,7 +180,7 @@ final class EngineChecker extends GroupChecker {
     private void checkTradeIsComplete() {
         if (oneSidedTrade != null) {
             throw new Violation(
-                    Promise.EXACTLY_ONCE, "only one side of trade " + oneSidedTrade.tradeId() + " was reported");
+                    AuditedPromise.EXACTLY_ONCE, "only one side of trade " + oneSidedTrade.tradeId() + " was reported");
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
@@ -26,7 +26,7 @@ final class ExpectedPositions {
     void addLots(ReferenceData referenceData, int account, int contract, boolean longSide, long addedLots) {
         if (addedLots < 0 && store.getLots(account, contract, longSide) + addedLots < 0) {
             throw new Violation(
-                    Promise.EXACTLY_ONCE,
+                    AuditedPromise.EXACTLY_ONCE,
                     "a fill closes %d lots, more than %s"
                             .formatted(
                                     -addedLots,
@@ -39,7 +39,7 @@ final class ExpectedPositions {
     void removeExpiredLots(ReferenceData referenceData, int account, int contract, boolean longSide, long lots) {
         if (!referenceData.isExpired(contract) || lots != store.getLots(account, contract, longSide)) {
             throw new Violation(
-                    Promise.EXACTLY_ONCE,
+                    AuditedPromise.EXACTLY_ONCE,
                     "an expiry removes %d lots, which are not all expired lots of %s"
                             .formatted(
                                     lots, Descriptions.describePosition(referenceData, account, contract, longSide)));
@@ -53,7 +53,7 @@ final class ExpectedPositions {
             int contract = store.getEntryContract(account, entry);
             if (contract < settled.getContractCount() && settled.isExpired(contract)) {
                 throw new Violation(
-                        Promise.EXACTLY_ONCE,
+                        AuditedPromise.EXACTLY_ONCE,
                         "account %d keeps its position in the expired contract %s"
                                 .formatted(
                                         account, settled.getContract(contract).name()));
@@ -82,7 +82,7 @@ final class ExpectedPositions {
         long actualLots = actual.getLots(account, contract, longSide);
         if (actualLots != expectedLots) {
             throw new Violation(
-                    Promise.EXACTLY_ONCE,
+                    AuditedPromise.EXACTLY_ONCE,
                     "%s is %d at the %s, but its fills give %d"
                             .formatted(
                                     Descriptions.describePosition(referenceData, account, contract, longSide),

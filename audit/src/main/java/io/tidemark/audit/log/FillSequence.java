@@ -1,6 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.GroupLayout;
@@ -20,7 +20,7 @@ final class FillSequence {
         long lastTradeId = lastTradeIds[engineGroup][side.value()];
         if (tradeId <= lastTradeId) {
             throw new Violation(
-                    Promise.EXACTLY_ONCE,
+                    AuditedPromise.EXACTLY_ONCE,
                     "the %s side of trade %d of %s follows that of trade %d"
                             .formatted(Codes.getCode(side), tradeId, layout.getGroupName(engineGroup), lastTradeId));
         }

@@ -2,7 +2,7 @@ package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.AuditedEvent;
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.TrackedOrder;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.gateway.Gateway;
@@ -132,7 +132,7 @@ final class GatewayChecker extends GroupChecker {
             lastSentPrice = Messages.wrapDecoder(placeDecoder, buffer, offset).price();
             if (observedReferenceData.getStatus(placeDecoder.contract()) != ContractStatus.OPEN) {
                 throw new Violation(
-                        Promise.MARGIN_WITHIN_EQUITY,
+                        AuditedPromise.MARGIN_WITHIN_EQUITY,
                         "order " + placeDecoder.orderKey() + " is sent for a contract that is not open");
             }
         }
@@ -249,7 +249,7 @@ final class GatewayChecker extends GroupChecker {
     private void checkOpeningAcceptance(AuditedEvent event) {
         if (currentOrder == null || !currentOrder.isAccepted || currentOrder.account != event.account()) {
             throw getEventStream(event.account())
-                    .createViolation(Promise.POSITION_LIMITS, event, "has lots that no slice covers");
+                    .createViolation(AuditedPromise.POSITION_LIMITS, event, "has lots that no slice covers");
         }
         if (currentOrder.sentReferenceData != null) {
             checkFreeze(event, computeOpeningFreeze(event, currentOrder.sentReferenceData, currentOrder.sentMark));
@@ -269,7 +269,7 @@ final class GatewayChecker extends GroupChecker {
         if (event.amount() != requiredCents) {
             throw getEventStream(event.account())
                     .createViolation(
-                            Promise.MARGIN_WITHIN_EQUITY,
+                            AuditedPromise.MARGIN_WITHIN_EQUITY,
                             event,
                             "freezes " + Money.format(event.amount()) + " instead of " + Money.format(requiredCents));
         }

@@ -2,7 +2,7 @@ package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.audit.promise.PositionResources;
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.TrackedOrder;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.ResourceIds;
@@ -150,7 +150,7 @@ final class GatewayCredit {
         balances.checkConservation(gateway.getHolder(), frozenByResource);
         if (liveOrders.size() != commitments.size()) {
             throw new Violation(
-                    Promise.EVENT_ORDER,
+                    AuditedPromise.EVENT_ORDER,
                     "%d orders are live, but the events leave %d".formatted(liveOrders.size(), commitments.size()));
         }
     }

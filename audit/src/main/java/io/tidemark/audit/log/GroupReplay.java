@@ -1,6 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.ReplicaIds;
@@ -151,7 +151,7 @@ final class GroupReplay {
                 while (state.getChannels().getSentPosition(receiver) < receivedPositions[receiver]) {
                     if (!log.advanceBeyondCommit()) {
                         throw new Violation(
-                                Promise.DURABILITY,
+                                AuditedPromise.DURABILITY,
                                 "the log lacks committed entries on all replicas: %s has applied %d bytes of its messages, but it produces only %d"
                                         .formatted(
                                                 checker.getLayout().getGroupName(receiver),
@@ -192,7 +192,7 @@ final class GroupReplay {
             }
         }
         if (logs.isEmpty()) {
-            throw new Violation(Promise.DURABILITY, "no replica has a readable log: " + String.join("; ", notes));
+            throw new Violation(AuditedPromise.DURABILITY, "no replica has a readable log: " + String.join("; ", notes));
         }
     }
 
@@ -237,7 +237,7 @@ final class GroupReplay {
         try {
             state.applyEntry(payload, 0, payload.capacity());
         } catch (AssertionError brokenInvariant) {
-            throw new Violation(Promise.DURABILITY, "the entry cannot be applied: " + brokenInvariant.getMessage());
+            throw new Violation(AuditedPromise.DURABILITY, "the entry cannot be applied: " + brokenInvariant.getMessage());
         }
     }
 
@@ -264,7 +264,7 @@ final class GroupReplay {
                     && log.coversIndex(reference.entryIndex)
                     && (log.entryIndex != reference.entryIndex || !hasEqualBytes(log.getPayload(), payload))) {
                 throw new Violation(
-                        Promise.DURABILITY,
+                        AuditedPromise.DURABILITY,
                         "%s and %s have committed different entries at index %d"
                                 .formatted(reference.name, log.name, reference.entryIndex));
             }
@@ -294,7 +294,7 @@ final class GroupReplay {
                     for (byte expectedByte : expected.toByteArray()) {
                         if (input.readByte() != expectedByte) {
                             throw new Violation(
-                                    Promise.DURABILITY,
+                                    AuditedPromise.DURABILITY,
                                     "the snapshot of " + log.name + " differs from the state that the log produces");
                         }
                     }
@@ -334,7 +334,7 @@ final class GroupReplay {
         // With two readable replicas, the unreadable one may hold what one of them lacks.
         if (!isMajorityProven && logs.size() != MAJORITY) {
             throw new Violation(
-                    Promise.DURABILITY,
+                    AuditedPromise.DURABILITY,
                     "the entry is committed, but only one replica holds it: " + String.join("; ", notes));
         }
     }

@@ -1,7 +1,7 @@
 package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.PositionResources;
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.ReferenceData;
@@ -249,7 +249,7 @@ final class LotCoverage {
     private CoveredOrder admitOrder(OrderKey key) {
         CoveredOrder order = orders.get(key);
         if (order == null || order.isAccepted) {
-            throw new Violation(Promise.EXACTLY_ONCE, "order " + key.key + " is admitted, but is not undecided");
+            throw new Violation(AuditedPromise.EXACTLY_ONCE, "order " + key.key + " is admitted, but is not undecided");
         }
         removeUndecidedOrder(key.key, order);
         order.isAccepted = true;
@@ -267,7 +267,7 @@ final class LotCoverage {
         }
         if (isEngine) {
             throw new Violation(
-                    Promise.POSITION_LIMITS,
+                    AuditedPromise.POSITION_LIMITS,
                     reservation + " would accept order " + orderKey.getAsLong() + ", which waits for lots");
         }
         return admitOrder(new OrderKey(reservation.gateway(), orderKey.getAsLong()));
@@ -276,7 +276,7 @@ final class LotCoverage {
     private void observeRelease(LotReservation reservation) {
         if (!tryEndReservation(reservation)
                 && reservation.epoch() >= firstUnfencedEpochsByGateway.getOrDefault(reservation.gateway(), 0)) {
-            throw new Violation(Promise.POSITION_LIMITS, reservation + " is released, but is not open");
+            throw new Violation(AuditedPromise.POSITION_LIMITS, reservation + " is released, but is not open");
         }
     }
 
@@ -328,7 +328,7 @@ final class LotCoverage {
         }
         if (!order.isAccepted) {
             throw new Violation(
-                    Promise.POSITION_LIMITS, "order " + key.key + " trades before its engine has admitted it");
+                    AuditedPromise.POSITION_LIMITS, "order " + key.key + " trades before its engine has admitted it");
         }
         int gatewayLots = Math.min(quantity, Math.max(0, order.version.gatewayQuantity() - order.filledQuantity));
         lastFillEngineQuantity = quantity - gatewayLots;

@@ -1,6 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.protocol.LotReservation;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ final class ReservationBook {
         List<LotReservation> unmatched = new ArrayList<>(openReservations);
         if (!actualReservations.stream().allMatch(unmatched::remove) || !unmatched.isEmpty()) {
             throw new Violation(
-                    Promise.POSITION_LIMITS,
+                    AuditedPromise.POSITION_LIMITS,
                     "the open reservations are %s, but the messages leave %s"
                             .formatted(actualReservations, openReservations));
         }

@@ -1,6 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.engine.Engine;
 import io.tidemark.margin.Contract;
@@ -102,6 +102,6 @@ final class TradingHalts {
     }
 
     private static Violation createViolation(String description) {
-        return new Violation(Promise.MARGIN_WITHIN_EQUITY, description);
+        return new Violation(AuditedPromise.MARGIN_WITHIN_EQUITY, description);
     }
 }

@@ -60,7 +60,7 @@ public final class AccountEventChecker {
     public @Nullable TrackedOrder addEvent(AuditedEvent event, int contractId) {
         if (event.sequence() != getNextSequence()) {
             throw createViolation(
-                    Promise.EVENT_ORDER, event, "arrived where sequence " + getNextSequence() + " was expected");
+                    AuditedPromise.EVENT_ORDER, event, "arrived where sequence " + getNextSequence() + " was expected");
         }
         digests.addInt(event.computeDigest(contractId));
         return switch (event.type()) {
@@ -90,14 +90,14 @@ public final class AccountEventChecker {
     public void checkAgainstLog(AccountEventChecker logged) {
         if (getNextSequence() > logged.getNextSequence()) {
             throw new Violation(
-                    Promise.DURABILITY,
+                    AuditedPromise.DURABILITY,
                     "account %s received event %d, but its gateway's log ends at event %d"
                             .formatted(accountName, getNextSequence() - 1, logged.getNextSequence() - 1));
         }
         for (long sequence = Math.max(firstSequence, logged.firstSequence); sequence < getNextSequence(); sequence++) {
             if (getDigest(sequence) != logged.getDigest(sequence)) {
                 throw new Violation(
-                        Promise.DURABILITY,
+                        AuditedPromise.DURABILITY,
                         "account %s received an event %d that differs from the one in its gateway's log"
                                 .formatted(accountName, sequence));
             }
@@ -105,7 +105,7 @@ public final class AccountEventChecker {
     }
 
     /** Returns a violation whose evidence names {@code event} and continues with {@code problem}. */
-    public Violation createViolation(Promise promise, AuditedEvent event, String problem) {
+    public Violation createViolation(AuditedPromise promise, AuditedEvent event, String problem) {
         return new Violation(
                 promise,
                 "event %d of account %s (%s, order %d) %s"
@@ -116,7 +116,7 @@ public final class AccountEventChecker {
     private TrackedOrder acceptOrder(AuditedEvent event) {
         IdRanges ids = event.orderId() < 0 ? fixOrderIds : clientOrderIds;
         if (event.orderId() == 0 || !ids.addId(Math.abs(event.orderId()))) {
-            throw createViolation(Promise.EXACTLY_ONCE, event, "reuses an id");
+            throw createViolation(AuditedPromise.EXACTLY_ONCE, event, "reuses an id");
         }
 
         return restoreOrder(event, 0);
@@ -128,7 +128,7 @@ public final class AccountEventChecker {
             return null;
         }
         if (order == null || !order.hasTermsOf(event)) {
-            throw createViolation(Promise.EVENT_ORDER, event, "matches no live order");
+            throw createViolation(AuditedPromise.EVENT_ORDER, event, "matches no live order");
         }
         boolean isQuantityPossible = switch (event.type()) {
             case REPLACED -> event.quantity() > order.filledLots;
@@ -137,7 +137,7 @@ public final class AccountEventChecker {
         };
         if (!isQuantityPossible) {
             throw createViolation(
-                    Promise.EXACTLY_ONCE,
+                    AuditedPromise.EXACTLY_ONCE,
                     event,
                     "has quantity %d, but %d of the order's %d lots are filled"
                             .formatted(event.quantity(), order.filledLots, order.quantity));

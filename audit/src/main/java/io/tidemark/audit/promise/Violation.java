@@ -4,16 +4,16 @@ package io.tidemark.audit.promise;
 public final class Violation extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final Promise promise;
+    private final AuditedPromise promise;
     private final String evidence;
 
-    public Violation(Promise promise, String evidence) {
+    public Violation(AuditedPromise promise, String evidence) {
         super("violation of \"" + promise.getDescription() + "\": " + evidence);
         this.promise = promise;
         this.evidence = evidence;
     }
 
-    public Promise getPromise() {
+    public AuditedPromise getPromise() {
         return promise;
     }
 

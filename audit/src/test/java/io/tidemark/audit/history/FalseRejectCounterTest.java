@@ -3,7 +3,7 @@ package io.tidemark.audit.history;
 import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
@@ -211,7 +211,7 @@ class FalseRejectCounterTest {
                 .rejectOrder("A", 3, 16, Reason.INSUFFICIENT_FUNDS)
                 .rejectOrder("A", 4, 15, Reason.INSUFFICIENT_FUNDS);
 
-        assertViolation(Promise.DEPOSIT_USABLE, "order 4 of account A", createReport()::checkDeposits);
+        assertViolation(AuditedPromise.DEPOSIT_USABLE, "order 4 of account A", createReport()::checkDeposits);
     }
 
     @Test

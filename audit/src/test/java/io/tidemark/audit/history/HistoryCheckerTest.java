@@ -3,7 +3,7 @@ package io.tidemark.audit.history;
 import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.workload.history.HistoryType;
 import org.junit.jupiter.api.Test;
 
@@ -28,35 +28,35 @@ class HistoryCheckerTest {
                 .rows
                 .remove(3);
 
-        assertViolation(Promise.EVENT_ORDER, "sequence 2 was expected", this::checkRows);
+        assertViolation(AuditedPromise.EVENT_ORDER, "sequence 2 was expected", this::checkRows);
     }
 
     @Test
     void detectsAFillBeforeTheAcceptance() {
         script.add(HistoryType.NEW, "A", 1, 1).add(HistoryType.FILLED, "A", 1, 1);
 
-        assertViolation(Promise.EVENT_ORDER, "matches no live order", this::checkRows);
+        assertViolation(AuditedPromise.EVENT_ORDER, "matches no live order", this::checkRows);
     }
 
     @Test
     void detectsARepeatedFill() {
         script.acceptOrder("A", 1, 5).add(HistoryType.FILLED, "A", 1, 1).add(HistoryType.FILLED, "A", 1, 1);
 
-        assertViolation(Promise.EXACTLY_ONCE, "earlier fill of trade 1", this::checkRows);
+        assertViolation(AuditedPromise.EXACTLY_ONCE, "earlier fill of trade 1", this::checkRows);
     }
 
     @Test
     void detectsACancelThatHidesAFill() {
         script.acceptOrder("A", 1, 5).add(HistoryType.CANCELLED, "A", 1, 4);
 
-        assertViolation(Promise.EXACTLY_ONCE, "has quantity 4", this::checkRows);
+        assertViolation(AuditedPromise.EXACTLY_ONCE, "has quantity 4", this::checkRows);
     }
 
     @Test
     void detectsARequestThatIsAcceptedTwice() {
         script.acceptOrder("A", 1, 5).add(HistoryType.ACCEPTED, "A", 1, 5);
 
-        assertViolation(Promise.EXACTLY_ONCE, "answers no unanswered request", this::checkRows);
+        assertViolation(AuditedPromise.EXACTLY_ONCE, "answers no unanswered request", this::checkRows);
     }
 
     @Test
@@ -65,7 +65,7 @@ class HistoryCheckerTest {
                 .add(HistoryType.DEPOSITED, "", 1, 5)
                 .add(HistoryType.DEPOSITED, "", 1, 5);
 
-        assertViolation(Promise.EXACTLY_ONCE, "transfer 1 of member M answers no unanswered request", this::checkRows);
+        assertViolation(AuditedPromise.EXACTLY_ONCE, "transfer 1 of member M answers no unanswered request", this::checkRows);
     }
 
     private void checkRows() {

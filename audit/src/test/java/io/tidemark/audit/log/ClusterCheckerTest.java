@@ -6,7 +6,7 @@ import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.audit.promise.Activity;
-import io.tidemark.audit.promise.Promise;
+import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
@@ -49,7 +49,7 @@ class ClusterCheckerTest {
         cluster.injectHiddenMessage(LEDGER, 0, encodeAllocation(FUNDS, Money.parse("1100")));
 
         assertViolation(
-                Promise.MARGIN_WITHIN_EQUITY,
+                AuditedPromise.MARGIN_WITHIN_EQUITY,
                 "funds of member M: live orders use 1100.00",
                 () -> cluster.sendOrder(0, Side.BUY, 11));
     }
@@ -58,7 +58,7 @@ class ClusterCheckerTest {
     void detectsALedgerThatLendsTheSameFundsTwice() {
         cluster.sendOrder(1, Side.BUY, 10);
 
-        assertViolation(Promise.MARGIN_WITHIN_EQUITY, "exceed the recorded equity of 1000.00", () -> {
+        assertViolation(AuditedPromise.MARGIN_WITHIN_EQUITY, "exceed the recorded equity of 1000.00", () -> {
             cluster.injectHiddenMessage(1, LEDGER, encodeReturn(FUNDS, Money.parse("100")));
             cluster.sendOrder(0, Side.BUY, 1);
         });
@@ -71,14 +71,14 @@ class ClusterCheckerTest {
         cluster.injectHiddenMessage(LEDGER, 0, encodeAllocation(GROUP_LIMIT, 101));
 
         assertViolation(
-                Promise.POSITION_LIMITS, "long limit of member M in P", () -> cluster.sendOrder(0, Side.BUY, 101));
+                AuditedPromise.POSITION_LIMITS, "long limit of member M in P", () -> cluster.sendOrder(0, Side.BUY, 101));
     }
 
     @Test
     void detectsALedgerThatLendsBeyondAGroupLimit() {
         sendTransfer(TransferType.DEPOSIT, 1, "100000");
 
-        assertViolation(Promise.POSITION_LIMITS, "long limit of group G in P", () -> {
+        assertViolation(AuditedPromise.POSITION_LIMITS, "long limit of group G in P", () -> {
             cluster.injectHiddenMessage(1, LEDGER, encodeReturn(GROUP_LIMIT, 100));
             cluster.sendOrder(0, Side.BUY, 100);
         });
@@ -89,7 +89,7 @@ class ClusterCheckerTest {
         cluster.channel = message ->
                 message.getTemplateId() == FillReportDecoder.TEMPLATE_ID ? List.of(message, message) : List.of(message);
 
-        assertViolation(Promise.EXACTLY_ONCE, "side of trade 1", this::trade);
+        assertViolation(AuditedPromise.EXACTLY_ONCE, "side of trade 1", this::trade);
     }
 
     @Test
@@ -102,7 +102,7 @@ class ClusterCheckerTest {
         IntStream.range(0, 20).forEach(index -> trade());
 
         assertViolation(
-                Promise.EXACTLY_ONCE, "the messages applied from engine-0 differ", cluster.checker::checkFinalState);
+                AuditedPromise.EXACTLY_ONCE, "the messages applied from engine-0 differ", cluster.checker::checkFinalState);
     }
 
     @Test
@@ -117,7 +117,7 @@ class ClusterCheckerTest {
         cluster.injectHiddenMessage(ENGINE, LEDGER, fill);
 
         assertViolation(
-                Promise.EXACTLY_ONCE,
+                AuditedPromise.EXACTLY_ONCE,
                 "the long position of account A in C is 1 at the ledger",
                 cluster.checker::checkFinalState);
     }
@@ -128,7 +128,7 @@ class ClusterCheckerTest {
         sendTransfer(TransferType.WITHDRAW, 1, "1");
 
         assertViolation(
-                Promise.WITHDRAWAL_AFTER_RECALL,
+                AuditedPromise.WITHDRAWAL_AFTER_RECALL,
                 "before gateway-1 answered",
                 () -> cluster.injectHiddenMessage(1, LEDGER, encodeReturn(FUNDS, 0)));
     }
@@ -156,7 +156,7 @@ class ClusterCheckerTest {
         sendTransfer(TransferType.WITHDRAW, 1, "1");
 
         assertViolation(
-                Promise.WITHDRAWAL_AFTER_RECALL,
+                AuditedPromise.WITHDRAWAL_AFTER_RECALL,
                 "before gateway-1 answered",
                 () -> cluster.injectHiddenMessage(1, LEDGER, encodeReturn(FUNDS, 0)));
     }

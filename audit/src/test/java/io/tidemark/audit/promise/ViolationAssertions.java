@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 public final class ViolationAssertions {
     private ViolationAssertions() {}
 
-    public static void assertViolation(Promise expectedPromise, String expectedEvidence, Runnable action) {
+    public static void assertViolation(AuditedPromise expectedPromise, String expectedEvidence, Runnable action) {
         assertThatThrownBy(action::run)
                 .hasMessageContaining(expectedEvidence)
                 .isInstanceOfSatisfying(

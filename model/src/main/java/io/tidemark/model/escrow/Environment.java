@@ -52,7 +52,7 @@ final class Environment {
         return rule != removedRule;
     }
 
-    void addEvent(Event event, String description, BooleanSupplier guard, Runnable effect) {
+    void addEvent(EscrowEvent event, String description, BooleanSupplier guard, Runnable effect) {
         if (configuration.events().contains(event)) {
             model.addAction(description, () -> remainingEvents.get() > 0 && guard.getAsBoolean(), () -> {
                 remainingEvents.add(-1);

@@ -1,16 +1,16 @@
 package io.tidemark.model.escrow;
 
-import static io.tidemark.model.escrow.Event.CANCEL;
-import static io.tidemark.model.escrow.Event.CLAIM;
-import static io.tidemark.model.escrow.Event.CLOSE;
-import static io.tidemark.model.escrow.Event.DECREASE;
-import static io.tidemark.model.escrow.Event.FENCE;
-import static io.tidemark.model.escrow.Event.FILL;
-import static io.tidemark.model.escrow.Event.HIGHER_MARGIN;
-import static io.tidemark.model.escrow.Event.INCREASE;
-import static io.tidemark.model.escrow.Event.RESERVE;
-import static io.tidemark.model.escrow.Event.TIMEOUT;
-import static io.tidemark.model.escrow.Event.WITHDRAWAL;
+import static io.tidemark.model.escrow.EscrowEvent.CANCEL;
+import static io.tidemark.model.escrow.EscrowEvent.CLAIM;
+import static io.tidemark.model.escrow.EscrowEvent.CLOSE;
+import static io.tidemark.model.escrow.EscrowEvent.DECREASE;
+import static io.tidemark.model.escrow.EscrowEvent.FENCE;
+import static io.tidemark.model.escrow.EscrowEvent.FILL;
+import static io.tidemark.model.escrow.EscrowEvent.HIGHER_MARGIN;
+import static io.tidemark.model.escrow.EscrowEvent.INCREASE;
+import static io.tidemark.model.escrow.EscrowEvent.RESERVE;
+import static io.tidemark.model.escrow.EscrowEvent.TIMEOUT;
+import static io.tidemark.model.escrow.EscrowEvent.WITHDRAWAL;
 
 import io.tidemark.model.Check;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ public record EscrowConfiguration(
         int capacity,
         int holderCount,
         List<Integer> amounts,
-        Set<Event> events,
+        Set<EscrowEvent> events,
         int quickEventCount,
         int largeEventCount) {
 

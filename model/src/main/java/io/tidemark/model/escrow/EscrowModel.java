@@ -55,7 +55,7 @@ final class EscrowModel {
     private void addClaim(int group, int amount) {
         HolderModel holder = holders.get(group);
         String description = Setup.LAYOUT.getGroupName(group) + " claims " + amount;
-        environment.addEvent(Event.CLAIM, description, () -> holder.findFreeClaimId() >= 0, () -> {
+        environment.addEvent(EscrowEvent.CLAIM, description, () -> holder.findFreeClaimId() >= 0, () -> {
             environment.isGrantRequired.set(isQuiescent()
                     && holders.stream().noneMatch(HolderModel::hasParkedOrder)
                     && amount <= getAvailable() + getUsableReservedLots());

@@ -63,7 +63,7 @@ final class HolderModel {
             addOrder(claimId);
         }
         environment.addEvent(
-                Event.CLOSE,
+                EscrowEvent.CLOSE,
                 name + " closes a lot",
                 () -> heldLots.get() > 0 && isLive(getState().epoch()),
                 this::closeLot);
@@ -83,17 +83,17 @@ final class HolderModel {
         Cell<Order> order = environment.model.createCell(Order.NONE);
         orders.add(order);
         environment.addEvent(
-                Event.CANCEL,
+                EscrowEvent.CANCEL,
                 name + " cancels order " + claimId,
                 () -> order.get().amount > 0,
                 () -> cancelOrder(claimId));
         environment.addEvent(
-                Event.FILL, name + " fills order " + claimId, () -> getFrozen(order.get()) > 0, () -> fillOrder(order));
+                EscrowEvent.FILL, name + " fills order " + claimId, () -> getFrozen(order.get()) > 0, () -> fillOrder(order));
     }
 
     private void addReservation(int lots) {
         environment.addEvent(
-                Event.RESERVE,
+                EscrowEvent.RESERVE,
                 name + " reserves " + lots,
                 () -> lots <= getIdle() && !getState().isAwaitingCredit(),
                 () -> {

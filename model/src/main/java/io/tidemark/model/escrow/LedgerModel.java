@@ -45,9 +45,9 @@ final class LedgerModel {
         model.addReceiver("ledger", environment.closingFills, this::applyInput);
         environment.configuration.amounts().forEach(this::addReductions);
         environment.addEvent(
-                Event.INCREASE, "the capacity rises by 1", () -> true, () -> applyInput(new ChangeTargets(1, 0)));
+                EscrowEvent.INCREASE, "the capacity rises by 1", () -> true, () -> applyInput(new ChangeTargets(1, 0)));
         environment.addEvent(
-                Event.TIMEOUT, "the ledger's timeouts pass", () -> true, () -> applyInput(new AdvanceClock()));
+                EscrowEvent.TIMEOUT, "the ledger's timeouts pass", () -> true, () -> applyInput(new AdvanceClock()));
         addFence();
     }
 
@@ -60,17 +60,17 @@ final class LedgerModel {
 
     private void addReductions(int amount) {
         environment.addEvent(
-                Event.DECREASE,
+                EscrowEvent.DECREASE,
                 "the capacity falls by " + amount,
                 () -> getState().capacityTarget() >= amount,
                 () -> lowerCapacity(amount));
         environment.addEvent(
-                Event.HIGHER_MARGIN,
+                EscrowEvent.HIGHER_MARGIN,
                 "the requirement rises by " + amount,
                 () -> true,
                 () -> applyInput(new ChangeTargets(0, amount)));
         environment.addEvent(
-                Event.WITHDRAWAL,
+                EscrowEvent.WITHDRAWAL,
                 "the member withdraws " + amount,
                 () -> !isWithdrawing(),
                 () -> startWithdrawal(amount));
@@ -80,7 +80,7 @@ final class LedgerModel {
     private void addFence() {
         Cell<FencePhase> phase = environment.fencePhase;
         environment.addEvent(
-                Event.FENCE,
+                EscrowEvent.FENCE,
                 "a shard fences gateway-0",
                 () -> phase.get() == FencePhase.NONE,
                 () -> phase.set(FencePhase.STARTED));

@@ -35,7 +35,7 @@ public final class FaultInjector {
     }
 
     /** Applies {@code fault} to {@code group}, or to one of its nodes, and schedules its end. */
-    public void injectFault(Fault fault, int group, long durationNs) {
+    public void injectFault(SimulatedFault fault, int group, long durationNs) {
         SimulatedNode<?> node = selectNode(group);
         trace.accept(fault + " at node " + node.getId() + " of group " + group + " for " + durationNs / 1000 + " us");
         Runnable repair = startFault(fault, node, durationNs);
@@ -84,7 +84,7 @@ public final class FaultInjector {
         }
     }
 
-    private Runnable startFault(Fault fault, SimulatedNode<?> node, long durationNs) {
+    private Runnable startFault(SimulatedFault fault, SimulatedNode<?> node, long durationNs) {
         List<? extends SimulatedNode<?>> group = cluster.getGroupNodes(ReplicaIds.getGroup(node.getId()));
         List<SimulatedDisk> disks = selectDisks(node);
         switch (fault) {
@@ -125,10 +125,10 @@ public final class FaultInjector {
                 };
             }
         }
-        if (fault == Fault.FULL_DISK && node.getProcess() instanceof SharedProcess) {
+        if (fault == SimulatedFault.FULL_DISK && node.getProcess() instanceof SharedProcess) {
             return () -> group.forEach(FaultInjector::repairNode);
         }
-        boolean affectsGroup = fault == Fault.GROUP_POWER_LOSS || fault == Fault.GROUP_PAUSE;
+        boolean affectsGroup = fault == SimulatedFault.GROUP_POWER_LOSS || fault == SimulatedFault.GROUP_PAUSE;
         return affectsGroup ? () -> group.forEach(FaultInjector::repairNode) : () -> repairNode(node);
     }
 

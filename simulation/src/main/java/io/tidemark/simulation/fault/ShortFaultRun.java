@@ -2,7 +2,7 @@ package io.tidemark.simulation.fault;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.replication.simulated.Fault;
+import io.tidemark.replication.simulated.SimulatedFault;
 import io.tidemark.replication.simulated.FaultInjector;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.simulation.SimulatedExchange;
@@ -22,7 +22,7 @@ final class ShortFaultRun {
     private final SimulatedExchange exchange;
 
     private final FaultInjector injector;
-    private final List<Fault> faults;
+    private final List<SimulatedFault> faults;
 
     ShortFaultRun(SplittableRandom random, Consumer<String> trace, Map<String, Long> counts) {
         this.random = random;
@@ -34,7 +34,7 @@ final class ShortFaultRun {
         }
         injector = new FaultInjector(exchange.getCluster(), random.split(), cluster::traceEvent);
         double inclusionProbability = random.nextDouble(0.1, 1);
-        faults = Arrays.stream(Fault.values())
+        faults = Arrays.stream(SimulatedFault.values())
                 .filter(fault -> random.nextDouble() < inclusionProbability)
                 .toList();
     }
@@ -70,7 +70,7 @@ final class ShortFaultRun {
     /** Brings a gateway back at about the time of its fence, which independent faults rarely do. */
     private void loseGateway() {
         long durationNs = cluster.drawDurationNs(Duration.ofSeconds(8), Duration.ofSeconds(13));
-        Fault fault = List.of(Fault.GROUP_PARTITION, Fault.GROUP_PAUSE, Fault.GROUP_POWER_LOSS)
+        SimulatedFault fault = List.of(SimulatedFault.GROUP_PARTITION, SimulatedFault.GROUP_PAUSE, SimulatedFault.GROUP_POWER_LOSS)
                 .get(random.nextInt(3));
         int gateway = random.nextInt(exchange.getLayout().gatewayCount());
         long burstNs = MILLISECONDS.toNanos(20);
@@ -98,7 +98,7 @@ final class ShortFaultRun {
     }
 
     private void injectFault(int group) {
-        Fault fault = faults.get(random.nextInt(faults.size()));
+        SimulatedFault fault = faults.get(random.nextInt(faults.size()));
         // One fault in four lasts about as long as a fence takes.
         Duration minDuration = random.nextInt(4) == 0 ? Duration.ofSeconds(6) : Duration.ofMillis(1);
         injector.injectFault(fault, group, cluster.drawDurationNs(minDuration, Duration.ofSeconds(20)));

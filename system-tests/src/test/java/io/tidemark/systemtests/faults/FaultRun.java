@@ -162,7 +162,7 @@ final class FaultRun implements AutoCloseable {
                 .as("promises without a check")
                 .isEqualTo(depositor.hasSentRequests() ? List.of() : List.of(Promise.DEPOSIT_USABLE));
         cluster.commands.runCommand("audit", "--history", historyFile).assertSuccess();
-        ArchiveCheck.verifyArchive(new RiskDesk(operator), readHistory());
+        ArchiveComparison.verifyArchive(new RiskDesk(operator), readHistory());
 
         trading.cancelAllOrders();
         awaitDelivery();

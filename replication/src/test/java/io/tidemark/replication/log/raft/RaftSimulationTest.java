@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
-import io.tidemark.replication.simulated.Fault;
+import io.tidemark.replication.simulated.SimulatedFault;
 import io.tidemark.replication.simulated.FaultInjector;
 import java.io.IOException;
 import java.util.List;
@@ -96,8 +96,8 @@ class RaftSimulationTest {
 
         private void runFaults() {
             var injector = new FaultInjector(group.cluster, random.split(), description -> {});
-            List<Fault> faults = random.ints(random.nextInt(2, 12), 0, Fault.values().length)
-                    .mapToObj(List.of(Fault.values())::get)
+            List<SimulatedFault> faults = random.ints(random.nextInt(2, 12), 0, SimulatedFault.values().length)
+                    .mapToObj(List.of(SimulatedFault.values())::get)
                     .toList();
             int faultPeriod = 1 << random.nextInt(2, 7);
             int durationBitCount = random.nextInt(5, 12);
@@ -145,13 +145,13 @@ class RaftSimulationTest {
         }
 
         private void checkProgressDespiteOneFaultyReplica() {
-            List<Fault> faults = List.of(
-                    Fault.CRASH,
-                    Fault.POWER_LOSS,
-                    Fault.PAUSE,
-                    Fault.ISOLATION,
-                    Fault.ONE_WAY_PARTITION,
-                    Fault.SLOW_DISK);
+            List<SimulatedFault> faults = List.of(
+                    SimulatedFault.CRASH,
+                    SimulatedFault.POWER_LOSS,
+                    SimulatedFault.PAUSE,
+                    SimulatedFault.ISOLATION,
+                    SimulatedFault.ONE_WAY_PARTITION,
+                    SimulatedFault.SLOW_DISK);
             new FaultInjector(group.cluster, random.split(), description -> {})
                     .injectFault(faults.get(random.nextInt(faults.size())), 0, TimeUnit.HOURS.toNanos(1));
             for (int round = 0; round < 5; round++) {

@@ -1,7 +1,7 @@
 package io.tidemark.model.escrow;
 
 /** Something that clients, the market or an operator do to the escrow. */
-enum Event {
+enum EscrowEvent {
     CLAIM,
     /** Of a live or a parked order. A parked order's timeout has the same effect. */
     CANCEL,

@@ -6,12 +6,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The free amount of one resource as a step function of time. Changes may be added in any order. */
-final class Headroom {
+final class HeadroomCurve {
 
     private final LongStream.Builder changeTimes = LongStream.builder();
     private final LongStream.Builder changeAmounts = LongStream.builder();
 
-    Headroom(long initialAmount) {
+    HeadroomCurve(long initialAmount) {
         addChange(Long.MIN_VALUE, initialAmount);
     }
 

@@ -1,7 +1,7 @@
 package io.tidemark.replication.simulated;
 
 /** The kinds of fault that a {@link FaultInjector} draws from. */
-public enum Fault {
+public enum SimulatedFault {
     CRASH,
     POWER_LOSS,
     PAUSE,

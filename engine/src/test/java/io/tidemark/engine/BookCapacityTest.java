@@ -10,7 +10,7 @@ import java.io.IOException;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
-class OrderCapacityTest {
+class BookCapacityTest {
     @Test
     void loggedCapacitySurvivesASnapshotAndCancelsTheExcess() throws IOException {
         var fixture = new EngineFixture();

@@ -13,7 +13,7 @@ import org.agrona.collections.LongArrayList;
  * Removes the positions in expired contracts at the end of the day. The last fills and cancels can still be in the engine's channel,
  * so an account with a live order in such a contract keeps its positions until all of those orders have ended.
  */
-final class ExpiredPositions {
+final class PositionExpiries {
     private final ExchangeSettings settings;
     private final AccountStates accounts;
     private final Positions positions;
@@ -24,7 +24,7 @@ final class ExpiredPositions {
     /** The keys of the orders in expired contracts. Those that have ended are removed from the end. */
     private final LongArrayList awaitedKeys = new LongArrayList();
 
-    ExpiredPositions(
+    PositionExpiries(
             ExchangeSettings settings,
             AccountStates accounts,
             Positions positions,

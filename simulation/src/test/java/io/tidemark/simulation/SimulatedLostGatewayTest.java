@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Gateway 0 is lost while it has an order for 5 lots. Two of them fill in its absence. */
-class LostGatewayTest extends ScriptedTest {
+class SimulatedLostGatewayTest extends ScriptedTest {
     enum Loss {
         CRASH,
         POWER_LOSS,

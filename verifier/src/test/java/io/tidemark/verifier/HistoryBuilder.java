@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  * is its member: {@code A} has 100.00, {@code B} and {@code C} have 1,000.00, and {@code P} has nothing. A member may hold 30
  * lots, and the group of {@code B2} and {@code C2} 15. The two contracts are on different engines.
  */
-final class HistoryScript {
+final class HistoryBuilder {
     private static final List<String> COLUMNS =
             List.of(("time_us,direction,type,account,member,sequence,order_id,trade_id,"
                             + "contract,side,effect,quantity,price,amount,reason,time_in_force,scheduled_us,freeze_price")

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Checks at every instant, across all gateways and engines, that no money and no lot of a limit is used twice. */
-final class CreditCheck {
+final class DoubleSpendCheck {
     private record LimitKey(String scope, String owner, String product, boolean isLong) {}
 
     private record Exposure(Account account, Product product, boolean isLong) {
@@ -29,30 +29,30 @@ final class CreditCheck {
     private final ExchangeFiles exchange;
     private final Trades trades;
     private final long clockSkewUs;
-    private final Map<String, Resource> funds = new HashMap<>();
-    private final Map<LimitKey, Resource> limits = new HashMap<>();
+    private final Map<String, TrackedResource> funds = new HashMap<>();
+    private final Map<LimitKey, TrackedResource> limits = new HashMap<>();
     private final List<Expiry> expiries = new ArrayList<>();
     private final Set<Exposure> exposures = new HashSet<>();
     private final Map<Contract, Long> minLotRequirements = new HashMap<>();
 
-    CreditCheck(ExchangeFiles exchange, Trades trades, long clockSkewUs) {
+    DoubleSpendCheck(ExchangeFiles exchange, Trades trades, long clockSkewUs) {
         this.exchange = exchange;
         this.trades = trades;
         this.clockSkewUs = clockSkewUs;
     }
 
-    void startReservations(LiveOrder order) {
+    void startReservations(AcceptedOrder order) {
         long acceptedUs = order.versionConfirmedUs + clockSkewUs;
-        Resource memberFunds = getFunds(order.position.account().member());
-        order.reservations.add(new Reservation(memberFunds, order::getFrozenCents, order.versionSentUs, acceptedUs));
-        for (Resource limit : listLimits(order.position)) {
-            order.reservations.add(new Reservation(limit, order::getWeightedLots, order.versionSentUs, acceptedUs));
+        TrackedResource memberFunds = getFunds(order.position.account().member());
+        order.reservations.add(new OrderUsage(memberFunds, order::getFrozenCents, order.versionSentUs, acceptedUs));
+        for (TrackedResource limit : listLimits(order.position)) {
+            order.reservations.add(new OrderUsage(limit, order::getWeightedLots, order.versionSentUs, acceptedUs));
         }
     }
 
     /** Returns the uses that the order's latest event has ended. The caller records when they can have ended. */
-    List<Resource.Use> updateReservations(LiveOrder order) {
-        List<Resource.Use> endedUses = new ArrayList<>(0);
+    List<TrackedResource.Use> updateReservations(AcceptedOrder order) {
+        List<TrackedResource.Use> endedUses = new ArrayList<>(0);
         order.reservations.forEach(
                 reservation -> reservation.updateAmount(order.versionConfirmedUs + clockSkewUs, endedUses));
         return endedUses;
@@ -117,27 +117,27 @@ final class CreditCheck {
                 .longValue();
     }
 
-    private Resource getFunds(String member) {
+    private TrackedResource getFunds(String member) {
         return funds.computeIfAbsent(
                 member,
-                key -> new Resource(
+                key -> new TrackedResource(
                         "cash of member " + member + " in cents",
                         Promise.MARGIN_WITHIN_EQUITY,
                         exchange.getEquity(member)));
     }
 
-    private List<Resource> listLimits(Position position) {
+    private List<TrackedResource> listLimits(Position position) {
         Account account = position.account();
-        Resource memberLimit = getLimit("member", account.member(), position);
+        TrackedResource memberLimit = getLimit("member", account.member(), position);
         return account.group().isEmpty()
                 ? List.of(memberLimit)
                 : List.of(memberLimit, getLimit("group", account.group(), position));
     }
 
-    private Resource getLimit(String scope, String owner, Position position) {
+    private TrackedResource getLimit(String scope, String owner, Position position) {
         Product product = position.contract().product();
         return limits.computeIfAbsent(
                 new LimitKey(scope, owner, product.name(), position.isLong()),
-                key -> new Resource(key.toString(), Promise.POSITION_LIMITS, exchange.getLimit(scope, owner, product)));
+                key -> new TrackedResource(key.toString(), Promise.POSITION_LIMITS, exchange.getLimit(scope, owner, product)));
     }
 }

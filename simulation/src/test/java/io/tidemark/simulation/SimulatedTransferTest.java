@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TransferTest extends ScriptedTest {
+class SimulatedTransferTest extends ScriptedTest {
     @Test
     void depositIsUsableAtGatewaysThatHaveJustRejected() {
         assertSucceeds(createBuy(0, 10, "100"));

@@ -6,32 +6,32 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /** What one order holds of one resource. A replace can add to it later, so it is a stack of uses. */
-final class Reservation {
-    private final Resource resource;
+final class OrderUsage {
+    private final TrackedResource resource;
     private final LongSupplier currentAmount;
-    private final Deque<Resource.Use> uses = new ArrayDeque<>(1);
+    private final Deque<TrackedResource.Use> uses = new ArrayDeque<>(1);
     private long heldAmount;
 
     /** Starts the reservation of an order that was sent at {@code sentUs} and is certainly accepted at {@code acceptedUs}. */
-    Reservation(Resource resource, LongSupplier currentAmount, long sentUs, long acceptedUs) {
+    OrderUsage(TrackedResource resource, LongSupplier currentAmount, long sentUs, long acceptedUs) {
         this.resource = resource;
         this.currentAmount = currentAmount;
         heldAmount = currentAmount.getAsLong();
-        uses.push(new Resource.Use(resource, acceptedUs, heldAmount));
+        uses.push(new TrackedResource.Use(resource, acceptedUs, heldAmount));
         resource.addClaim(sentUs, acceptedUs, heldAmount);
     }
 
     /** Follows a change of the order that is certain at {@code timeUs}, and adds what it has released to {@code endedUses}. */
-    void updateAmount(long timeUs, List<Resource.Use> endedUses) {
+    void updateAmount(long timeUs, List<TrackedResource.Use> endedUses) {
         long amount = currentAmount.getAsLong();
         if (amount > heldAmount) {
-            uses.push(new Resource.Use(resource, timeUs, amount - heldAmount));
+            uses.push(new TrackedResource.Use(resource, timeUs, amount - heldAmount));
         }
         for (long excess = heldAmount - amount; excess > 0; ) {
-            Resource.Use newest = uses.pop();
-            endedUses.add(new Resource.Use(resource, newest.startUs(), Math.min(excess, newest.amount())));
+            TrackedResource.Use newest = uses.pop();
+            endedUses.add(new TrackedResource.Use(resource, newest.startUs(), Math.min(excess, newest.amount())));
             if (newest.amount() > excess) {
-                uses.push(new Resource.Use(resource, newest.startUs(), newest.amount() - excess));
+                uses.push(new TrackedResource.Use(resource, newest.startUs(), newest.amount() - excess));
             }
             excess -= newest.amount();
         }

@@ -8,9 +8,9 @@ import java.util.stream.LongStream;
  * acted, so a use counts only while it is certain: from the arrival of its confirmation until the earliest time at which
  * it can have ended. A deficit is therefore a violation under every possible timing.
  */
-final class Resource {
+final class TrackedResource {
     /** An amount that was certainly in use at {@code startUs}, unless its end was earlier. */
-    record Use(Resource resource, long startUs, long amount) {
+    record Use(TrackedResource resource, long startUs, long amount) {
         void recordEnd(long earliestEndUs) {
             resource.headroom.addUse(startUs, earliestEndUs, amount);
         }
@@ -18,15 +18,15 @@ final class Resource {
 
     private static final int CLAIM_FIELD_COUNT = 3;
 
-    final Headroom headroom;
+    final HeadroomCurve headroom;
     private final String name;
     private final Promise promise;
     private final LongStream.Builder claims = LongStream.builder();
 
-    Resource(String name, Promise promise, long capacity) {
+    TrackedResource(String name, Promise promise, long capacity) {
         this.name = name;
         this.promise = promise;
-        headroom = new Headroom(capacity);
+        headroom = new HeadroomCurve(capacity);
     }
 
     /** Requires that {@code amount} was free at some instant of the interval. This covers orders with no certain use. */
@@ -37,7 +37,7 @@ final class Resource {
     void checkCapacity(Findings findings) {
         record Claim(String resource, long sentUs, long acceptedUs, long amount) {}
 
-        Headroom.Steps steps = headroom.computeSteps();
+        HeadroomCurve.Steps steps = headroom.computeSteps();
         Optional<String> deficit = steps.findDeficit();
         findings.checkRule(promise, deficit.isEmpty(), "the certain use fits", name + " " + deficit.orElse(""));
         long[] fields = claims.build().toArray();

@@ -1,7 +1,7 @@
 package io.tidemark.audit.promise;
 
 /** What the audit checks. docs/audit.md lists the checks behind each. */
-public enum Promise {
+public enum AuditedPromise {
     MARGIN_WITHIN_EQUITY("committed margin never exceeds recorded equity"),
     DURABILITY("answered requests are durable on a majority, and replicas agree"),
     EXACTLY_ONCE("every fill and transfer changes funds and positions exactly once"),
@@ -12,7 +12,7 @@ public enum Promise {
 
     private final String description;
 
-    Promise(String description) {
+    AuditedPromise(String description) {
         this.description = description;
     }
 

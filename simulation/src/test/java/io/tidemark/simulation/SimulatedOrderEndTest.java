@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every way in which an order ends leaves nothing frozen. */
-class OrderEndTest extends ScriptedTest {
+class SimulatedOrderEndTest extends ScriptedTest {
     @Test
     void cancelReleasesWholeFreeze() {
         var order = createBuy(0, 4, "100");

@@ -6,12 +6,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The values that an operator has set in turn. Each can have been in force from its sending until the next one was complete. */
-final class Timeline<T> {
+final class SettingHistory<T> {
     private record Change<T>(long sentUs, long completedUs, T value) {}
 
     private final List<Change<T>> changes = new ArrayList<>();
 
-    Timeline(T initialValue) {
+    SettingHistory(T initialValue) {
         addChange(Long.MIN_VALUE, Long.MIN_VALUE, initialValue);
     }
 

@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Requires the archive of an idle cluster to list exactly the fills and transfers that the client has received. */
-final class ArchiveCheck {
+final class ArchiveComparison {
     private static final int TRADING_DAY = 1;
 
     private record Fill(
@@ -26,7 +26,7 @@ final class ArchiveCheck {
 
     private record Transfer(long transferId, boolean isDeposit, long amount) {}
 
-    private ArchiveCheck() {}
+    private ArchiveComparison() {}
 
     static void verifyArchive(MemberQueries queries, List<HistoryRow> history) throws IOException {
         for (Trader trader : Trader.values()) {

@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Optional;
 
 /** An accepted order, as of its latest event. */
-final class LiveOrder {
+final class AcceptedOrder {
     final CsvRow acceptance;
     Position position;
     boolean isOpening;
     boolean isAutomaticEffect;
-    final List<Reservation> reservations = new ArrayList<>(3);
+    final List<OrderUsage> reservations = new ArrayList<>(3);
     Optional<BigDecimal> limitPrice = Optional.empty();
     long openLots;
     long filledLots;
@@ -27,7 +27,7 @@ final class LiveOrder {
 
     long versionConfirmedUs;
 
-    LiveOrder(CsvRow acceptance, ExchangeFiles exchange) {
+    AcceptedOrder(CsvRow acceptance, ExchangeFiles exchange) {
         this.acceptance = acceptance;
         position = getPosition(acceptance, exchange);
         isOpening = acceptance.hasText("effect", "open");

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BackPressureTest {
+class FullChannelTest {
     private final EngineFixture fixture = new EngineFixture();
 
     /** The groups are the gateway, the shard of the account's group, and the shard of its member. */

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Operations on more orders than one step. Each test starts with resting bids of one lot, with the keys 1 to 200. */
-class StepTest {
+class EngineStepTest {
     private static final int STEP_SIZE = 10;
     private static final int ORDER_COUNT = 200;
     private static final int SHARD_GROUP = EngineFixture.LAYOUT.getShardGroup(0);
