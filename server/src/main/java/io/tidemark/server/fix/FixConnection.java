@@ -14,7 +14,7 @@ import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.FixInputEncoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.Setting;
-import io.tidemark.server.session.Authenticator;
+import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.session.CommandGate;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.RateLimiter;

@@ -1,4 +1,4 @@
 package io.tidemark.server.session;
 
 /** What a session knows of its connection. */
-record Client(Identity identity, LogonOptions options, ClientOutput output) {}
+public record Client(Identity identity, LogonOptions options, ClientOutput output) {}

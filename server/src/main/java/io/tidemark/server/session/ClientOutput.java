@@ -13,7 +13,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * The frames to one client. Events can wait at their source, so {@link #send} refuses them when the connection is full.
  * Replies cannot, so they are queued; the queue is bounded because no request is taken while it is in use.
  */
-final class ClientOutput implements FrameSink {
+public final class ClientOutput implements FrameSink {
     private static final int MAX_FIXED_MESSAGE_LENGTH = 128;
 
     private final FrameSink sink;
@@ -21,7 +21,7 @@ final class ClientOutput implements FrameSink {
     private final UnsafeBuffer messageBuffer = new UnsafeBuffer(new byte[MAX_FIXED_MESSAGE_LENGTH]);
     private long sentFrameCount;
 
-    ClientOutput(FrameSink sink) {
+    public ClientOutput(FrameSink sink) {
         this.sink = sink;
     }
 
@@ -36,15 +36,15 @@ final class ClientOutput implements FrameSink {
     }
 
     /** Starts a reply of fixed length, without allocating. The caller sets every field. */
-    <E extends MessageEncoderFlyweight> E beginReply(E encoder) {
+    public <E extends MessageEncoderFlyweight> E beginReply(E encoder) {
         return Messages.wrapEncoder(encoder, messageBuffer, 0);
     }
 
-    void sendReply(MessageEncoderFlyweight encoder) {
+    public void sendReply(MessageEncoderFlyweight encoder) {
         sendReply(messageBuffer, 0, Messages.HEADER_LENGTH + encoder.encodedLength());
     }
 
-    void sendReply(DirectBuffer buffer, int offset, int length) {
+    public void sendReply(DirectBuffer buffer, int offset, int length) {
         if (!send(buffer, offset, length)) {
             byte[] frame = new byte[length];
             buffer.getBytes(offset, frame);
@@ -52,7 +52,7 @@ final class ClientOutput implements FrameSink {
         }
     }
 
-    void sendReply(byte[] frame) {
+    public void sendReply(byte[] frame) {
         sendReply(new UnsafeBuffer(frame), 0, frame.length);
     }
 
@@ -62,14 +62,14 @@ final class ClientOutput implements FrameSink {
                 .nextPosition(nextPosition));
     }
 
-    void sendQueuedReplies() {
+    public void sendQueuedReplies() {
         while (!queuedReplies.isEmpty() && sink.canSend()) {
             byte[] frame = queuedReplies.remove();
             forwardFrame(new UnsafeBuffer(frame), 0, frame.length);
         }
     }
 
-    long getSentFrameCount() {
+    public long getSentFrameCount() {
         return sentFrameCount;
     }
 

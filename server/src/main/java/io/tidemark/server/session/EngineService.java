@@ -49,7 +49,7 @@ final class EngineService extends RoleService {
     }
 
     @Override
-    Session openSession(Client client) {
+    public Session openSession(Client client) {
         MarkSession session = new MarkSession(client);
 
         client.output().sendSessionOpened(session.getNextRequestId(), 0);

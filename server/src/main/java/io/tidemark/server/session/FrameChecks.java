@@ -8,11 +8,11 @@ import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** Checks untrusted bytes before a generated decoder reads them, because the decoders check nothing themselves. */
-final class FrameChecks {
+public final class FrameChecks {
     private FrameChecks() {}
 
     /** Returns the template id of the message at {@code offset}, of which {@code length} bytes are available. */
-    static int readTemplateId(DirectBuffer buffer, int offset, int length) throws ProtocolViolationException {
+    public static int readTemplateId(DirectBuffer buffer, int offset, int length) throws ProtocolViolationException {
         if (length < Messages.HEADER_LENGTH) {
             throw createMalformed(
                     "a message header needs " + Messages.HEADER_LENGTH + " bytes, but " + length + " remain");
@@ -21,15 +21,15 @@ final class FrameChecks {
     }
 
     /** Wraps a message whose template id has been read, after checking its header and that its fixed fields are there. */
-    static <D extends MessageDecoderFlyweight> D wrapMessage(D decoder, DirectBuffer buffer, int offset, int length)
-            throws ProtocolViolationException {
+    public static <D extends MessageDecoderFlyweight> D wrapMessage(
+            D decoder, DirectBuffer buffer, int offset, int length) throws ProtocolViolationException {
         new MessageShape(decoder).checkMessage(buffer, offset, length);
         return Messages.wrapDecoder(decoder, buffer, offset);
     }
 
     /** Wraps a message of fixed length that must fill its frame. */
-    static <D extends MessageDecoderFlyweight> D wrapFrame(D decoder, DirectBuffer buffer, int offset, int length)
-            throws ProtocolViolationException {
+    public static <D extends MessageDecoderFlyweight> D wrapFrame(
+            D decoder, DirectBuffer buffer, int offset, int length) throws ProtocolViolationException {
         checkFrameEnd(wrapMessage(decoder, buffer, offset, length), offset + length);
         return decoder;
     }
@@ -38,7 +38,7 @@ final class FrameChecks {
      * Checks that {@code decoder} has consumed the frame, which ends at the offset {@code frameEnd}. A later version of the
      * schema may have appended groups or variable-length fields.
      */
-    static void checkFrameEnd(MessageDecoderFlyweight decoder, int frameEnd) throws ProtocolViolationException {
+    public static void checkFrameEnd(MessageDecoderFlyweight decoder, int frameEnd) throws ProtocolViolationException {
         boolean isLaterVersion = Messages.getVersion(decoder.buffer(), decoder.offset() - Messages.HEADER_LENGTH)
                 > decoder.sbeSchemaVersion();
         if (decoder.limit() != frameEnd && !isLaterVersion) {
@@ -48,7 +48,7 @@ final class FrameChecks {
     }
 
     /** Checks that the next variable-length field of {@code decoder} lies within the frame. */
-    static void checkVariableField(String field, MessageDecoderFlyweight decoder, int frameEnd)
+    public static void checkVariableField(String field, MessageDecoderFlyweight decoder, int frameEnd)
             throws ProtocolViolationException {
         int availableLength = frameEnd - decoder.limit() - Integer.BYTES;
         if (availableLength < 0
@@ -57,7 +57,8 @@ final class FrameChecks {
         }
     }
 
-    static long checkRange(String field, long value, long minValue, long maxValue) throws ProtocolViolationException {
+    public static long checkRange(String field, long value, long minValue, long maxValue)
+            throws ProtocolViolationException {
         if (value < minValue || value > maxValue) {
             throw createMalformed(field + " is " + value + "; expected " + minValue + " to " + maxValue);
         }

@@ -145,18 +145,18 @@ public final class GatewayService extends RoleService {
     }
 
     @Override
-    long getEventPosition() {
+    public long getEventPosition() {
         return getGateway().getEventPosition();
     }
 
     @Override
-    Session openSession(Client client) {
+    public Session openSession(Client client) {
         ring.continueAt(getEventPosition());
         return new GatewaySession(this, client);
     }
 
     @Override
-    void checkClientId(long clientId, int member) throws ProtocolViolationException {
+    public void checkClientId(long clientId, int member) throws ProtocolViolationException {
         if (!getGateway().canUseClientId(clientId, member)) {
             throw ProtocolViolationException.createForeignClientId();
         }
@@ -186,7 +186,7 @@ public final class GatewayService extends RoleService {
 
     /** A former leader drops them: after a leader change the gateway itself disconnects whoever does not return. */
     @Override
-    boolean submitDeferredCommands() {
+    public boolean submitDeferredCommands() {
         if (deferredCommands.isEmpty()) {
             return false;
         }

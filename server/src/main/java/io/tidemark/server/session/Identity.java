@@ -14,23 +14,23 @@ import java.util.List;
  * @param members the indexes of the members
  * @param primaryMember the member of the first token, which owns the connection's client ids, or {@link #NO_MEMBER} for another role
  */
-record Identity(List<Principal> principals, List<String> tokenHashes, BitSet members, int primaryMember) {
-    static final int NO_MEMBER = -1;
+public record Identity(List<Principal> principals, List<String> tokenHashes, BitSet members, int primaryMember) {
+    public static final int NO_MEMBER = -1;
 
     /** Returns the principal of the first token, to which the connection's limits are charged. */
-    Principal getPrimaryPrincipal() {
+    public Principal getPrimaryPrincipal() {
         return principals.get(0);
     }
 
-    UserRole getRole() {
+    public UserRole getRole() {
         return getPrimaryPrincipal().role();
     }
 
-    boolean isMember() {
+    public boolean isMember() {
         return !members.isEmpty();
     }
 
-    boolean canRead(int member) {
+    public boolean canRead(int member) {
         return members.isEmpty() || members.get(member);
     }
 
@@ -38,7 +38,7 @@ record Identity(List<Principal> principals, List<String> tokenHashes, BitSet mem
         return members.get(member);
     }
 
-    void requireRole(UserRole role, String operation) throws ProtocolViolationException {
+    public void requireRole(UserRole role, String operation) throws ProtocolViolationException {
         if (getRole() != role) {
             throw new ProtocolViolationException(
                     ErrorCode.NOT_AUTHORIZED, operation + " requires the role " + Codes.getCode(role));

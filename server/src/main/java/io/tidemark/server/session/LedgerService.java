@@ -86,13 +86,13 @@ final class LedgerService extends RoleService {
     }
 
     @Override
-    CompletableFuture<?> startQuery(AdminRequest<?> request) {
+    public CompletableFuture<?> startQuery(AdminRequest<?> request) {
         CompletableFuture<?> archivedResult = archiveReader.startQuery(request);
         return archivedResult == null ? super.startQuery(request) : archivedResult;
     }
 
     @Override
-    Session openSession(Client client) {
+    public Session openSession(Client client) {
         TransferSession session = new TransferSession(client);
         sessions.add(session);
         client.output().sendSessionOpened(client.options().clientId(), 0);

@@ -6,9 +6,9 @@ import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
 
 /** The validated fields of an {@code OpenSession}. */
-record LogonOptions(
+public record LogonOptions(
         long clientId, long resumePosition, boolean isDropCopy, boolean cancelsOnDisconnect, int schemaVersion) {
-    static LogonOptions parse(OpenSessionDecoder message) throws ProtocolViolationException {
+    public static LogonOptions parse(OpenSessionDecoder message) throws ProtocolViolationException {
         return new LogonOptions(
                 checkRange("clientId", message.clientId(), 1, SessionProtocol.MAX_CLIENT_ID),
                 checkRange("resumePosition", message.resumePosition(), SessionProtocol.LATEST_POSITION, Long.MAX_VALUE),

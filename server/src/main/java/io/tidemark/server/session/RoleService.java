@@ -94,7 +94,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     }
 
     /** Starts to read the result of {@code request}, which completes on the event loop. */
-    CompletableFuture<?> startQuery(AdminRequest<?> request) {
+    public CompletableFuture<?> startQuery(AdminRequest<?> request) {
         return CompletableFuture.completedFuture(readResult(request));
     }
 
@@ -104,18 +104,18 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     }
 
     /** Returns the position behind the last committed account event, which is 0 except at a gateway. */
-    long getEventPosition() {
+    public long getEventPosition() {
         return 0;
     }
 
     /** Submits the node's own commands that are waiting for the log, and returns whether it submitted any. */
-    boolean submitDeferredCommands() {
+    public boolean submitDeferredCommands() {
         return false;
     }
 
     /** Refuses a {@code clientId} that the group knows as another member's. Only a gateway takes members' requests. */
-    void checkClientId(long clientId, int member) throws ProtocolViolationException {}
+    public void checkClientId(long clientId, int member) throws ProtocolViolationException {}
 
     /** Starts a session on the leader, and sends {@code SessionOpened}. */
-    abstract Session openSession(Client client);
+    public abstract Session openSession(Client client);
 }

@@ -4,7 +4,7 @@ import io.tidemark.server.loop.Poller;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The requests and answers of one client during one term of this node's leadership. */
-interface Session extends Poller {
+public interface Session extends Poller {
     /** Handles a {@code RequestBatch} or a {@code Transfer}. Returns false to be offered the frame again later. */
     boolean onRequest(UnsafeBuffer buffer, int offset, int length, long nowNs) throws ProtocolViolationException;
 

@@ -1,2 +1,2 @@
-/** The node's side of the client protocol. It has no sockets: frames come in and go out through narrow interfaces. */
+/** Each role's sessions on its leader: they check requests, submit them to the log and send the responses. */
 package io.tidemark.server.session;

@@ -36,6 +36,7 @@ import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.UserCredentials;
+import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.session.TestClient.Event;
 import java.io.IOException;
 import java.nio.file.Path;

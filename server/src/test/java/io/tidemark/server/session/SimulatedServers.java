@@ -21,6 +21,8 @@ import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.server.config.UserCredentials;
+import io.tidemark.server.connection.Authenticator;
+import io.tidemark.server.connection.ClientRegistry;
 import io.tidemark.server.loop.Worker;
 import java.io.IOException;
 import java.nio.file.Path;

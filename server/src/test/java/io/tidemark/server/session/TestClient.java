@@ -12,6 +12,8 @@ import io.tidemark.protocol.wire.OpenSessionEncoder;
 import io.tidemark.protocol.wire.ProtocolErrorDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
+import io.tidemark.server.connection.ClientConnection;
+import io.tidemark.server.connection.ClientRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.tidemark.server.session;
+package io.tidemark.server.connection;
 
 import io.tidemark.margin.Member;
 import io.tidemark.margin.ReferenceData;
@@ -8,6 +8,9 @@ import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.config.Tokens;
+import io.tidemark.server.session.Identity;
+import io.tidemark.server.session.ProtocolViolationException;
+import io.tidemark.server.session.RoleService;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

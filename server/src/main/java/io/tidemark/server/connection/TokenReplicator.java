@@ -1,9 +1,10 @@
-package io.tidemark.server.session;
+package io.tidemark.server.connection;
 
 import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.TokenEdits;
+import io.tidemark.server.session.RoleService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,4 +1,4 @@
-package io.tidemark.server.session;
+package io.tidemark.server.connection;
 
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ReferenceData;
@@ -7,6 +7,7 @@ import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.wire.DirectoryEncoder;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.session.Identity;
 import java.util.stream.IntStream;
 
 /** Encodes the {@code Directory} that one identity may see. Its inputs are immutable, so any thread may call. */

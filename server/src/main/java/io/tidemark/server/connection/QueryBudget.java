@@ -1,12 +1,13 @@
-package io.tidemark.server.session;
+package io.tidemark.server.connection;
 
+import io.tidemark.server.session.RateLimiter;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Limits one member's queries, over all its connections, to one at a time and to 2% of the event loop. A count would not
  * do, because the cost of a query grows with the member's orders.
  */
-final class QueryBudget {
+public final class QueryBudget {
     private static final int LOOP_MICROS_PER_SECOND = 20_000;
 
     private final RateLimiter loopTime = new RateLimiter(LOOP_MICROS_PER_SECOND);
@@ -20,7 +21,7 @@ final class QueryBudget {
         isQueryRunning = true;
     }
 
-    void chargeLoopTime(long startNs, long endNs) {
+    public void chargeLoopTime(long startNs, long endNs) {
         loopTime.charge(TimeUnit.NANOSECONDS.toMicros(endNs - startNs), endNs);
     }
 

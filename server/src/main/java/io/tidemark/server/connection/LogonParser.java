@@ -1,4 +1,4 @@
-package io.tidemark.server.session;
+package io.tidemark.server.connection;
 
 import static io.tidemark.server.session.ProtocolViolationException.createMalformed;
 
@@ -6,6 +6,8 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.LogonDecoder;
+import io.tidemark.server.session.FrameChecks;
+import io.tidemark.server.session.ProtocolViolationException;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;

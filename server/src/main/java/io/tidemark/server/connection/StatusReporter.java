@@ -1,4 +1,4 @@
-package io.tidemark.server.session;
+package io.tidemark.server.connection;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Release;
@@ -6,6 +6,9 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.wire.NodeStatusEncoder;
 import io.tidemark.replication.Replica;
+import io.tidemark.server.session.ClientOutput;
+import io.tidemark.server.session.Identity;
+import io.tidemark.server.session.RoleService;
 import java.util.Map;
 
 /** Sends {@code NodeStatus}, and detects the changes of which every client is told at once. */

@@ -1,4 +1,4 @@
-package io.tidemark.server.session;
+package io.tidemark.server.connection;
 
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.FrameSink;
@@ -10,6 +10,10 @@ import io.tidemark.server.config.Topology;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.ThrottledLog;
 import io.tidemark.server.loop.Worker;
+import io.tidemark.server.session.ClientOutput;
+import io.tidemark.server.session.Identity;
+import io.tidemark.server.session.ProtocolViolationException;
+import io.tidemark.server.session.RoleService;
 import io.tidemark.upgrade.PreviousResults;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -146,7 +150,7 @@ public final class ClientRegistry implements Poller {
                 .start(json);
     }
 
-    QueryBudget getQueryBudget(Identity identity) {
+    public QueryBudget getQueryBudget(Identity identity) {
         return queryBudgets.computeIfAbsent(identity.getPrimaryPrincipal(), user -> new QueryBudget());
     }
 

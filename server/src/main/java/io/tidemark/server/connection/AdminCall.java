@@ -1,4 +1,4 @@
-package io.tidemark.server.session;
+package io.tidemark.server.connection;
 
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminJson;
@@ -11,6 +11,8 @@ import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.archive.ArchiveUnavailableException;
 import io.tidemark.server.loop.Worker;
+import io.tidemark.server.session.Identity;
+import io.tidemark.server.session.RoleService;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;

@@ -1,4 +1,4 @@
-package io.tidemark.server.session;
+package io.tidemark.server.connection;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,6 +12,9 @@ import io.tidemark.protocol.wire.LogonDecoder;
 import io.tidemark.protocol.wire.ProtocolErrorEncoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.loop.Poller;
+import io.tidemark.server.session.ClientOutput;
+import io.tidemark.server.session.FrameChecks;
+import io.tidemark.server.session.ProtocolViolationException;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
