@@ -2,7 +2,7 @@ package io.tidemark.engine;
 
 import static io.tidemark.protocol.Messages.wrapDecoder;
 
-import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.ForwardedCancelDecoder;

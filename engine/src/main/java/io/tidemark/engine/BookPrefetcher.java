@@ -2,8 +2,8 @@ package io.tidemark.engine;
 
 import static io.tidemark.engine.BookOrderPrefetcher.WINDOW_LENGTH;
 
-import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Side;
 

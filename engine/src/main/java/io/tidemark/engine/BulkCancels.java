@@ -3,7 +3,7 @@ package io.tidemark.engine;
 import io.tidemark.engine.SelectedOrders.Completion;
 import io.tidemark.engine.SelectedOrders.Pass;
 import io.tidemark.escrow.StepPacer;
-import io.tidemark.margin.OrderSelection;
+import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.wire.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package io.tidemark.engine;
 
 import io.tidemark.margin.Contract;
-import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.settings.ExchangeSettings;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.tidemark.engine;
 
 import static io.tidemark.engine.BookOrderPool.NO_SLOT;
 
-import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -1,8 +1,8 @@
 package io.tidemark.engine;
 
-import io.tidemark.margin.ExchangeSettings;
-import io.tidemark.margin.OrderSelection;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.settings.ExchangeSettings;
+import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;

@@ -1,7 +1,7 @@
 package io.tidemark.engine;
 
-import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.LotReservation;
 import io.tidemark.protocol.Messages;

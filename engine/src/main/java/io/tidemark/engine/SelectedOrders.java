@@ -1,8 +1,8 @@
 package io.tidemark.engine;
 
 import io.tidemark.escrow.SlotScan;
-import io.tidemark.margin.ExchangeSettings;
-import io.tidemark.margin.SelectionTable;
+import io.tidemark.margin.settings.ExchangeSettings;
+import io.tidemark.margin.settings.SelectionTable;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;

@@ -5,8 +5,8 @@ import static io.tidemark.engine.EngineFixture.UNFUNDED_ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.escrow.ResourceIds;
-import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.wire.AllocationEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.Side;

@@ -1,8 +1,8 @@
 package io.tidemark.gateway;
 
 import io.tidemark.escrow.Holder;
-import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.GroupLayout;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -2,9 +2,9 @@ package io.tidemark.gateway;
 
 import io.tidemark.escrow.SlotScan;
 import io.tidemark.escrow.StepPacer;
-import io.tidemark.margin.ExchangeSettings;
-import io.tidemark.margin.OrderSelection;
-import io.tidemark.margin.SelectionTable;
+import io.tidemark.margin.settings.ExchangeSettings;
+import io.tidemark.margin.settings.OrderSelection;
+import io.tidemark.margin.settings.SelectionTable;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.StateMachine;

@@ -1,6 +1,6 @@
 package io.tidemark.gateway;
 
-import io.tidemark.margin.OrderSelection;
+import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.wire.AmendOrderEncoder;

@@ -2,8 +2,8 @@ package io.tidemark.gateway;
 
 import io.tidemark.escrow.StepPacer;
 import io.tidemark.gateway.fix.FixAction.CancelOrders;
-import io.tidemark.margin.ExchangeSettings;
-import io.tidemark.margin.OrderSelection;
+import io.tidemark.margin.settings.ExchangeSettings;
+import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;

@@ -1,7 +1,7 @@
 package io.tidemark.gateway;
 
-import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -2,7 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.margin.ExchangeSettings;
+import io.tidemark.margin.settings.ExchangeSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;

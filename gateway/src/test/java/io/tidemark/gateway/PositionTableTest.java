@@ -3,8 +3,8 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.settings.ExchangeSettings;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

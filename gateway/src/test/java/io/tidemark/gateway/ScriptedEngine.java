@@ -2,8 +2,8 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.margin.OrderSelection;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.Effect;

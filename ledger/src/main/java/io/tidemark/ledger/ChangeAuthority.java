@@ -1,5 +1,10 @@
 package io.tidemark.ledger;
 
+import io.tidemark.ledger.command.ChangePlan;
+import io.tidemark.ledger.command.ChangeSubjects;
+import io.tidemark.ledger.command.CommandAssembler;
+import io.tidemark.ledger.command.CommandPlanner;
+import io.tidemark.ledger.command.ParsedCommand;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;

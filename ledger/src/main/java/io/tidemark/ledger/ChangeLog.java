@@ -1,8 +1,9 @@
 package io.tidemark.ledger;
 
+import io.tidemark.ledger.command.CommandDescriptions;
+import io.tidemark.ledger.command.ParsedCommand;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Money;
-import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -23,7 +24,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +97,7 @@ final class ChangeLog {
     /** Returns whether the key of {@code request} is recorded for a different command. */
     boolean isKeyReused(LedgerRequest.Submit request) {
         CommandRecord command = commandsByKey.get(request.key());
-        return command != null && command.checksum() != computeChecksum(request.command());
+        return command != null && command.checksum() != ParsedCommand.computeChecksum(request.command());
     }
 
     /** Returns the records before {@code beforeTimeUs}, newest first. */
@@ -186,11 +186,5 @@ final class ChangeLog {
     private static <V> Stream<Map.Entry<Long, V>> streamBefore(NavigableMap<Long, V> records, long timeUs) {
         return Stream.iterate(
                 records.lowerEntry(timeUs), Objects::nonNull, entry -> records.lowerEntry(entry.getKey()));
-    }
-
-    static int computeChecksum(Command command) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(AdminJson.write(command));
-        return (int) checksum.getValue();
     }
 }

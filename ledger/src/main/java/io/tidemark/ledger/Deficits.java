@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.ledger.command.CommandDescriptions;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Role;

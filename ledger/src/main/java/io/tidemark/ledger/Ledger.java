@@ -5,6 +5,8 @@ import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
 import io.tidemark.escrow.StepPacer;
 import io.tidemark.ledger.archive.ArchiveState;
+import io.tidemark.ledger.command.CommandAssembler;
+import io.tidemark.ledger.command.CommandPlanner;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
@@ -126,7 +128,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         review = new SettlementReview(shard, marks, members, settlement);
         receiver = new ChangeReceiver(shard, members, corrector, limits, settlement);
         authority = new ChangeAuthority(
-                shard, new CommandPlanner(shard, marks, settlement), review, deficits, receiver, changeLog, leases);
+                shard,
+                new CommandPlanner(shard.layout, shard.settings, marks::getPrice, settlement::getTradingDay),
+                review,
+                deficits,
+                receiver,
+                changeLog,
+                leases);
         reports = new LedgerReports(shard, marks, members, deficits, leases);
     }
 

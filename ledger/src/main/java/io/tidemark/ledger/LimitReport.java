@@ -38,7 +38,7 @@ final class LimitReport {
 
     /** Ranks all limits of the query's owner, or without an owner, the limits under which lots are held. */
     Page<LedgerLimit> readPage() {
-        LimitScope scope = query.scope() == null ? null : PositionLimits.toLimitScope(query.scope());
+        LimitScope scope = query.scope() == null ? null : LimitScope.fromScope(query.scope());
         List<LimitScope> scopes = scope == null ? List.of(LimitScope.values()) : List.of(scope);
         if (query.id() == null) {
             return query.resources() == null

@@ -7,8 +7,6 @@ import io.tidemark.margin.Contract;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
-import io.tidemark.protocol.admin.Scope;
-import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -19,14 +17,6 @@ final class PositionLimits {
 
     PositionLimits(Shard shard) {
         this.shard = shard;
-    }
-
-    static LimitScope toLimitScope(Scope scope) {
-        return switch (scope) {
-            case MEMBER -> LimitScope.MEMBER;
-            case GROUP -> LimitScope.GROUP;
-            case ACCOUNT -> throw new InvalidInputException("scope of a position limit must be member or group");
-        };
     }
 
     /** Settles the lots of an opening fill against the loans that covered them, or lends those of a closing fill to the account's gateway. */

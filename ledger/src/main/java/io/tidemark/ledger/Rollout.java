@@ -1,5 +1,7 @@
 package io.tidemark.ledger;
 
+import io.tidemark.ledger.command.ChangePlan;
+import io.tidemark.ledger.command.ChangeSubjects;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;

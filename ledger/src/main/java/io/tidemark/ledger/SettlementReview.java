@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.ledger.command.SettlementPrices;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
@@ -50,7 +51,7 @@ final class SettlementReview {
     }
 
     private SettlementPrices resolvePrices(Command.Settle command) {
-        return new SettlementPrices(command, settlement.getTradingDay(), shard.getReferenceData(), marks);
+        return new SettlementPrices(command, settlement.getTradingDay(), shard.getReferenceData(), marks::getPrice);
     }
 
     /** Returns the effects on this shard's members, or throws the {@link InvalidInputException} that would reject it. */

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** Length-prefixed primitive arrays, converted in bulk so that a JVM that has just started reads them quickly. */
-final class ArrayCodec {
+public final class ArrayCodec {
     private static final int CHUNK_LENGTH = 8192;
 
     private ArrayCodec() {}
@@ -19,7 +19,7 @@ final class ArrayCodec {
         return length;
     }
 
-    static void writeInts(DataOutput output, int[] values, int length) throws IOException {
+    public static void writeInts(DataOutput output, int[] values, int length) throws IOException {
         output.writeInt(length);
         ByteBuffer chunk = ByteBuffer.allocate(Math.min(length, CHUNK_LENGTH) * Integer.BYTES);
         for (int start = 0; start < length; start += CHUNK_LENGTH) {
@@ -29,7 +29,7 @@ final class ArrayCodec {
         }
     }
 
-    static int[] readInts(DataInput input, int maxLength) throws IOException {
+    public static int[] readInts(DataInput input, int maxLength) throws IOException {
         int[] values = new int[readLength(input, maxLength)];
         ByteBuffer chunk = ByteBuffer.allocate(Math.min(values.length, CHUNK_LENGTH) * Integer.BYTES);
         for (int start = 0; start < values.length; start += CHUNK_LENGTH) {

@@ -1,6 +1,8 @@
 package io.tidemark.margin;
 
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.base.InvalidInputException;
 
 /** The kind of owner that a position limit applies to. */
 public enum LimitScope {
@@ -10,5 +12,13 @@ public enum LimitScope {
     /** Returns the lower-case name used in files and JSON. */
     public String getCode() {
         return Codes.getCode(this);
+    }
+
+    public static LimitScope fromScope(Scope scope) {
+        return switch (scope) {
+            case MEMBER -> MEMBER;
+            case GROUP -> GROUP;
+            case ACCOUNT -> throw new InvalidInputException("scope of a position limit must be member or group");
+        };
     }
 }

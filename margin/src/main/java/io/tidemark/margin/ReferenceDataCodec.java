@@ -7,13 +7,14 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** The binary form of {@link ReferenceData}. */
-final class ReferenceDataCodec {
+public final class ReferenceDataCodec {
     private static final int VERSION = 1;
 
     private ReferenceDataCodec() {}
 
     /** A snapshot passes {@code opening}, which {@link #read} needs too. It omits those accounts, and has the trading status. */
-    static void write(ReferenceData data, @Nullable ReferenceData opening, DataOutput output) throws IOException {
+    public static void write(ReferenceData data, @Nullable ReferenceData opening, DataOutput output)
+            throws IOException {
         output.writeByte(VERSION);
         output.writeInt(data.getProductCount());
         for (Product product : data.getProducts()) {
@@ -50,7 +51,7 @@ final class ReferenceDataCodec {
         }
     }
 
-    static ReferenceData read(@Nullable ReferenceData opening, DataInput input) throws IOException {
+    public static ReferenceData read(@Nullable ReferenceData opening, DataInput input) throws IOException {
         Snapshots.checkVersion(input, "reference data", VERSION);
         ReferenceDataBuilder builder = new ReferenceDataBuilder();
         Snapshots.readEach(input, () -> builder.addProduct(readProduct(input)));

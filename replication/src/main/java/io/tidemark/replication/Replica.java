@@ -93,8 +93,6 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         channels.openChannel(group);
     }
 
-    
-
     /** See {@link ChannelTransport#relayCongestion}. */
     public void relayCongestion(int group) {
         channels.relayCongestion(group);
@@ -155,7 +153,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 return deadlineNs;
             }
             long nowNs = environment.clock().nanoTime();
-deadlineNs = Math.min(deadlineNs, channels.poll(nowNs));
+            deadlineNs = Math.min(deadlineNs, channels.poll(nowNs));
             if (!appender.tryAppendEntry(nowNs, channels)) {
                 return Math.min(deadlineNs, appender.getDeadlineNs());
             }

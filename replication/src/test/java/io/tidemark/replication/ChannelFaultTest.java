@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.channel.ChannelConfig;
-import io.tidemark.replication.simulated.SimulatedFault;
 import io.tidemark.replication.simulated.FaultInjector;
+import io.tidemark.replication.simulated.SimulatedFault;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -176,8 +176,6 @@ class ChannelTest {
         assertThat(counters.getControlPacketCount()).isLessThan(10 + 2 * 10_000 / 300);
     }
 
-    
-
     /** Otherwise its new messages would be dropped as duplicates of those that it has forgotten. */
     @Test
     void groupWhoseDisksAreAllOldStopsWhenItHearsFromAPeer() {

@@ -9,7 +9,6 @@ import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** A running simulated cluster of {@link SequenceMachine}s. */
@@ -25,10 +24,13 @@ final class SequenceCluster {
                 .setRetentionBytes(1 << 20)
                 .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
                 .build());
-        simulation = new SimulatedCluster<>(seed, GROUP_COUNT, (node, environment) -> new Replica<>(
-                    configure.apply(ReplicaConfig.createDefault(node, GROUP_COUNT, logFactory)),
-                    SequenceMachine::new,
-                    environment));
+        simulation = new SimulatedCluster<>(
+                seed,
+                GROUP_COUNT,
+                (node, environment) -> new Replica<>(
+                        configure.apply(ReplicaConfig.createDefault(node, GROUP_COUNT, logFactory)),
+                        SequenceMachine::new,
+                        environment));
         simulation.startStoppedNodes();
         runForMs(3000);
     }

@@ -117,6 +117,7 @@ final class ContractChanges {
     }
 
     private SettingHistory<Limits> getLimits(Contract contract) {
-        return limits.computeIfAbsent(contract, key -> new SettingHistory<>(new Limits(key.lowerLimit(), key.upperLimit())));
+        return limits.computeIfAbsent(
+                contract, key -> new SettingHistory<>(new Limits(key.lowerLimit(), key.upperLimit())));
     }
 }

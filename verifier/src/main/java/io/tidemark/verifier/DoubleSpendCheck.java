@@ -138,6 +138,7 @@ final class DoubleSpendCheck {
         Product product = position.contract().product();
         return limits.computeIfAbsent(
                 new LimitKey(scope, owner, product.name(), position.isLong()),
-                key -> new TrackedResource(key.toString(), Promise.POSITION_LIMITS, exchange.getLimit(scope, owner, product)));
+                key -> new TrackedResource(
+                        key.toString(), Promise.POSITION_LIMITS, exchange.getLimit(scope, owner, product)));
     }
 }

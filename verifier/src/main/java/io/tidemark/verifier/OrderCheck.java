@@ -33,7 +33,12 @@ final class OrderCheck {
     private final Set<Account> longAccounts = new HashSet<>();
     private final Set<Account> shortAccounts = new HashSet<>();
 
-    OrderCheck(ExchangeFiles exchange, Trades trades, DoubleSpendCheck credit, ContractChanges changes, Findings findings) {
+    OrderCheck(
+            ExchangeFiles exchange,
+            Trades trades,
+            DoubleSpendCheck credit,
+            ContractChanges changes,
+            Findings findings) {
         this.changes = changes;
         this.exchange = exchange;
         this.trades = trades;

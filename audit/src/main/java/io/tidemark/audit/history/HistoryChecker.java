@@ -147,7 +147,8 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
             TransferKey transfer = new TransferKey(row.member(), row.orderId());
             Long previousCents = transferredCents.put(transfer, cents);
             if (previousCents != null && previousCents != cents) {
-                throw new Violation(AuditedPromise.EXACTLY_ONCE, transfer + " was acknowledged with two different amounts");
+                throw new Violation(
+                        AuditedPromise.EXACTLY_ONCE, transfer + " was acknowledged with two different amounts");
             }
         }
     }

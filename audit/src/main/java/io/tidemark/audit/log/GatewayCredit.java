@@ -1,8 +1,8 @@
 package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.AuditedEvent;
-import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.audit.promise.AuditedPromise;
+import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.audit.promise.TrackedOrder;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.ResourceIds;

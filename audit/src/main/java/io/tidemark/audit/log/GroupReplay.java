@@ -192,7 +192,8 @@ final class GroupReplay {
             }
         }
         if (logs.isEmpty()) {
-            throw new Violation(AuditedPromise.DURABILITY, "no replica has a readable log: " + String.join("; ", notes));
+            throw new Violation(
+                    AuditedPromise.DURABILITY, "no replica has a readable log: " + String.join("; ", notes));
         }
     }
 
@@ -237,7 +238,8 @@ final class GroupReplay {
         try {
             state.applyEntry(payload, 0, payload.capacity());
         } catch (AssertionError brokenInvariant) {
-            throw new Violation(AuditedPromise.DURABILITY, "the entry cannot be applied: " + brokenInvariant.getMessage());
+            throw new Violation(
+                    AuditedPromise.DURABILITY, "the entry cannot be applied: " + brokenInvariant.getMessage());
         }
     }
 

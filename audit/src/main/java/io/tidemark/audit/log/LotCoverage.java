@@ -1,7 +1,7 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.audit.promise.AuditedPromise;
+import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.ReferenceData;

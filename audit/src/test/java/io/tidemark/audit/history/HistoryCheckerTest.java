@@ -65,7 +65,8 @@ class HistoryCheckerTest {
                 .add(HistoryType.DEPOSITED, "", 1, 5)
                 .add(HistoryType.DEPOSITED, "", 1, 5);
 
-        assertViolation(AuditedPromise.EXACTLY_ONCE, "transfer 1 of member M answers no unanswered request", this::checkRows);
+        assertViolation(
+                AuditedPromise.EXACTLY_ONCE, "transfer 1 of member M answers no unanswered request", this::checkRows);
     }
 
     private void checkRows() {

@@ -71,7 +71,9 @@ class ClusterCheckerTest {
         cluster.injectHiddenMessage(LEDGER, 0, encodeAllocation(GROUP_LIMIT, 101));
 
         assertViolation(
-                AuditedPromise.POSITION_LIMITS, "long limit of member M in P", () -> cluster.sendOrder(0, Side.BUY, 101));
+                AuditedPromise.POSITION_LIMITS,
+                "long limit of member M in P",
+                () -> cluster.sendOrder(0, Side.BUY, 101));
     }
 
     @Test
@@ -102,7 +104,9 @@ class ClusterCheckerTest {
         IntStream.range(0, 20).forEach(index -> trade());
 
         assertViolation(
-                AuditedPromise.EXACTLY_ONCE, "the messages applied from engine-0 differ", cluster.checker::checkFinalState);
+                AuditedPromise.EXACTLY_ONCE,
+                "the messages applied from engine-0 differ",
+                cluster.checker::checkFinalState);
     }
 
     @Test

@@ -88,7 +88,10 @@ final class HolderModel {
                 () -> order.get().amount > 0,
                 () -> cancelOrder(claimId));
         environment.addEvent(
-                EscrowEvent.FILL, name + " fills order " + claimId, () -> getFrozen(order.get()) > 0, () -> fillOrder(order));
+                EscrowEvent.FILL,
+                name + " fills order " + claimId,
+                () -> getFrozen(order.get()) > 0,
+                () -> fillOrder(order));
     }
 
     private void addReservation(int lots) {

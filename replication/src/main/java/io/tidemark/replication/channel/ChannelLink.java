@@ -107,7 +107,7 @@ final class ChannelLink {
     }
 
     /** Sends what is due and returns the next deadline. */
-    long poll(long nowNs,  boolean relaysCongestion) {
+    long poll(long nowNs, boolean relaysCongestion) {
         clocks.advanceTime(nowNs);
         // Most links of a busy leader have nothing to do in most polls. Both positions only grow, so their sum shows a
         // change.

@@ -49,8 +49,6 @@ final class ChannelSender {
         return ackPosition < backlog.getEndPosition();
     }
 
-    
-
     void onAck(long position) {
         ackPosition = Math.max(ackPosition, position);
         nextPosition = Math.max(nextPosition, ackPosition);

@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ChannelTransport implements Network.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChannelTransport.class);
-    
 
     /** Far longer than an election. A group that has no leader for longer has lost its majority, and counts as lost. */
     private static final long MAX_LEADERLESS_NS = 2_000_000_000;
@@ -48,7 +47,6 @@ public final class ChannelTransport implements Network.Listener {
     private int leaderReplica = ReplicatedLog.NO_LEADER;
     private long presenceEndNs = Long.MIN_VALUE;
     private long loopbackPosition;
-    
 
     /** {@code onUnsentAcknowledged} receives a group that acknowledges more than this leader's log has sent to it. */
     public ChannelTransport(
@@ -90,8 +88,6 @@ public final class ChannelTransport implements Network.Listener {
         opened[group] = true;
     }
 
-    
-
     /** Makes this group count as congested at all its peers while the channel from {@code group} to it is. */
     public void relayCongestion(int group) {
         relayedGroups.set(group);
@@ -124,7 +120,8 @@ public final class ChannelTransport implements Network.Listener {
     }
 
     /** Sends what is due and returns the next deadline. */
- public long poll(long nowNs) { LeaderContext leader = context;
+    public long poll(long nowNs) {
+        LeaderContext leader = context;
         if (leader == null) {
             return Long.MAX_VALUE;
         }
@@ -134,8 +131,7 @@ public final class ChannelTransport implements Network.Listener {
         for (int group = 0; group < links.length; group++) {
             if (links[group] != null || (group != localGroup && isInUse(group, leader.state()))) {
                 ChannelLink link = getOrCreateLink(group, leader);
-                deadlineNs =
-                        Math.min(deadlineNs, link.poll(nowNs,  relaysCongestion));
+                deadlineNs = Math.min(deadlineNs, link.poll(nowNs, relaysCongestion));
                 congestedGroups.set(group, link.isCongested());
             }
         }
@@ -231,8 +227,6 @@ public final class ChannelTransport implements Network.Listener {
             link.onDisconnected(node);
         }
     }
-
-    
 
     private boolean hasCongestionToRelay() {
         for (int group = relayedGroups.nextSetBit(0); group >= 0; group = relayedGroups.nextSetBit(group + 1)) {

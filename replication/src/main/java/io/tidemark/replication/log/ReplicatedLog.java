@@ -60,7 +60,7 @@ public interface ReplicatedLog extends Network.Listener {
     boolean isReplaying();
 
     /** Returns whether this replica leads, and has measured that a network hop outlasts a sync. */
- boolean isNetworkSlow();
+    boolean isNetworkSlow();
 
     long getCommitIndex();
 

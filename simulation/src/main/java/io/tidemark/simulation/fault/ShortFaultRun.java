@@ -2,9 +2,9 @@ package io.tidemark.simulation.fault;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.replication.simulated.SimulatedFault;
 import io.tidemark.replication.simulated.FaultInjector;
 import io.tidemark.replication.simulated.Scheduler;
+import io.tidemark.replication.simulated.SimulatedFault;
 import io.tidemark.simulation.SimulatedExchange;
 import java.time.Duration;
 import java.util.Arrays;
@@ -70,7 +70,8 @@ final class ShortFaultRun {
     /** Brings a gateway back at about the time of its fence, which independent faults rarely do. */
     private void loseGateway() {
         long durationNs = cluster.drawDurationNs(Duration.ofSeconds(8), Duration.ofSeconds(13));
-        SimulatedFault fault = List.of(SimulatedFault.GROUP_PARTITION, SimulatedFault.GROUP_PAUSE, SimulatedFault.GROUP_POWER_LOSS)
+        SimulatedFault fault = List.of(
+                        SimulatedFault.GROUP_PARTITION, SimulatedFault.GROUP_PAUSE, SimulatedFault.GROUP_POWER_LOSS)
                 .get(random.nextInt(3));
         int gateway = random.nextInt(exchange.getLayout().gatewayCount());
         long burstNs = MILLISECONDS.toNanos(20);

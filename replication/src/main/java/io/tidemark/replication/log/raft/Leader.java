@@ -61,7 +61,8 @@ final class Leader {
         return Math.max(pipeline.getNextAppendTimeNs(), isDraining(nowNs) ? handoverDeadlineNs : Long.MIN_VALUE);
     }
 
-    boolean isNetworkSlow() { return pipeline.isNetworkSlow();
+    boolean isNetworkSlow() {
+        return pipeline.isNetworkSlow();
     }
 
     long getPreviousTermStartNs() {

@@ -44,7 +44,8 @@ final class Pipeline {
         return lastAppendNs;
     }
 
-    boolean isNetworkSlow() { return timer.isHopSlowerThanSync();
+    boolean isNetworkSlow() {
+        return timer.isHopSlowerThanSync();
     }
 
     ReplicationStream getPrimary() {

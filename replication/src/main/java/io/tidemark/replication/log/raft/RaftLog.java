@@ -157,7 +157,8 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public boolean isNetworkSlow() { return leader != null && leader.isNetworkSlow();
+    public boolean isNetworkSlow() {
+        return leader != null && leader.isNetworkSlow();
     }
 
     @Override

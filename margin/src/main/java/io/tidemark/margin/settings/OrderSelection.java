@@ -1,5 +1,6 @@
-package io.tidemark.margin;
+package io.tidemark.margin.settings;
 
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Side;

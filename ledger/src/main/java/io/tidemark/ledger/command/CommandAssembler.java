@@ -1,4 +1,4 @@
-package io.tidemark.ledger;
+package io.tidemark.ledger.command;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.AdminCodec;
@@ -21,16 +21,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The work on the longest command exceeds the election timeout, so empty parts spread it over several log entries.
  */
-final class CommandAssembler {
+public final class CommandAssembler {
     /** Exceeds the changes that one node serves at a time. */
     private static final int MAX_INCOMPLETE_COUNT = 32;
 
     /** An empty part: {@code index} counts from 0, at which the command is parsed. */
-    record Step(ParsedCommand command, int index) {
+    public record Step(ParsedCommand command, int index) {
         // A node submits two parts at a time, so steps that are two apart fall into different entries.
-        static final int CHECKSUM = 2;
-        static final int PLAN = 4;
-        static final int APPLY = AdminCodec.EMPTY_PART_COUNT - 1;
+        public static final int CHECKSUM = 2;
+        public static final int PLAN = 4;
+        public static final int APPLY = AdminCodec.EMPTY_PART_COUNT - 1;
     }
 
     private final Map<Long, ByteArrayOutputStream> prefixesByDigest = new LinkedHashMap<>();
@@ -41,7 +41,7 @@ final class CommandAssembler {
     private long parsedDigest;
 
     /** Returns the step if {@code part} follows the whole content. Parts of a concurrent retry are duplicates. */
-    Optional<Step> addPart(LoggedCommandPartDecoder part) {
+    public Optional<Step> addPart(LoggedCommandPartDecoder part) {
         if (part.start() == 0 && !prefixesByDigest.containsKey(part.digest())) {
             if (prefixesByDigest.size() == MAX_INCOMPLETE_COUNT) {
                 prefixesByDigest.remove(prefixesByDigest.keySet().iterator().next());
@@ -71,19 +71,19 @@ final class CommandAssembler {
         return Optional.of(step);
     }
 
-    void onLeaderChange() {
+    public void onLeaderChange() {
         prefixesByDigest.clear();
         parsedCommand = null;
     }
 
-    void writeSnapshot(DataOutput output) throws IOException {
+    public void writeSnapshot(DataOutput output) throws IOException {
         Snapshots.writeEach(output, prefixesByDigest.entrySet(), entry -> {
             output.writeLong(entry.getKey());
             Snapshots.writeBytes(output, entry.getValue().toByteArray());
         });
     }
 
-    void readSnapshot(DataInput input) throws IOException {
+    public void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> {
             var prefix = new ByteArrayOutputStream();
             prefixesByDigest.put(input.readLong(), prefix);

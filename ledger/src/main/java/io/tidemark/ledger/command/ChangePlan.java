@@ -1,4 +1,4 @@
-package io.tidemark.ledger;
+package io.tidemark.ledger.command;
 
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
@@ -14,8 +14,8 @@ import java.util.List;
  * @param messages sent to each group of {@code stages}, and applied by shard 0 at once unless the kind is {@code MARK}
  * @param stages sets of groups. They are sent the messages in this order, at times that {@code kind} decides
  */
-record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) {
-    enum Kind {
+public record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) {
+    public enum Kind {
         /** Goes to shards, then engines, then gateways, so that no group receives an index that it does not know. */
         REFERENCE,
         /** Adds no index, so it goes to all groups without awaiting any, and a stopped group delays it at no other. */
@@ -32,13 +32,13 @@ record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) {
         MARK
     }
 
-    void writeSnapshot(DataOutput output) throws IOException {
+    public void writeSnapshot(DataOutput output) throws IOException {
         output.writeUTF(kind.name());
         Snapshots.writeEach(output, messages, message -> Snapshots.writeBytes(output, message));
         Snapshots.writeEach(output, stages, stage -> Snapshots.writeBits(output, stage));
     }
 
-    static ChangePlan readSnapshot(DataInput input) throws IOException {
+    public static ChangePlan readSnapshot(DataInput input) throws IOException {
         ChangePlan plan = new ChangePlan(Kind.valueOf(input.readUTF()), new ArrayList<>(), new ArrayList<>());
         Snapshots.readEach(input, () -> plan.messages.add(Snapshots.readBytes(input)));
         Snapshots.readEach(input, () -> plan.stages.add(BitSet.valueOf(Snapshots.readBytes(input))));

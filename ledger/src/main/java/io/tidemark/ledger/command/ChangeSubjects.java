@@ -1,7 +1,7 @@
-package io.tidemark.ledger;
+package io.tidemark.ledger.command;
 
-import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
@@ -14,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Names the settings that a change reads or writes. Changes with a common subject reach every group in the order of their
  * commands. Others commute, so one may overtake another that waits for a stopped group.
  */
-final class ChangeSubjects {
+public final class ChangeSubjects {
 
     /** An addition assigns the next index, and a position limit may name an added owner. */
     private static final String PARTIES = "parties";
@@ -23,7 +23,7 @@ final class ChangeSubjects {
     private static final String MARGIN_TERMS = "margin terms";
 
     /** A listing assigns the next index, and a settlement replaces the price limits of all contracts. */
-    static final String CONTRACTS = "contracts";
+    public static final String CONTRACTS = "contracts";
 
     // The name of a product follows.
     private static final String ORDER_SIZE = "order size of ";
@@ -32,7 +32,7 @@ final class ChangeSubjects {
 
     private ChangeSubjects() {}
 
-    static Set<String> listSubjects(ChangePlan plan) {
+    public static Set<String> listSubjects(ChangePlan plan) {
         Set<String> subjects = new HashSet<>();
         for (byte[] message : plan.messages()) {
             var buffer = new UnsafeBuffer(message);

@@ -1,7 +1,9 @@
-package io.tidemark.margin;
+package io.tidemark.margin.settings;
 
-import static io.tidemark.margin.OrderSelection.ALL;
+import static io.tidemark.margin.settings.OrderSelection.ALL;
 
+import io.tidemark.margin.Bounds;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Reason;

@@ -1,5 +1,10 @@
-package io.tidemark.margin;
+package io.tidemark.margin.settings;
 
+import io.tidemark.margin.ArrayCodec;
+import io.tidemark.margin.Bounds;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceDataCodec;
+import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.TokenRegistry;

@@ -1,4 +1,4 @@
-package io.tidemark.margin;
+package io.tidemark.margin.settings;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;

@@ -1,12 +1,13 @@
-package io.tidemark.ledger;
+package io.tidemark.ledger.command;
 
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
-import io.tidemark.margin.ExchangeSettings;
 import io.tidemark.margin.GroupSpellings;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.margin.settings.ExchangeSettings;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.Role;
@@ -23,26 +24,32 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Validates an operator's command and turns it into a {@link ChangePlan}. It changes no state. */
-final class CommandPlanner {
+public final class CommandPlanner {
     /** Keeps a {@code ReferenceChange} of the longest names within a channel message. */
     private static final int ROWS_PER_MESSAGE = 400;
 
-    private final Shard shard;
-    private final Marks marks;
-    private final Settlement settlement;
+    private final GroupLayout layout;
+    private final ExchangeSettings settings;
+    private final IntToLongFunction marks;
+    private final IntSupplier tradingDay;
 
-    CommandPlanner(Shard shard, Marks marks, Settlement settlement) {
-        this.shard = shard;
+    /** {@code marks} returns the current mark of a contract. */
+    public CommandPlanner(
+            GroupLayout layout, ExchangeSettings settings, IntToLongFunction marks, IntSupplier tradingDay) {
+        this.layout = layout;
+        this.settings = settings;
         this.marks = marks;
-        this.settlement = settlement;
+        this.tradingDay = tradingDay;
     }
 
     /** Returns the plan, or throws an {@link InvalidInputException} that names the bad field. */
-    ChangePlan createPlan(Command command) {
+    public ChangePlan createPlan(Command command) {
         if (command instanceof Command.SetMark mark) {
             return planMark(mark);
         } else if (command instanceof Command.SetProductMark mark) {
@@ -50,7 +57,7 @@ final class CommandPlanner {
         } else if (command instanceof Command.SetMarginRate rate) {
             return planUpdates(List.of(new ReferenceUpdate.SetMarginRate(rate.product(), rate.marginRate())));
         } else if (command instanceof Command.SetPositionLimit limit) {
-            LimitScope scope = PositionLimits.toLimitScope(limit.scope());
+            LimitScope scope = LimitScope.fromScope(limit.scope());
             return planUpdates(List.of(
                     limit.id() == null
                             ? new ReferenceUpdate.SetDefaultLimit(scope, limit.product(), limit.limit())
@@ -60,15 +67,16 @@ final class CommandPlanner {
         } else if (command instanceof Command.SetHalt halt) {
             return planUpdates(ListingUpdates.createHalt(halt));
         } else if (command instanceof Command.SetPriceLimits limits) {
-            return planUpdates(ListingUpdates.createPriceLimits(limits, shard.getReferenceData()));
+            return planUpdates(ListingUpdates.createPriceLimits(limits, settings.getReferenceData()));
         } else if (command instanceof Command.AddListings listings) {
-            return planUpdates(ListingUpdates.createListings(listings, shard.getReferenceData()));
+            return planUpdates(ListingUpdates.createListings(listings, settings.getReferenceData()));
         } else if (command instanceof Command.AddMember addition) {
-            byte[] token = encodeToken(shard.getReferenceData().getMemberCount(), addition.tokenHash());
+            byte[] token = encodeToken(settings.getReferenceData().getMemberCount(), addition.tokenHash());
             return planUpdates(List.of(new ReferenceUpdate.AddMember(addition.member(), 0)), token);
         } else if (command instanceof Command.SetMemberToken token) {
             return planUpdates(
-                    List.of(), encodeToken(shard.getReferenceData().requireMember(token.member()), token.tokenHash()));
+                    List.of(),
+                    encodeToken(settings.getReferenceData().requireMember(token.member()), token.tokenHash()));
         } else if (command instanceof Command.AddAccounts addition) {
             return planAccounts(addition.accounts());
         } else if (command instanceof Command.SetKillSwitch killSwitch) {
@@ -81,17 +89,17 @@ final class CommandPlanner {
         return planSettlement((Command.Settle) command);
     }
 
-    String describeCommand(Command command) {
-        return CommandDescriptions.describeCommand(command, settlement.getTradingDay());
+    public String describeCommand(Command command) {
+        return CommandDescriptions.describeCommand(command, tradingDay.getAsInt());
     }
 
-    ChangePlan createProbe() {
+    public ChangePlan createProbe() {
         return new ChangePlan(ChangePlan.Kind.PROBE, List.of(), List.of(selectGroups(Role.ENGINE, Role.LEDGER)));
     }
 
     private ChangePlan planMark(Command.SetMark command) {
-        int index = shard.getReferenceData().requireUnexpiredContract(command.contract());
-        Contract contract = shard.getReferenceData().getContract(index);
+        int index = settings.getReferenceData().requireUnexpiredContract(command.contract());
+        Contract contract = settings.getReferenceData().getContract(index);
         if (!contract.isValidMark(command.price())) {
             throw new InvalidInputException("price " + Prices.format(command.price())
                     + " must be a multiple of tick_size " + Prices.format(contract.tickSize()) + " and at most "
@@ -106,24 +114,29 @@ final class CommandPlanner {
                         .contract(index)
                         .allowOutsideLimits(Messages.toFlag(command.allowOutsideLimits() != null)));
         BitSet engine = new BitSet();
-        engine.set(shard.layout.getEngineGroup(contract.engine()));
+        engine.set(layout.getEngineGroup(contract.engine()));
         return new ChangePlan(ChangePlan.Kind.MARK, List.of(message), List.of(engine));
     }
 
     /** One engine anchors all contracts, so that each shard receives them in one publication. */
     private ChangePlan planProductMark(Command.SetProductMark command) {
         ChangePlan singlePlan = planMark(new Command.SetMark(command.contract(), command.price()));
-        ReferenceData referenceData = shard.getReferenceData();
+        ReferenceData referenceData = settings.getReferenceData();
         int marked = referenceData.requireContract(command.contract());
         List<byte[]> messages = new ArrayList<>();
-        for (int index : marks.getContracts(marks.getProduct(marked))) {
-            if (referenceData.isExpired(index)) {
-                continue;
-            }
+        int product = referenceData.getContract(marked).product();
+        int[] indexes = IntStream.range(0, referenceData.getContractCount())
+                .filter(index ->
+                        referenceData.getContract(index).product() == product && !referenceData.isExpired(index))
+                .toArray();
+        for (int index : indexes) {
             Contract contract = referenceData.getContract(index);
             long moved = contract.followMove(
-                    marks.getPrice(index), referenceData.getContract(marked), marks.getPrice(marked), command.price());
-            long price = contract.roundToward(moved, marks.getPrice(index));
+                    marks.applyAsLong(index),
+                    referenceData.getContract(marked),
+                    marks.applyAsLong(marked),
+                    command.price());
+            long price = contract.roundToward(moved, marks.applyAsLong(index));
             messages.add(Messages.encode(
                     new SetMarkEncoder(),
                     mark -> mark.price(price).contract(index).allowOutsideLimits(Messages.toFlag(false))));
@@ -135,7 +148,7 @@ final class CommandPlanner {
         if (accounts.isEmpty()) {
             throw new InvalidInputException("accounts must not be empty");
         }
-        var spellings = new GroupSpellings(shard.getReferenceData());
+        var spellings = new GroupSpellings(settings.getReferenceData());
         accounts.forEach(account -> spellings.addGroup(Objects.requireNonNullElse(account.group(), "")));
         return planUpdates(accounts.stream()
                 .map(account -> new ReferenceUpdate.AddAccount(
@@ -147,7 +160,7 @@ final class CommandPlanner {
     }
 
     private ChangePlan planCloseExemption(Command.SetCloseExemption command) {
-        int member = shard.getReferenceData().requireMember(command.member());
+        int member = settings.getReferenceData().requireMember(command.member());
         byte[] message = Messages.encode(
                 new CloseExemptionEncoder(),
                 exemption -> exemption.member(member).exempt(Messages.toFlag(command.exempt())));
@@ -155,15 +168,15 @@ final class CommandPlanner {
     }
 
     private ChangePlan planGainRelease(Command.ReleaseGains command) {
-        int member = shard.getReferenceData().requireMember(command.member());
+        int member = settings.getReferenceData().requireMember(command.member());
         byte[] message = Messages.encode(new GainReleaseEncoder(), release -> release.member(member));
         BitSet owner = new BitSet();
-        owner.set(shard.layout.getShardGroup(shard.layout.getOwnerShard(member)));
+        owner.set(layout.getShardGroup(layout.getOwnerShard(member)));
         return new ChangePlan(ChangePlan.Kind.GAIN_RELEASE, List.of(message), List.of(owner));
     }
 
     private ChangePlan planKillSwitch(Command.SetKillSwitch command) {
-        ReferenceData referenceData = shard.getReferenceData();
+        ReferenceData referenceData = settings.getReferenceData();
         int party = switch (command.scope()) {
             case MEMBER -> referenceData.requireMember(command.id());
             case GROUP -> referenceData.requireGroup(command.id());
@@ -181,19 +194,18 @@ final class CommandPlanner {
 
     private ChangePlan planSettlement(Command.Settle command) {
         SettlementPrices prices =
-                new SettlementPrices(command, settlement.getTradingDay(), shard.getReferenceData(), marks);
+                new SettlementPrices(command, tradingDay.getAsInt(), settings.getReferenceData(), marks);
         List<List<ReferenceUpdate>> parts = new ArrayList<>(splitRows(prices.listContractUpdates()));
         for (List<ReferenceUpdate.DailyPrices> rows : splitRows(prices.listRows())) {
             parts.add(List.of(new ReferenceUpdate.SetDailyPrices(rows)));
         }
         List<byte[]> messages = new ArrayList<>(ExchangeSettings.encodeReferenceChanges(parts));
-        messages.add(
-                Messages.encode(new CloseDayEncoder(), closeDay -> closeDay.tradingDay(settlement.getTradingDay())));
+        messages.add(Messages.encode(new CloseDayEncoder(), closeDay -> closeDay.tradingDay(tradingDay.getAsInt())));
         return new ChangePlan(ChangePlan.Kind.SETTLEMENT, messages, listOrderedStages());
     }
 
     private ChangePlan planUpdates(List<? extends ReferenceUpdate> updates, byte[]... trailingMessages) {
-        shard.getReferenceData().applyAll(updates);
+        settings.getReferenceData().applyAll(updates);
         List<byte[]> messages = Stream.concat(
                         ExchangeSettings.encodeReferenceChanges(splitRows(updates)).stream(),
                         Stream.of(trailingMessages))
@@ -212,7 +224,7 @@ final class CommandPlanner {
 
     private BitSet selectGroups(Role... roles) {
         BitSet groups = new BitSet();
-        Stream.of(roles).flatMapToInt(shard.layout::listGroups).forEach(groups::set);
+        Stream.of(roles).flatMapToInt(layout::listGroups).forEach(groups::set);
         return groups;
     }
 

@@ -1,4 +1,4 @@
-package io.tidemark.ledger;
+package io.tidemark.ledger.command;
 
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;

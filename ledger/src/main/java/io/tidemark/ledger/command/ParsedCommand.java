@@ -1,35 +1,37 @@
-package io.tidemark.ledger;
+package io.tidemark.ledger.command;
 
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code LoggedCommand}, with caches of what follows from it. They change no result, so they are not in snapshots. */
-final class ParsedCommand {
-    final String actor;
-    final LedgerRequest.Submit request;
+public final class ParsedCommand {
+    public final String actor;
+    public final LedgerRequest.Submit request;
     private @Nullable Integer checksum;
     private @Nullable ChangePlan plan;
     private @Nullable ReferenceData plannedData;
 
-    ParsedCommand(LoggedCommandDecoder command) {
+    public ParsedCommand(LoggedCommandDecoder command) {
         actor = command.actor();
         request = AdminCodec.decodeLoggedRequest(command);
     }
 
-    int getChecksum() {
+    public int getChecksum() {
         if (checksum == null) {
-            checksum = ChangeLog.computeChecksum(request.command());
+            checksum = computeChecksum(request.command());
         }
         return checksum;
     }
 
     /** Plans an addition of accounts in advance, which depends on the reference data alone. */
-    void preparePlan(CommandPlanner planner, ReferenceData current) {
+    public void preparePlan(CommandPlanner planner, ReferenceData current) {
         if (request.command() instanceof Command.AddAccounts) {
             try {
                 plan = planner.createPlan(request.command());
@@ -42,7 +44,13 @@ final class ParsedCommand {
     }
 
     /** Returns the plan, or throws an {@link InvalidInputException} that names the bad field. */
-    ChangePlan getPlan(CommandPlanner planner, ReferenceData current) {
+    public ChangePlan getPlan(CommandPlanner planner, ReferenceData current) {
         return plan != null && plannedData == current ? plan : planner.createPlan(request.command());
+    }
+
+    public static int computeChecksum(Command command) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(AdminJson.write(command));
+        return (int) checksum.getValue();
     }
 }

@@ -1,4 +1,4 @@
-package io.tidemark.ledger;
+package io.tidemark.ledger.command;
 
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Codes;
@@ -14,7 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Describes commands for the change log. A rejected command is described too, so names may be any text. */
-final class CommandDescriptions {
+public final class CommandDescriptions {
     private static final int MAX_LISTED_ACCOUNTS = 3;
     private static final int MAX_LISTED_ROWS = 40;
     private static final String ALLOWS_OUTSIDE_LIMITS = ", allowing prices outside the limits";
@@ -24,7 +24,7 @@ final class CommandDescriptions {
 
     private CommandDescriptions() {}
 
-    static String describeMark(Command.SetMark mark) {
+    public static String describeMark(Command.SetMark mark) {
         return "Set the mark of " + formatName(mark.contract()) + " to " + Prices.format(mark.price())
                 + (mark.allowOutsideLimits() == null ? "" : ALLOWS_OUTSIDE_LIMITS);
     }
@@ -94,7 +94,7 @@ final class CommandDescriptions {
                 + prices + describeUnlisted(command.prices().size() - listedCount);
     }
 
-    static String describeUnlisted(int count) {
+    public static String describeUnlisted(int count) {
         return count > 0 ? " and " + count + " more" : "";
     }
 

@@ -1,4 +1,4 @@
-package io.tidemark.ledger;
+package io.tidemark.ledger.command;
 
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ReferenceData;
@@ -13,10 +13,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** The validated prices of a {@code Settle} command, completed for every contract. */
-final class SettlementPrices {
+public final class SettlementPrices {
     private final DailyPrices[] rows;
     /** The new minimum margins and the expiries. */
     private final List<ReferenceUpdate> contractUpdates = new ArrayList<>();
@@ -24,7 +25,8 @@ final class SettlementPrices {
     private final BitSet forbiddenContracts = new BitSet();
 
     /** Throws an {@link InvalidInputException} that names the contract and the cause. Changes no state. */
-    SettlementPrices(Command.Settle command, int tradingDay, ReferenceData referenceData, Marks marks) {
+    public SettlementPrices(
+            Command.Settle command, int tradingDay, ReferenceData referenceData, IntToLongFunction marks) {
         if (command.tradingDay() != null && command.tradingDay() != tradingDay) {
             throw new InvalidInputException(
                     "trading_day is " + command.tradingDay() + ", but the current day is " + tradingDay);
@@ -51,7 +53,7 @@ final class SettlementPrices {
         }
         for (int index = 0; index < rows.length; index++) {
             if (rows[index] == null) {
-                rows[index] = moveToMark(referenceData.getContract(index), marks.getPrice(index));
+                rows[index] = moveToMark(referenceData.getContract(index), marks.applyAsLong(index));
                 forbiddenContracts.set(index, command.allowMissingPrices() == null);
             }
         }
@@ -102,7 +104,7 @@ final class SettlementPrices {
     }
 
     /** Returns the settlement prices by contract, with {@code NO_PRICE} where the contract must have no open position. */
-    long[] toProposal() {
+    public long[] toProposal() {
         long[] prices = new long[rows.length];
         Arrays.setAll(
                 prices, index -> forbiddenContracts.get(index) ? Messages.NO_PRICE : rows[index].settlementPrice());
