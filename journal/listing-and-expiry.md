@@ -63,3 +63,12 @@ have delayed a halt.
 A new message would close a released client. `NodeStatus` has an appended version instead, and the client fetches the contracts from shard 0 on
 another thread. A released Java client still closes on an event in a contract that was listed after it connected. A node cannot prevent that: it does
 not know which directory a client has loaded, and hiding the contract would give a wrong fill.
+
+## A product's mark that overtakes a listing
+
+Seed 20 at 9d556d80 ended with a contract at 63.25 on the gateways and at 63.75 on the shard. A product's mark had reached an engine before
+the listing of that engine's first contract of the product. The engine anchored the older contract, but its feed covered only its own
+products. The listing later made it resend to the other engine, and never to the shards. The feed now has no such filter.
+
+Reading the calculator for that bug showed a second dependence on arrival order: an anchor of another engine that overtook earlier
+trades shortened their window. A window's length now follows from its trades alone.

@@ -36,9 +36,9 @@ final class MarkFeed {
     private final FeedProgressEncoder progressEncoder = new FeedProgressEncoder();
     private final BitSet ownContracts = new BitSet();
 
-    /** The groups that receive the feed, and by group the products of this engine that it needs. */
     private int[] subscribers = {};
 
+    /** Includes products without a contract of this engine: a product's mark can overtake the listing of the first one. */
     private final BitSet[] productsByGroup;
 
     /** By product, the stamp of this engine's oldest unsent event. Valid for {@link #unsentProducts}. */
@@ -66,7 +66,7 @@ final class MarkFeed {
         selectSubscribers(referenceData);
     }
 
-    /** An engine with which this one now shares another product needs all that affects its marks. */
+    /** An engine that joins a product needs all that affects its marks. */
     void addContracts(ReferenceData referenceData) {
         int[] productCounts =
                 Stream.of(productsByGroup).mapToInt(BitSet::cardinality).toArray();
@@ -85,8 +85,7 @@ final class MarkFeed {
             ownContracts.set(contract, owner == engine);
         }
         int ownGroup = layout.getEngineGroup(engine);
-        layout.listGroups(Role.ENGINE).forEach(group -> productsByGroup[group].and(productsByGroup[ownGroup]));
-        layout.listGroups(Role.LEDGER).forEach(group -> productsByGroup[group].or(productsByGroup[ownGroup]));
+        layout.listGroups(Role.LEDGER).forEach(group -> productsByGroup[group].set(0, referenceData.getProductCount()));
         subscribers = IntStream.range(0, layout.getGroupCount())
                 .filter(group -> group != ownGroup && !productsByGroup[group].isEmpty())
                 .toArray();

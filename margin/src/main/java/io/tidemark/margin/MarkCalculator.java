@@ -129,9 +129,11 @@ public final class MarkCalculator {
 
     /** Returns the lots that set the contract's own mark. */
     public long getMinVolume(int contract) {
-        return Math.max(
-                baseLots[contract],
-                Math.min(MAX_OPEN_INTEREST_LOTS, getOpenInterest(contract) / OPEN_INTEREST_DIVISOR));
+        return computeMinVolume(contract, getOpenInterest(contract));
+    }
+
+    private long computeMinVolume(int contract, long openInterest) {
+        return Math.max(baseLots[contract], Math.min(MAX_OPEN_INTEREST_LOTS, openInterest / OPEN_INTEREST_DIVISOR));
     }
 
     /** Returns the {@code impliedPrice} of a trade that happens now. No other contract implies a price for the lead. */
@@ -161,7 +163,8 @@ public final class MarkCalculator {
         TradeWindow window = windows[contract];
         if (!window.isAtOrAfter(window.getTradeCount() - 1, closedDay, stamp)) {
             window.addTrade(closedDay, stamp, price, quantity, openInterest, impliedPrice);
-            window.retainLots(2 * getMinVolume(contract) - 1);
+            // The window must not depend on whether a later anchor of another engine has already arrived.
+            window.retainLots(2 * computeMinVolume(contract, openInterest) - 1);
             observeEvent(contract, stamp);
         }
     }

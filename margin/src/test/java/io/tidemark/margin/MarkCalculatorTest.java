@@ -50,6 +50,20 @@ class MarkCalculatorTest {
     }
 
     @Test
+    void anchorThatOvertakesEarlierTradesDropsNone() {
+        var overtaken = new MarkCalculator(new Exchange(DATA));
+        overtaken.setAnchor(FRONT, 0, 3, Prices.parse("3"), 0);
+        for (MarkCalculator target : List.of(calculator, overtaken)) {
+            target.addTrade(FRONT, 0, 1, Prices.parse("3"), 100, 400, 0);
+            target.addTrade(FRONT, 0, 2, Prices.parse("3"), 99, 400, 0);
+            target.setAnchor(FRONT, 0, 3, Prices.parse("3"), 0);
+            target.addTrade(FRONT, 0, 4, Prices.parse("3"), 1, 400, 0);
+        }
+
+        assertThat(listMarks(overtaken)).isEqualTo(listMarks(calculator)).containsExactly("3", "3", "5");
+    }
+
+    @Test
     void marksDependNeitherOnTheInterleavingOfFeedsNorOnRepetitions() {
         var random = new Random(1);
         for (int round = 0; round < 200; round++) {

@@ -85,6 +85,24 @@ class ListingTest extends ScriptedTest {
     }
 
     @Test
+    void productMarkThatOvertakesTheListingReachesEveryGroup() {
+        assertSucceeds(createProductListing());
+        exchange.getCluster()
+                .blockGroupLink(
+                        exchange.getLayout().getShardGroup(0),
+                        exchange.getLayout().getShardGroup(1));
+        exchange.sendRequest(createListing(createContract("Q2", "Q", 0)));
+        runForMs(50);
+
+        // Engine 0 anchors Q1 before it has a contract of that product.
+        assertResponse(createCommand(new Command.SetProductMark("Q2", Prices.parse("210"))), Reason.NONE);
+
+        assertListedMark("210");
+        healFaults();
+        assertListedMark("210");
+    }
+
+    @Test
     void gatewayKeepsAMarkThatPrecedesTheListing() {
         exchange.getCluster().blockGroupLink(exchange.getLayout().getShardGroup(0), 0);
         exchange.sendRequest(createListing(createContract("C2", "P", 1)));
