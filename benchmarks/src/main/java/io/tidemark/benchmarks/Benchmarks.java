@@ -1,4 +1,5 @@
 package io.tidemark.benchmarks;
+import io.tidemark.benchmarks.bulk.BulkCommand;
 
 import io.tidemark.benchmarks.check.StateMachinesCommand;
 import io.tidemark.benchmarks.failover.FailoverCommand;
@@ -25,7 +26,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             LoadCommand.class,
             ScenariosCommand.class,
-            FailoverCommand.class,
+            FailoverCommand.class, BulkCommand.class,
             FixCommand.class,
             FloorCommand.class,
             StateMachinesCommand.class,
