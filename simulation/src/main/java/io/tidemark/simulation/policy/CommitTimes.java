@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  * @param hasStalls whether the group also pauses for 20 to 80 ms, every 2 s on average, as in a garbage collection
  * @param stallSeed selects the times of the stalls, which do not depend on the traffic or on the policy
  */
-public record CommitTimes(Duration median, boolean hasStalls, long stallSeed) {
+public record CommitTimes(Duration median, boolean hasStalls, long stallSeed, Failover failover) {
     /** Commit times are log-normal with this deviation, so that 1 in 100 takes twice the median. */
     private static final double DEVIATION = 0.3;
 
@@ -18,7 +18,11 @@ public record CommitTimes(Duration median, boolean hasStalls, long stallSeed) {
     private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(80);
     private static final long MEAN_STALL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
-    public static CommitTimes createWithoutStalls(Duration median) {
+    public CommitTimes(Duration median, boolean hasStalls, long stallSeed) {
+this(median, hasStalls, stallSeed, Failover.NONE);
+}
+
+public static CommitTimes createWithoutStalls(Duration median) {
         return new CommitTimes(median, /* hasStalls= */ false, /* stallSeed= */ 0);
     }
 

@@ -42,6 +42,7 @@ final class UnreplicatedExchange {
     private static final int SHARD_COUNT = 4;
     private static final int CLIENT = -1;
     private static final long CLIENT_ID = 1;
+private static final long TAPE_START_NS = Duration.ofSeconds(1).toNanos();
 
     private record Input(int sourceGroup, UnsafeBuffer buffer) {}
 
@@ -124,7 +125,8 @@ final class UnreplicatedExchange {
                 commitNs = Math.max(commitNs, stallEndNs);
                 nextStallNs = commitTimes.drawNextStallNs(stallRandom, stallEndNs);
             }
-            wakeups.add(new Wakeup(commitNs, index, true));
+            commitNs += commitTimes.failover().getRemainingNs(index, commitNs - TAPE_START_NS);
+wakeups.add(new Wakeup(commitNs, index, true));
         }
 
         void applyEntry() {
@@ -172,7 +174,7 @@ final class UnreplicatedExchange {
             groups.add(new Group(group, opening, policy, eventListener));
         }
         groups.forEach(Group::startEntry);
-        runUntil(Duration.ofSeconds(1).toNanos());
+        runUntil(TAPE_START_NS);
         Invariant.check(listGateways().stream().allMatch(Gateway::isReady), "every gateway has its leases");
     }
 
