@@ -1,6 +1,6 @@
 package io.tidemark.benchmarks;
-import io.tidemark.benchmarks.bulk.BulkCommand;
 
+import io.tidemark.benchmarks.bulk.BulkCommand;
 import io.tidemark.benchmarks.check.StateMachinesCommand;
 import io.tidemark.benchmarks.failover.FailoverCommand;
 import io.tidemark.benchmarks.fix.FixCommand;
@@ -26,7 +26,8 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             LoadCommand.class,
             ScenariosCommand.class,
-            FailoverCommand.class, BulkCommand.class,
+            FailoverCommand.class,
+            BulkCommand.class,
             FixCommand.class,
             FloorCommand.class,
             StateMachinesCommand.class,

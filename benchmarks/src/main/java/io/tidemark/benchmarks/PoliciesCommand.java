@@ -1,10 +1,10 @@
 package io.tidemark.benchmarks;
-import io.tidemark.simulation.policy.Failover;
-import io.tidemark.replication.ReplicaIds;
 
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.cli.WorkloadArguments;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.simulation.policy.CommitTimes;
+import io.tidemark.simulation.policy.Failover;
 import io.tidemark.simulation.policy.HindsightSplit;
 import io.tidemark.simulation.policy.PolicyTrial;
 import io.tidemark.workload.generate.Workload;
@@ -38,25 +38,33 @@ final class PoliciesCommand implements Runnable {
     @Option(names = "--stalls", description = "Pause each group for 20 to 80 ms, every 2 s on average.")
     boolean hasStalls;
 
-    @Option(names = "--failover-ms", paramLabel = "N", description = "Pause a third of the groups for this long, in the middle of the tape. The seed selects them.")
-long failoverMs;
+    @Option(
+            names = "--failover-ms",
+            paramLabel = "N",
+            description =
+                    "Pause a third of the groups for this long, in the middle of the tape. The seed selects them.")
+    long failoverMs;
 
-@Option(names = "--hindsight", description = "Also estimate the misses of the best fixed split of the limits.")
+    @Option(names = "--hindsight", description = "Also estimate the misses of the best fixed split of the limits.")
     boolean includesHindsight;
 
     @Override
     public void run() {
         WorkloadOptions options = workloadArguments.createBuilder().build();
         Workload workload = WorkloadGenerator.generate(options);
-        var failover = new Failover(Math.floorMod(options.seed(), ReplicaIds.REPLICA_COUNT), options.duration().dividedBy(2), Duration.ofMillis(failoverMs));
-PrintWriter output = spec.commandLine().getOut();
+        var failover = new Failover(
+                Math.floorMod(options.seed(), ReplicaIds.REPLICA_COUNT),
+                options.duration().dividedBy(2),
+                Duration.ofMillis(failoverMs));
+        PrintWriter output = spec.commandLine().getOut();
         output.println(
                 "| Commit, us | False rejects per 100,000 | The same, worst market maker | Forwarded, % | The same, second half "
                         + "| Requests per 1,000 | The same, second half | Messages per 1,000 | Unreserved, % "
                         + "| Reservation messages per 1,000 | p99, ms | p99.9, ms |");
         output.println("|---:".repeat(12) + "|");
         for (long commitTimeUs : commitTimesUs) {
-            var commitTimes = new CommitTimes(Duration.of(commitTimeUs, ChronoUnit.MICROS), hasStalls, options.seed(), failover);
+            var commitTimes =
+                    new CommitTimes(Duration.of(commitTimeUs, ChronoUnit.MICROS), hasStalls, options.seed(), failover);
             PolicyTrial trial = PolicyTrial.runTrial(workload, commitTimes, event -> {});
             output.printf("| %d | %s |%n", commitTimeUs, formatFigures(trial));
         }

@@ -12,6 +12,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Delays the report of a removal whose {@linkplain RequestForwarder forwarded} cancel was lost with a former leader, until the
@@ -26,7 +27,17 @@ final class EarlyRemovals {
     /** In the order of the deadlines. */
     private final Map<Long, Long> deadlinesByOrderKey = new LinkedHashMap<>();
 
+    private final OrderRemovedEncoder reportEncoder = new OrderRemovedEncoder();
+    private final OrderRemovedDecoder reportDecoder = new OrderRemovedDecoder();
+    private long entryTimeNs;
+
+    /** Linked in advance, because linking it in a failover would discard the compiled code of its callers. */
+    private final Predicate<Map.Entry<Long, Long>> orderEnder = this::tryEndOrder;
+
     EarlyRemovals(OrderTable orders, OrderLifecycle lifecycle) {
+        var buffer = new HeapBuffer(new byte[Messages.HEADER_LENGTH + OrderRemovedEncoder.BLOCK_LENGTH]);
+        Messages.wrapEncoder(reportEncoder, buffer, 0);
+        Messages.wrapDecoder(reportDecoder, buffer, 0);
         this.orders = orders;
         this.lifecycle = lifecycle;
     }
@@ -42,7 +53,8 @@ final class EarlyRemovals {
 
     void endEntry(long nowNs) {
         if (!deadlinesByOrderKey.isEmpty()) {
-            deadlinesByOrderKey.entrySet().removeIf(entry -> tryEndOrder(entry.getKey(), nowNs >= entry.getValue()));
+            entryTimeNs = nowNs;
+            deadlinesByOrderKey.entrySet().removeIf(orderEnder);
         }
     }
 
@@ -63,15 +75,15 @@ final class EarlyRemovals {
         Snapshots.readEach(input, () -> deadlinesByOrderKey.put(input.readLong(), input.readLong()));
     }
 
-    private boolean tryEndOrder(long orderKey, boolean isOverdue) {
+    private boolean tryEndOrder(Map.Entry<Long, Long> deadline) {
+        long orderKey = deadline.getKey();
         Order order = orders.getByKey(orderKey);
-        if (!order.isBeingCancelled() && !isOverdue) {
+        if (!order.isBeingCancelled() && entryTimeNs < deadline.getValue()) {
             return false;
         }
         lifecycle.requestRemoval(order, Reason.CANCEL_REQUESTED);
-        byte[] report = Messages.encode(
-                new OrderRemovedEncoder(), encoder -> encoder.orderKey(orderKey).reason(Reason.NONE));
-        lifecycle.onRemoved(Messages.wrapDecoder(new OrderRemovedDecoder(), new HeapBuffer(report), 0));
+        reportEncoder.orderKey(orderKey).reason(Reason.NONE);
+        lifecycle.onRemoved(reportDecoder);
         return true;
     }
 }

@@ -129,6 +129,11 @@ public final class Node implements AutoCloseable {
         loops.forEach(ReplicaLoop::requestStop);
     }
 
+    /** Makes {@link #run} return without a handover. Any thread may call. */
+    public void requestAbort() {
+        loops.stream().map(ReplicaLoop::getEventLoop).forEach(loop -> loop.execute(loop::stop));
+    }
+
     @Override
     public void close() {
         resources.close();

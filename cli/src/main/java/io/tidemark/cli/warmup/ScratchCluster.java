@@ -17,9 +17,11 @@ import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
@@ -39,9 +41,11 @@ final class ScratchCluster implements AutoCloseable {
             Setting.ELECTION_TIMEOUT_MS,
             2_000L);
 
+    private record RunningNode(Topology topology, ProcessConfig config, Node node, FutureTask<Node> task) {}
+
     private final PortReservations ports = new PortReservations();
-    private final List<Node> nodes = new ArrayList<>();
-    private final List<FutureTask<Node>> loops = new ArrayList<>();
+    private final Queue<RunningNode> nodes = new ArrayDeque<>();
+    private int crashCount;
 
     /** Starts three shared nodes, or one node for each replica, which elect their leaders in the background. */
     ClusterDirectory startNodes(Path directory, Exchange exchange, boolean usesTls, boolean isShared)
@@ -59,25 +63,47 @@ final class ScratchCluster implements AutoCloseable {
                 isShared ? new ReplicaPlacement(layout, ReplicaIds.REPLICA_COUNT, 1) : null);
         Topology topology = assignFreePorts(ClusterFiles.generate(directory, plan, exchange));
         for (ProcessConfig config : topology.processes()) {
-            Node node = new Node(topology, config, group -> LogConfig.NO_REPLICA);
-            var loop = new FutureTask<>(() -> {
-                node.run();
-                return node;
-            });
-            nodes.add(node);
-            loops.add(loop);
-            new Thread(loop, "warm-up-" + config.name()).start();
+            startNode(topology, config);
         }
         return new ClusterDirectory(directory, topology);
     }
 
+    /** Stops the node that has run longest without a handover, and starts it again. */
+    void crashAndRestartNode() throws IOException {
+        RunningNode running = nodes.remove();
+        running.node().requestAbort();
+        awaitAndClose(running);
+        crashCount++;
+        startNode(running.topology(), running.config());
+    }
+
+    int getCrashCount() {
+        return crashCount;
+    }
+
     @Override
     public void close() throws IOException {
-        nodes.forEach(Node::requestStop);
+        nodes.forEach(running -> running.node().requestStop());
         try (ports) {
-            for (FutureTask<Node> loop : loops) {
-                loop.get().close();
+            for (RunningNode running : nodes) {
+                awaitAndClose(running);
             }
+        }
+    }
+
+    private void startNode(Topology topology, ProcessConfig config) throws IOException {
+        Node node = new Node(topology, config, group -> LogConfig.NO_REPLICA);
+        var task = new FutureTask<>(() -> {
+            node.run();
+            return node;
+        });
+        nodes.add(new RunningNode(topology, config, node, task));
+        new Thread(task, "warm-up-" + config.name()).start();
+    }
+
+    private static void awaitAndClose(RunningNode running) throws IOException {
+        try {
+            running.task().get().close();
         } catch (ExecutionException e) {
             throw new IOException("a warm-up node failed: " + e.getCause(), e);
         } catch (InterruptedException e) {

@@ -8,6 +8,7 @@ import io.tidemark.cli.fix.FixTarget;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.DataDirectoryLock;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -52,6 +53,7 @@ public final class WarmUp {
     private static final Duration COMPILER_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final int CONNECT_TIMEOUT_MS = 200;
     private static final int ACCOUNTS_PER_CPU_SECOND = 200;
+    private static final int POLLS_PER_CRASH = 300;
 
     /** A gateway with at least this budget spends a fraction of it on FIX. */
     private static final Duration MIN_BUDGET_WITH_FIX = Duration.ofSeconds(10);
@@ -66,10 +68,13 @@ public final class WarmUp {
     private final long startNs = System.nanoTime();
     private final Duration cpuBudget;
     private final Duration endCpuTime;
+    private final int maxCrashCount;
     private long nextCheckNs = startNs;
     private long compilationTimeMs;
+    private int pollCount;
 
-    private WarmUp(Duration cpuBudget) {
+    private WarmUp(Duration cpuBudget, int maxCrashCount) {
+        this.maxCrashCount = maxCrashCount;
         this.cpuBudget = cpuBudget;
         endCpuTime = readCpuTime().plus(cpuBudget);
     }
@@ -138,6 +143,7 @@ public final class WarmUp {
                 cpuBudget,
                 usesTls,
                 isShared,
+                /* maxCrashCount= */ ReplicaIds.REPLICA_COUNT,
                 (cluster, tape, shouldStop) -> ClosedLoopReplay.playTape(
                         tape,
                         cluster.createClientConfig(UserRole.OPERATOR),
@@ -152,6 +158,7 @@ public final class WarmUp {
                 cpuBudget,
                 /* usesTls= */ false,
                 isShared,
+                /* maxCrashCount= */ 0,
                 (cluster, tape, shouldStop) -> {
                     var target = new FixTarget(cluster, tape);
                     ClosedLoopReplay.playTape(tape, target, target.getConnectionCount(), shouldStop);
@@ -160,7 +167,7 @@ public final class WarmUp {
 
     /** Replaces {@code directory}, and deletes it afterwards. */
     private static void tradeOnScratchCluster(
-            Path directory, Duration cpuBudget, boolean usesTls, boolean isShared, TapePlayer player)
+            Path directory, Duration cpuBudget, boolean usesTls, boolean isShared, int maxCrashCount, TapePlayer player)
             throws IOException {
 
         Workload workload = WarmUpWorkload.generateWorkload(cpuBudget, isShared);
@@ -171,9 +178,11 @@ public final class WarmUp {
         System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
         try (var nodes = new ScratchCluster()) {
             ClusterDirectory cluster = nodes.startNodes(directory, workload.exchange(), usesTls, isShared);
-            var warmUp = new WarmUp(cpuBudget);
+            var warmUp = new WarmUp(cpuBudget, maxCrashCount);
             player.playTape(
-                    cluster, workload.tape(), isShared ? warmUp::isCompilerDone : warmUp::yieldUnlessBudgetSpent);
+                    cluster,
+                    workload.tape(),
+                    isShared ? () -> warmUp.pollSharedCluster(nodes) : warmUp::yieldUnlessBudgetSpent);
         } finally {
             System.setErr(logStream);
             IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
@@ -192,6 +201,18 @@ public final class WarmUp {
         } catch (IOException unreachable) {
             return false;
         }
+    }
+
+    /** Returns whether to stop. Each node crashes once, or the first real failover would discard the compiled code of the order path. */
+    private boolean pollSharedCluster(ScratchCluster nodes) {
+        if (nodes.getCrashCount() < maxCrashCount && ++pollCount % POLLS_PER_CRASH == 0) {
+            try {
+                nodes.crashAndRestartNode();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return isCompilerDone();
     }
 
     /** A shared process has cores for its compilers beside the trading, so it trades until they are nearly idle. */

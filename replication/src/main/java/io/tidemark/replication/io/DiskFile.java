@@ -17,6 +17,11 @@ public interface DiskFile extends Closeable {
     /** Makes the content and size durable ({@code fdatasync}). */
     void sync() throws IOException;
 
+    /** Like {@link #sync}, but does not queue behind the syncs of the process's other files. */
+    default void syncUrgently() throws IOException {
+        sync();
+    }
+
     default void writeZeros(long startPosition, long endPosition) throws IOException {
         ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(1 << 20, Math.max(0, endPosition - startPosition)));
         for (long position = startPosition; position < endPosition; position += zeros.capacity()) {

@@ -37,7 +37,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         this(directory, wakeUp, /* syncLock= */ null, Thread::new);
     }
 
-    /** {@code syncLock}, if present, is held during each sync of a file. */
+    /** {@code syncLock}, if present, is held during each {@link DiskFile#sync}. */
     public FileDisk(Path directory, Runnable wakeUp, @Nullable Lock syncLock, ThreadFactory threadFactory) {
         this.syncLock = syncLock;
         this.directory = directory;
@@ -170,6 +170,11 @@ public final class FileDisk implements Disk, AutoCloseable {
             } finally {
                 syncLock.unlock();
             }
+        }
+
+        @Override
+        public void syncUrgently() throws IOException {
+            channel.force(false);
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.tidemark.replication.io;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.replication.log.store.TermStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +55,24 @@ class FileDiskTest {
             assertThatThrownBy(disk::pollCompletions)
                     .isInstanceOf(StorageException.class)
                     .hasMessageContainingAll(directory.toString(), "No space left on device");
+        }
+    }
+
+    @Test
+    void termIsSyncedWhileAnotherFileHoldsTheSyncLock() throws Exception {
+        var syncLock = new ReentrantLock();
+        try (var disk = new FileDisk(directory, wakeUps::release, syncLock, Thread::new)) {
+            var terms = new TermStore(disk);
+            syncLock.lock();
+            try {
+                terms.raiseTerm(1);
+                waitForTasks(1);
+            } finally {
+                syncLock.unlock();
+            }
+            disk.pollCompletions();
+
+            assertThat(terms.isSynced()).isTrue();
         }
     }
 

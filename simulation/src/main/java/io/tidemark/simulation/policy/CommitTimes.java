@@ -19,10 +19,10 @@ public record CommitTimes(Duration median, boolean hasStalls, long stallSeed, Fa
     private static final long MEAN_STALL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     public CommitTimes(Duration median, boolean hasStalls, long stallSeed) {
-this(median, hasStalls, stallSeed, Failover.NONE);
-}
+        this(median, hasStalls, stallSeed, Failover.NONE);
+    }
 
-public static CommitTimes createWithoutStalls(Duration median) {
+    public static CommitTimes createWithoutStalls(Duration median) {
         return new CommitTimes(median, /* hasStalls= */ false, /* stallSeed= */ 0);
     }
 

@@ -42,7 +42,7 @@ final class UnreplicatedExchange {
     private static final int SHARD_COUNT = 4;
     private static final int CLIENT = -1;
     private static final long CLIENT_ID = 1;
-private static final long TAPE_START_NS = Duration.ofSeconds(1).toNanos();
+    private static final long TAPE_START_NS = Duration.ofSeconds(1).toNanos();
 
     private record Input(int sourceGroup, UnsafeBuffer buffer) {}
 
@@ -126,7 +126,7 @@ private static final long TAPE_START_NS = Duration.ofSeconds(1).toNanos();
                 nextStallNs = commitTimes.drawNextStallNs(stallRandom, stallEndNs);
             }
             commitNs += commitTimes.failover().getRemainingNs(index, commitNs - TAPE_START_NS);
-wakeups.add(new Wakeup(commitNs, index, true));
+            wakeups.add(new Wakeup(commitNs, index, true));
         }
 
         void applyEntry() {

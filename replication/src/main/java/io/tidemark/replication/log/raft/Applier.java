@@ -15,7 +15,7 @@ final class Applier {
     private static final int MAX_BYTES_PER_POLL = 2 << 10;
 
     /** A few milliseconds of work, for which a failover or a query may have to wait. */
-    private static final int MAX_BYTES_PER_BACKGROUND_BATCH = 64 << 10;
+    private static final int MAX_BYTES_PER_BATCH = 64 << 10;
 
     private final RaftContext context;
     private final Disk disk;
@@ -80,8 +80,13 @@ final class Applier {
                 || context.log.countBytesAfter(appliedIndex) > context.config.bufferBytes();
     }
 
-    /** Does a bounded amount of work, and returns whether more is due. With {@code usesBackground}, a task applies the entries. */
-    boolean poll(boolean usesBackground) {
+    /**
+     * Does a bounded amount of work, and returns whether more is due.
+     *
+     * @param usesBackground whether a task applies the entries
+     * @param isLeader whether the group's clients wait for the entries of earlier terms
+     */
+    boolean poll(boolean usesBackground, boolean isLeader) {
         if (isApplying) {
             return false;
         }
@@ -106,7 +111,8 @@ final class Applier {
             if (!readAhead.prepareRead(appliedIndex + 1)) {
                 return false;
             }
-            int maxByteCount = usesBackground ? MAX_BYTES_PER_BACKGROUND_BATCH : MAX_BYTES_PER_POLL;
+            boolean isTakingOver = isLeader && appliedTerm < context.getTerm();
+            int maxByteCount = usesBackground || isTakingOver ? MAX_BYTES_PER_BATCH : MAX_BYTES_PER_POLL;
             batchCommitIndex = context.getCommitIndex();
             batchEndIndex = context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), maxByteCount, records);
             if (usesBackground) {

@@ -297,7 +297,8 @@ public final class RaftLog implements ReplicatedLog {
             return false;
         }
         boolean wasRestoring = applier.isRestoring();
-        boolean hasBacklog = applier.poll(follower != null && !isReplaying && context.config.batchesFollowerApplies());
+        boolean hasBacklog = applier.poll(
+                follower != null && !isReplaying && context.config.batchesFollowerApplies(), leader != null);
         if (applier.isRestoring() && !wasRestoring && !isReplaying) {
             context.logger.info(
                     "Replacing the state after entry {} with the latest snapshot and the log",

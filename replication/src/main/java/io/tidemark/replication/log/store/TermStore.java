@@ -80,7 +80,8 @@ public final class TermStore {
     private void writeFile(long savedTerm, Exclusion saved) throws IOException {
         FileHeader.writeFields(
                 file, savedTerm, saved.term(), saved.step(), saved.phase().code, saved.replica(), saved.index());
-        file.sync();
+        // When a node is lost, the elections of all its groups wait for these syncs.
+        file.syncUrgently();
     }
 
     private final class SaveTask implements Disk.Task {
