@@ -47,6 +47,10 @@ that a replace waits behind its account's parked requests in the same contract, 
 instead of 165 and 309. It now has 39 and 42, so one seed can exceed 3 after any change of timing. The engine could confirm such a replace and
 keep it off the book, but that would only hide the reject: the new price would still never rest.
 
+So these two cases now require that each false reject of the market maker is such a replace, behind an undecided earlier order of its
+account and contract, and that there are at most 3 and 1. With the rule off both tapes have 0, and seeds 101 to 140 have 7 and 12 instead of
+104 and 102. That is the price of the order of an account's requests.
+
 ## Closes that grow
 
 A replace that grew an `auto` close got `insufficient_position`. The audit was right to count some as false: the gateway holds a

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.LimitPolicy;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.workload.generate.Preset;
 import io.tidemark.workload.generate.Scenario;
@@ -14,10 +15,13 @@ import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.WorkloadOptions;
 import io.tidemark.workload.history.HistoryType;
+import io.tidemark.workload.tape.Action;
+import io.tidemark.workload.tape.Tape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -131,27 +135,30 @@ class AllocationPolicyTest {
 
     @Test
     void switchOfGatewayCostsAboutOneRefillOnASlowNetwork() {
-        PolicyTrial trial = runTrial(
-                createOptions(Scenario.MARKET_MAKER_DRAIN)
-                        .utilizationPercent(90)
-                        .limitRoomOrders(16),
-                SLOW_COMMIT_TIME);
+        Workload workload = WorkloadGenerator.generate(createOptions(Scenario.MARKET_MAKER_DRAIN)
+                .utilizationPercent(90)
+                .limitRoomOrders(16)
+                .build());
+        PolicyTrial trial = PolicyTrial.runTrial(workload, SLOW_COMMIT_TIME, events::add);
 
         assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
+                .isEqualTo(countBlockedReplaces(workload))
                 .isLessThanOrEqualTo(3);
         assertThat(trial.getResponseLatency(99)).isLessThan(Duration.ofMillis(80));
     }
 
     @Test
-    void lateReleasesOfShortLivedQuotesCauseFewFalseRejects() {
+    void lateReleasesOfShortLivedQuotesRejectOnlyReplacesThatMustNotOvertake() {
         var options = createOptions(Scenario.ORDINARY)
                 .utilizationPercent(80)
                 .gatewayCount(16)
                 .quoteLifetime(Duration.ofMillis(200));
-        PolicyTrial trial = runTrial(options, SLOW_COMMIT_TIME);
+        Workload workload = WorkloadGenerator.generate(options.build());
+        PolicyTrial trial = PolicyTrial.runTrial(workload, SLOW_COMMIT_TIME, events::add);
 
         assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
-                .isLessThanOrEqualTo(6);
+                .isEqualTo(countBlockedReplaces(workload))
+                .isLessThanOrEqualTo(1);
     }
 
     @Test
@@ -159,12 +166,16 @@ class AllocationPolicyTest {
         PolicyTrial ordinary = runTrial(createOptions(Scenario.ORDINARY).limitRoomOrders(16), COMMIT_TIME);
         PolicyTrial flood = runTrial(createOptions(Scenario.UNFUNDED_FLOOD).limitRoomOrders(16), COMMIT_TIME);
 
+        assertThat(ordinary.getCounts().getForwardedRatio()).isLessThan(0.001);
         assertThat(ordinary.getSliceHitRatio()).isGreaterThanOrEqualTo(0.999);
         assertThat(ordinary.getCounts().getRequestsPerThousandOrders()).isLessThan(10);
         assertThat(events)
                 .filteredOn(event -> event.reason() == Reason.INSUFFICIENT_FUNDS)
                 .hasSizeGreaterThan(9_000);
         assertThat(flood.countFundsRequests("UNFUNDED")).isBetween(1L, 3L * GATEWAY_COUNT - 1);
+        // The flood also shifts the entry boundaries, which changes the other members' count by a few requests.
+        assertThat(flood.getCounts().requestCount() - ordinary.getCounts().requestCount())
+                .isLessThan(3L * GATEWAY_COUNT);
     }
 
     @Test
@@ -197,6 +208,38 @@ class AllocationPolicyTest {
                 .isLessThanOrEqualTo(Math.min(1, cancelledCount));
         assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
                 .isZero();
+    }
+
+    /** Counts the market maker's replaces that it cancelled while an earlier order of their account and contract was undecided. */
+    private long countBlockedReplaces(Workload workload) {
+        ReferenceData referenceData = workload.exchange().referenceData();
+        return events.stream()
+                .filter(event ->
+                        event.type() == HistoryType.REPLACE_REJECTED && event.reason() == Reason.CANCEL_REQUESTED)
+                .filter(event ->
+                        referenceData.getAccountMember(event.account()) == referenceData.requireMember("MAKER"))
+                .filter(rejection -> {
+                    long precedingOrderId = findPrecedingOrderId(workload.tape(), rejection);
+                    return events.subList(events.indexOf(rejection), events.size()).stream()
+                            .anyMatch(later -> later.type() == HistoryType.ACCEPTED
+                                    && later.account() == rejection.account()
+                                    && later.contract() == rejection.contract()
+                                    && later.orderId() <= precedingOrderId);
+                })
+                .count();
+    }
+
+    /** Returns the id of the last order that the account sent before the rejected replace. */
+    private static long findPrecedingOrderId(Tape tape, AuditedEvent rejection) {
+        return IntStream.range(0, tape.getRowCount())
+                .filter(row -> tape.getAccount(row) == rejection.account())
+                .takeWhile(row -> tape.getAction(row) != Action.REPLACE
+                        || tape.getOrderId(row) != rejection.orderId()
+                        || tape.getQuantity(row) != rejection.quantity()
+                        || tape.getPrice(row) != rejection.price())
+                .mapToLong(tape::getOrderId)
+                .max()
+                .orElseThrow();
     }
 
     private PolicyTrial runTrial(WorkloadOptions.Builder options, CommitTimes commitTime) {
