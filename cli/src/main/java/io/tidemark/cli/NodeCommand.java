@@ -1,4 +1,7 @@
 package io.tidemark.cli;
+import java.io.PrintStream;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 
 import io.tidemark.cli.warmup.HeapWarmUp;
 import io.tidemark.cli.warmup.WarmUp;
@@ -99,15 +102,19 @@ final class NodeCommand implements Callable<Integer> {
 
     /** Ends the process without cleanup, which could block on a failed disk. Its closed sockets start the failover. */
     private static void haltProcess(Thread thread, Throwable cause) {
-        try {
-            if (cause instanceof StorageException) {
-                LoggerFactory.getLogger(Node.class).error("stopping: {}", cause.getMessage());
-            } else {
-                LoggerFactory.getLogger(Node.class)
-                        .error("stopping after a fatal error in thread {}", thread.getName(), cause);
-            }
-        } finally {
-            Runtime.getRuntime().halt(ExitCode.SOFTWARE);
-        }
+        // The lock keeps the reason last in the log. The logger takes its own lock first, so it could deadlock here.
+PrintStream log = System.err;
+synchronized (log) {
+try {
+  log.print(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " ERROR Node - stopping");
+  if (cause instanceof StorageException) {
+    log.println(": " + cause.getMessage());
+  } else {
+    log.println(" after a fatal error in thread " + thread.getName());
+    cause.printStackTrace(log);
+  }
+} finally {
+Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+}}
     }
 }
