@@ -1,4 +1,5 @@
 package io.tidemark.margin;
+import java.util.stream.IntStream;
 
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Snapshots;
@@ -93,7 +94,12 @@ public final class CarriedPositions {
         }
     }
 
-    void writeTo(DataOutput output) throws IOException {
+    /** Returns the same rows in the encoding that a builder for {@code accountCount} accounts gives. */
+CarriedPositions withAccountCount(int accountCount) {
+ return new CarriedPositions(IntStream.rangeClosed(0, accountCount).map(this::getStartRow).toArray(), contracts, longLots, shortLots);
+}
+
+void writeTo(DataOutput output) throws IOException {
         output.writeByte(VERSION);
         ArrayCodec.writeInts(output, startRows, startRows.length);
         ArrayCodec.writeInts(output, contracts, contracts.length);

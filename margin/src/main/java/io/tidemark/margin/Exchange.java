@@ -92,8 +92,8 @@ public record Exchange(ReferenceData referenceData, CarriedPositions positions, 
         var bytes = new ByteArrayOutputStream();
         var output = new DataOutputStream(bytes);
         referenceData.writeTo(output);
-        positions.writeTo(output);
-        return bytes.toByteArray();
+        positions.withAccountCount(referenceData.getAccountCount()).writeTo(output);
+return bytes.toByteArray();
     }
 
     private static boolean hasValidChecksum(Path file) throws IOException {

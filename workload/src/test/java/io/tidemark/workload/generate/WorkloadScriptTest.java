@@ -1,4 +1,10 @@
 package io.tidemark.workload.generate;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.csv.ExchangeReader;
+import io.tidemark.margin.csv.ExchangeWriter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,4 +44,14 @@ class WorkloadScriptTest {
                                 referenceData.requireContract(WorkloadScript.CONTRACT),
                                 tape.getPrice(tape.getRowCount() - 1)));
     }
+
+@Test
+void exchangeEqualsItsCsvFiles(@TempDir Path directory) throws IOException {
+ Workload base = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY).duration(Duration.ofSeconds(1)).build());
+ Exchange exchange = new WorkloadScript(base, Map.of("BUYER", 7)).build().exchange();
+
+ ExchangeWriter.write(exchange, directory);
+
+ assertThat(ExchangeReader.read(directory).hasOpeningDataOf(exchange)).isTrue();
+}
 }
