@@ -32,8 +32,9 @@ import picocli.CommandLine.Option;
         description = "Send --factor times the usual --rate for --duration, and then the usual rate again.")
 final class OverloadCommand extends ScenarioCommand {
     private static final String MEMBER = "DEPOSITOR";
-    private static final long OPENING_US = SECONDS.toMicros(2);
-    private static final long OVERLOAD_START_US = SECONDS.toMicros(7);
+    /** The usual rate is judged for this long before and after the overload. */
+private static final int USUAL_SECONDS = 7;
+private static final long USUAL_US = SECONDS.toMicros(USUAL_SECONDS);
     private static final long RECOVERY_US = SECONDS.toMicros(2);
     private static final int TRANSFER_CYCLE_MS = 3_000;
 
@@ -42,6 +43,9 @@ final class OverloadCommand extends ScenarioCommand {
 
     @Option(names = "--factor", paramLabel = "N", required = true, description = "The overload's multiple of --rate.")
     int factor;
+
+@Option(names = "--overload-start", paramLabel = "SECONDS", description = "Start later on nodes that skip their warm-up.")
+int startSeconds = USUAL_SECONDS;
 
     private static final class Observations implements Consumer<HistoryRow> {
         final Latencies acceptsBefore = new Latencies();
@@ -54,12 +58,11 @@ final class OverloadCommand extends ScenarioCommand {
         long unusableDepositCount;
         long refusedTransferCount;
 
-        private final long overloadEndUs;
+        private final long overloadUs;
+private final long startUs;
         private long originUs = Long.MAX_VALUE;
 
-        Observations(long overloadEndUs) {
-            this.overloadEndUs = overloadEndUs;
-        }
+        Observations(long startUs, long overloadUs) { this.startUs = startUs; this.overloadUs = overloadUs; }
 
         @Override
         public void accept(HistoryRow row) {
@@ -67,11 +70,13 @@ final class OverloadCommand extends ScenarioCommand {
                 return;
             }
             originUs = Math.min(originUs, row.scheduledUs());
-            boolean isBefore = row.scheduledUs() - originUs < OVERLOAD_START_US;
-            boolean isAfter = row.scheduledUs() - originUs >= overloadEndUs + RECOVERY_US;
+            long sinceStartUs = row.scheduledUs() - originUs - startUs;
+if (sinceStartUs < -USUAL_US) { return; }
+boolean isBefore = sinceStartUs < 0;
+boolean isAfter = sinceStartUs >= overloadUs + RECOVERY_US;
             switch (row.type()) {
                 case ACCEPTED -> {
-                    if (row.scheduledUs() - originUs >= OPENING_US) {
+                    if (sinceStartUs >= RECOVERY_US - USUAL_US) {
                         (isBefore ? acceptsBefore : isAfter ? acceptsAfter : accepts).recordResponse(row);
                     }
                 }
@@ -94,24 +99,26 @@ final class OverloadCommand extends ScenarioCommand {
     @Override
     List<WorkloadOptions> listWorkloadOptions() {
         Bounds.checkRange("--factor", factor, 2, 1_000);
+Bounds.checkRange("--overload-start", startSeconds, USUAL_SECONDS, 3_600);
         return List.of(traffic.createBuilder(Scenario.ORDINARY).build());
     }
 
     @Override
     Workload createWorkload(WorkloadOptions options) {
         long overloadUs = SECONDS.toMicros(options.duration().toSeconds());
-        long sourceDurationUs = 2 * OVERLOAD_START_US + factor * overloadUs;
+        long startUs = SECONDS.toMicros(startSeconds);
+long sourceDurationUs = startUs + USUAL_US + factor * overloadUs;
         Workload source = super.createWorkload(traffic.createBuilder(Scenario.ORDINARY)
                 .duration(Duration.ofMillis(sourceDurationUs / 1_000))
                 .build());
         Tape tape = Tape.withNamesOf(source.exchange().referenceData());
         for (int row = 0; row < source.tape().getRowCount(); row++) {
             long timeUs = source.tape().getTimeUs(row);
-            long acceleratedUs = Math.max(0, Math.min(timeUs - OVERLOAD_START_US, factor * overloadUs));
+            long acceleratedUs = Math.max(0, Math.min(timeUs - startUs, factor * overloadUs));
             tape.copyRow(source.tape(), row, timeUs - acceleratedUs + acceleratedUs / factor);
         }
         var script = new WorkloadScript(new Workload(source.exchange(), tape), Map.of(MEMBER, 0));
-        for (int cycle = 0; cycle < (2 * OVERLOAD_START_US + overloadUs) / 1_000 / TRANSFER_CYCLE_MS; cycle++) {
+        for (int cycle = 0; cycle < (startUs + USUAL_US + overloadUs) / 1_000 / TRANSFER_CYCLE_MS; cycle++) {
             long startMs = (long) cycle * TRANSFER_CYCLE_MS;
             script.addDeposit(startMs, MEMBER, 1);
             script.addOrder(startMs + 1_000, MEMBER, cycle % options.gatewayCount(), Side.BUY, 1, TimeInForce.IOC);
@@ -130,7 +137,7 @@ final class OverloadCommand extends ScenarioCommand {
                 .thenAccept(counters -> correctionDelayUs.accumulate(counters.getValue(Counters.CORRECTION_DELAY)))));
         samples.forEach(CompletableFuture::join);
         long seconds = options.duration().toSeconds();
-        var observed = new Observations(OVERLOAD_START_US + SECONDS.toMicros(seconds));
+        var observed = new Observations(SECONDS.toMicros(startSeconds), SECONDS.toMicros(seconds));
         run.readHistory(observed);
 
         table.addFigure("Orders/s sent in the overload", (long) factor * options.ordersPerSecond());
