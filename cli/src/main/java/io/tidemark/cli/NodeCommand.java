@@ -1,7 +1,4 @@
 package io.tidemark.cli;
-import java.io.PrintStream;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 
 import io.tidemark.cli.warmup.HeapWarmUp;
 import io.tidemark.cli.warmup.WarmUp;
@@ -13,14 +10,16 @@ import io.tidemark.server.Node;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -103,18 +102,19 @@ final class NodeCommand implements Callable<Integer> {
     /** Ends the process without cleanup, which could block on a failed disk. Its closed sockets start the failover. */
     private static void haltProcess(Thread thread, Throwable cause) {
         // The lock keeps the reason last in the log. The logger takes its own lock first, so it could deadlock here.
-PrintStream log = System.err;
-synchronized (log) {
-try {
-  log.print(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " ERROR Node - stopping");
-  if (cause instanceof StorageException) {
-    log.println(": " + cause.getMessage());
-  } else {
-    log.println(" after a fatal error in thread " + thread.getName());
-    cause.printStackTrace(log);
-  }
-} finally {
-Runtime.getRuntime().halt(ExitCode.SOFTWARE);
-}}
+        PrintStream log = System.err;
+        synchronized (log) {
+            try {
+                log.print(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " ERROR Node - stopping");
+                if (cause instanceof StorageException) {
+                    log.println(": " + cause.getMessage());
+                } else {
+                    log.println(" after a fatal error in thread " + thread.getName());
+                    cause.printStackTrace(log);
+                }
+            } finally {
+                Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+            }
+        }
     }
 }

@@ -137,6 +137,17 @@ final class Admission {
                 && exposure.computeFigures(order).isReduction(request.quantity, request.price);
     }
 
+    /** Returns whether the request closes a position that has no other live close or queued request, which bounds their number. */
+    boolean isFirstClose(Request request, AccountState account) {
+        return !request.isReplace
+                && (request.isAutomaticEffect || !request.isOpening)
+                && isCoveredByPosition(request, account)
+                && positions.getClosingLots().getLots(account.index, request.contract, !request.isBuy) == 0
+                && (account.queue == null
+                        || account.queue.getFirst() == request
+                        || !account.queue.hasRequestsInContract(request.contract));
+    }
+
     /** Returns the reason for a request without capacity. A reduction must not leave the risk in place, so it cancels its order. */
     Reason handleOverload(Request request, AccountState account) {
         if (!isReduction(request, account)) {
@@ -177,7 +188,8 @@ final class Admission {
         if (!engines.isResponsive(request.contract)) {
             return Reason.ENGINE_UNAVAILABLE;
         }
-        if (!orders.hasCapacity(account.member)) {
+        if (!orders.hasCapacity(account.member)
+                && !(isFirstClose(request, account) && orders.hasCapacityForClose(account.member))) {
             return Reason.OVERLOADED;
         }
         Reason epochOutcome = credit.checkEpoch(request, account);

@@ -59,7 +59,7 @@ final class LoadShedder {
         overloadedGroups.clear();
     }
 
-    /** Returns whether it has rejected the request. A replace that only lowers the quantity always passes. */
+    /** Returns whether it has rejected the request. A reducing replace and the first close of a position always pass. */
     boolean tryShedRequest(Request request, AccountState account) {
         if (overloadedGroups.isEmpty()) {
             return false;
@@ -67,7 +67,8 @@ final class LoadShedder {
         int contract = admission.findContract(request, account);
         if (contract == ReferenceData.NOT_FOUND
                 || !isOverloaded(contract, account)
-                || admission.isReduction(request, account)) {
+                || admission.isReduction(request, account)
+                || admission.isFirstClose(request, account)) {
             return false;
         }
         recentUntilNs = nowNs + RECENT_DURATION_NS;

@@ -94,6 +94,10 @@ final class OrderTable {
         return member.orderCount < MAX_ORDERS_PER_FREE_SLOT * (capacity - orderCount);
     }
 
+    boolean hasCapacityForClose(GatewayMember member) {
+        return member.orderCount < 2 * MAX_ORDERS_PER_FREE_SLOT * (capacity - orderCount);
+    }
+
     int getCapacity() {
         return capacity;
     }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AdmissionVerdictEncoder;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class LoadShedderTest extends GatewayFixture {
@@ -34,6 +36,27 @@ class LoadShedderTest extends GatewayFixture {
 
         applyVerdict();
         placeOrder(ACCOUNT, 2, 1, 100);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CLOSE", "AUTO"})
+    void oneCloseOfAPositionPassesAtATime(Effect effect) {
+        applyVerdict(0);
+
+        sendSell(1, 11, effect);
+        sendSell(2, 4, Effect.OPEN);
+        sendSell(3, 4, effect);
+        sendSell(4, 4, effect);
+        fillOrder(3, 4, 100);
+        sendSell(5, 6, effect);
+
+        expectEvents(
+                "rejected 1 overloaded",
+                "rejected 2 overloaded",
+                "accepted 3 x4 0.00",
+                "rejected 4 overloaded",
+                "filled 3 x4 0.00",
+                "accepted 5 x6 0.00");
     }
 
     @Test

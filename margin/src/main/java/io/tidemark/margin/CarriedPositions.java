@@ -1,5 +1,4 @@
 package io.tidemark.margin;
-import java.util.stream.IntStream;
 
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Snapshots;
@@ -8,6 +7,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -95,11 +95,15 @@ public final class CarriedPositions {
     }
 
     /** Returns the same rows in the encoding that a builder for {@code accountCount} accounts gives. */
-CarriedPositions withAccountCount(int accountCount) {
- return new CarriedPositions(IntStream.rangeClosed(0, accountCount).map(this::getStartRow).toArray(), contracts, longLots, shortLots);
-}
+    CarriedPositions withAccountCount(int accountCount) {
+        return new CarriedPositions(
+                IntStream.rangeClosed(0, accountCount).map(this::getStartRow).toArray(),
+                contracts,
+                longLots,
+                shortLots);
+    }
 
-void writeTo(DataOutput output) throws IOException {
+    void writeTo(DataOutput output) throws IOException {
         output.writeByte(VERSION);
         ArrayCodec.writeInts(output, startRows, startRows.length);
         ArrayCodec.writeInts(output, contracts, contracts.length);

@@ -93,7 +93,7 @@ public record Exchange(ReferenceData referenceData, CarriedPositions positions, 
         var output = new DataOutputStream(bytes);
         referenceData.writeTo(output);
         positions.withAccountCount(referenceData.getAccountCount()).writeTo(output);
-return bytes.toByteArray();
+        return bytes.toByteArray();
     }
 
     private static boolean hasValidChecksum(Path file) throws IOException {

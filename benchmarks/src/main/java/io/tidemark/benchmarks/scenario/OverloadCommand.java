@@ -33,8 +33,9 @@ import picocli.CommandLine.Option;
 final class OverloadCommand extends ScenarioCommand {
     private static final String MEMBER = "DEPOSITOR";
     /** The usual rate is judged for this long before and after the overload. */
-private static final int USUAL_SECONDS = 7;
-private static final long USUAL_US = SECONDS.toMicros(USUAL_SECONDS);
+    private static final int USUAL_SECONDS = 7;
+
+    private static final long USUAL_US = SECONDS.toMicros(USUAL_SECONDS);
     private static final long RECOVERY_US = SECONDS.toMicros(2);
     private static final int TRANSFER_CYCLE_MS = 3_000;
 
@@ -44,8 +45,11 @@ private static final long USUAL_US = SECONDS.toMicros(USUAL_SECONDS);
     @Option(names = "--factor", paramLabel = "N", required = true, description = "The overload's multiple of --rate.")
     int factor;
 
-@Option(names = "--overload-start", paramLabel = "SECONDS", description = "Start later on nodes that skip their warm-up.")
-int startSeconds = USUAL_SECONDS;
+    @Option(
+            names = "--overload-start",
+            paramLabel = "SECONDS",
+            description = "Start later on nodes that skip their warm-up.")
+    int startSeconds = USUAL_SECONDS;
 
     private static final class Observations implements Consumer<HistoryRow> {
         final Latencies acceptsBefore = new Latencies();
@@ -59,10 +63,13 @@ int startSeconds = USUAL_SECONDS;
         long refusedTransferCount;
 
         private final long overloadUs;
-private final long startUs;
+        private final long startUs;
         private long originUs = Long.MAX_VALUE;
 
-        Observations(long startUs, long overloadUs) { this.startUs = startUs; this.overloadUs = overloadUs; }
+        Observations(long startUs, long overloadUs) {
+            this.startUs = startUs;
+            this.overloadUs = overloadUs;
+        }
 
         @Override
         public void accept(HistoryRow row) {
@@ -71,9 +78,11 @@ private final long startUs;
             }
             originUs = Math.min(originUs, row.scheduledUs());
             long sinceStartUs = row.scheduledUs() - originUs - startUs;
-if (sinceStartUs < -USUAL_US) { return; }
-boolean isBefore = sinceStartUs < 0;
-boolean isAfter = sinceStartUs >= overloadUs + RECOVERY_US;
+            if (sinceStartUs < -USUAL_US) {
+                return;
+            }
+            boolean isBefore = sinceStartUs < 0;
+            boolean isAfter = sinceStartUs >= overloadUs + RECOVERY_US;
             switch (row.type()) {
                 case ACCEPTED -> {
                     if (sinceStartUs >= RECOVERY_US - USUAL_US) {
@@ -99,7 +108,7 @@ boolean isAfter = sinceStartUs >= overloadUs + RECOVERY_US;
     @Override
     List<WorkloadOptions> listWorkloadOptions() {
         Bounds.checkRange("--factor", factor, 2, 1_000);
-Bounds.checkRange("--overload-start", startSeconds, USUAL_SECONDS, 3_600);
+        Bounds.checkRange("--overload-start", startSeconds, USUAL_SECONDS, 3_600);
         return List.of(traffic.createBuilder(Scenario.ORDINARY).build());
     }
 
@@ -107,7 +116,7 @@ Bounds.checkRange("--overload-start", startSeconds, USUAL_SECONDS, 3_600);
     Workload createWorkload(WorkloadOptions options) {
         long overloadUs = SECONDS.toMicros(options.duration().toSeconds());
         long startUs = SECONDS.toMicros(startSeconds);
-long sourceDurationUs = startUs + USUAL_US + factor * overloadUs;
+        long sourceDurationUs = startUs + USUAL_US + factor * overloadUs;
         Workload source = super.createWorkload(traffic.createBuilder(Scenario.ORDINARY)
                 .duration(Duration.ofMillis(sourceDurationUs / 1_000))
                 .build());

@@ -1,22 +1,22 @@
 package io.tidemark.workload.generate;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.csv.ExchangeReader;
-import io.tidemark.margin.csv.ExchangeWriter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.csv.ExchangeReader;
+import io.tidemark.margin.csv.ExchangeWriter;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.workload.tape.Tape;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class WorkloadScriptTest {
     @Test
@@ -45,13 +45,15 @@ class WorkloadScriptTest {
                                 tape.getPrice(tape.getRowCount() - 1)));
     }
 
-@Test
-void exchangeEqualsItsCsvFiles(@TempDir Path directory) throws IOException {
- Workload base = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY).duration(Duration.ofSeconds(1)).build());
- Exchange exchange = new WorkloadScript(base, Map.of("BUYER", 7)).build().exchange();
+    @Test
+    void exchangeEqualsItsCsvFiles(@TempDir Path directory) throws IOException {
+        Workload base = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY)
+                .duration(Duration.ofSeconds(1))
+                .build());
+        Exchange exchange = new WorkloadScript(base, Map.of("BUYER", 7)).build().exchange();
 
- ExchangeWriter.write(exchange, directory);
+        ExchangeWriter.write(exchange, directory);
 
- assertThat(ExchangeReader.read(directory).hasOpeningDataOf(exchange)).isTrue();
-}
+        assertThat(ExchangeReader.read(directory).hasOpeningDataOf(exchange)).isTrue();
+    }
 }
