@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 final class NumberParser {
     private static final char UNKNOWN = 0;
     private static final Pattern DECORATED = Pattern.compile(
-            "(?<sign>[-+\u2212]?)\\p{Sc}?\\h?(?<digits>[\\d.,\\h]{1,60}?)(?:[eE](?<exponent>[-+]?\\d{1,2}))?\\h?(?:(?<percent>%)|\\p{Sc})?");
+            "(?:\\p{Sc}(?=[-\u2212]))?(?<sign>[-+\u2212]?)\\p{Sc}?\\h?(?<digits>[\\d.,\\h]{1,60}?)(?:[eE](?<exponent>[-+]?\\d{1,2}))?\\h?(?:(?<percent>%)|\\p{Sc})?");
     private static final Pattern WITH_DECIMAL_POINT =
             Pattern.compile("(?=.*\\d)(\\d*|[1-9]\\d{0,2}([,\\h]\\d{3})+)(\\.\\d*)?");
     private static final Pattern WITH_DECIMAL_COMMA = Pattern.compile("(\\d+|[1-9]\\d{0,2}([.\\h]\\d{3})+)(,\\d+)?");

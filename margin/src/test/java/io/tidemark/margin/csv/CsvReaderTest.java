@@ -49,6 +49,11 @@ class CsvReaderTest {
     }
 
     @Test
+    void currencySignMayPrecedeOrFollowTheMinus() throws IOException {
+        assertThat(readRows("name,value\nx,$-1.5\ny,-$1.5")).containsExactly("x=-1.5", "y=-1.5");
+    }
+
+    @Test
     void mantissaWithThreeDecimalsIsNotAmbiguous() throws IOException {
         assertThat(readRows("name;value\nx;4.000E+03\ny;1,500E+03")).containsExactly("x=4000", "y=1500");
     }
