@@ -6,6 +6,7 @@ import io.tidemark.replication.channel.ChannelTransport;
 import io.tidemark.replication.channel.RelayEnvelope;
 import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.replication.io.Network;
+import io.tidemark.replication.log.Outage;
 import io.tidemark.replication.log.ReplicatedLog;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -203,6 +204,12 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     /** Returns whether this replica leads, and has measured that a hop to its followers outlasts a sync. */
     public boolean isNetworkSlow() {
         return log.isNetworkSlow();
+    }
+
+    /** Returns {@link ReplicatedLog#getOutage} in the times of the caller's clock, which reads {@code nowNs}. */
+    public Outage getOutage(long nowNs) {
+        long offsetNs = nowNs - environment.clock().nanoTime();
+        return new Outage(log.getOutage().startNs() + offsetNs, log.getOutage().endNs() + offsetNs);
     }
 
     /** Starts a planned transfer of leadership. Does nothing unless this node leads. */

@@ -151,9 +151,9 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
         }
 
         private boolean retryBlockedFrame() {
-            long frameCount = client.getHandledFrameCount();
+            long progressCount = client.getProgressCount();
             onSelected();
-            return client.getHandledFrameCount() != frameCount;
+            return client.getProgressCount() != progressCount;
         }
 
         private void onFailure(IOException cause) {

@@ -189,8 +189,10 @@ final class SimulatedSession implements OutputListener {
             isConnectionReported = leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length);
         }
         while (submittedCount < arrivedCount) {
-            int requestCount = isLedger ? 1 : Math.min(MAX_BATCH_REQUEST_COUNT, arrivedCount - submittedCount);
-            if (!gate.requestAdmission(cluster.getScheduler().nanoTime()) || !submitCommand(requestCount)) {
+            boolean isAdmitted = gate.requestAdmission(cluster.getScheduler().nanoTime());
+            long maxCount = Math.min(isLedger ? 1 : MAX_BATCH_REQUEST_COUNT, gate.getRequestLimit());
+            int requestCount = (int) Math.min(maxCount, arrivedCount - submittedCount);
+            if (!isAdmitted || !submitCommand(requestCount)) {
                 scheduleRetry();
                 break;
             }

@@ -101,6 +101,9 @@ public final class WarmUp {
             }
             LOG.info("{} warms up for at most {} ms of CPU time", process.name(), cpuBudget.toMillis());
             Path directory = node.dataDirectory().resolveSibling(process.name() + ".warm-up");
+            // Not every scratch crash resets a connection. Socket reads that are compiled without this class are
+            // discarded at the first reset.
+            Class.forName(Socket.class.getModule(), "sun.net.ConnectionResetException");
             Duration fixBudget = Duration.ZERO;
             if (node.fixAddress() != null && cpuBudget.compareTo(MIN_BUDGET_WITH_FIX) >= 0) {
                 fixBudget = cpuBudget.dividedBy(FIX_BUDGET_DIVISOR);

@@ -70,6 +70,9 @@ public interface ReplicatedLog extends Network.Listener {
      */
     long getPreviousTermStartNs();
 
+    /** Returns, on a leader, the outage that its election has ended. */
+    Outage getOutage();
+
     /**
      * Starts to transfer leadership to the most up-to-date follower, if this replica leads. For the next minutes the leadership
      * does not return to it merely because it is the preferred replica.

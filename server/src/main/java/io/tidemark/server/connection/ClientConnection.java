@@ -35,7 +35,7 @@ public final class ClientConnection implements FrameHandler, Poller {
     private @Nullable AuthenticatedConnection authenticated;
     private long lastActiveNs;
     private long closeTimeNs = NO_DEADLINE;
-    private long handledFrameCount;
+    private long progressCount;
     private boolean isBlocked;
 
     ClientConnection(ClientRegistry registry, FrameSink sink, String remoteAddress, NanoClock clock) {
@@ -52,6 +52,7 @@ public final class ClientConnection implements FrameHandler, Poller {
             return true;
         }
         long nowNs = clock.nanoTime();
+        int pendingBytes = registry.getPendingCommandBytes();
         try {
             isBlocked = !handleFrame(buffer, offset, length, nowNs);
         } catch (ProtocolViolationException e) {
@@ -61,7 +62,7 @@ public final class ClientConnection implements FrameHandler, Poller {
         if (!isBlocked || output.canSend()) {
             lastActiveNs = nowNs;
         }
-        handledFrameCount += isBlocked ? 0 : 1;
+        progressCount += isBlocked && registry.getPendingCommandBytes() == pendingBytes ? 0 : 1;
         return !isBlocked;
     }
 
@@ -80,8 +81,9 @@ public final class ClientConnection implements FrameHandler, Poller {
         return isBlocked;
     }
 
-    public long getHandledFrameCount() {
-        return handledFrameCount;
+    /** Returns how often a frame has been handled, or a part of one submitted. */
+    public long getProgressCount() {
+        return progressCount;
     }
 
     public boolean isLoggedOn() {

@@ -90,6 +90,10 @@ public final class ClientRegistry implements Poller {
         return protocolErrorCount;
     }
 
+    int getPendingCommandBytes() {
+        return service.getReplica().getPendingCommandBytes();
+    }
+
     int getIdleTimeoutMs() {
         return topology.tuning().getInt(Setting.CLIENT_IDLE_TIMEOUT_MS);
     }

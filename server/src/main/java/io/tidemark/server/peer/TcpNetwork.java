@@ -17,6 +17,7 @@ import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import javax.net.ssl.SSLContext;
@@ -42,6 +43,10 @@ public final class TcpNetwork implements Network, Poller {
     private final Peer[] peers;
     private final LinkOwner linkOwner = new LinkOwner();
     private final List<PeerLink> unflushedLinks = new ArrayList<>();
+
+    /** Linked in advance, because linking a lambda when a peer fails would discard the compiled code of {@link #flush}. */
+    private final BiConsumer<PeerLink, IOException> failureReporter;
+
     private @Nullable Listener listener;
     private long nextTickNs;
     private long nextConnectNs;
@@ -59,6 +64,7 @@ public final class TcpNetwork implements Network, Poller {
         this.tlsContext = tlsContext;
         this.loop = loop;
         resolver = Worker.create("name-resolver", loop);
+        failureReporter = (link, cause) -> loop.execute(() -> linkOwner.onFailure(link, cause));
         log = new ThrottledLog(TcpNetwork.class, loop);
         peers = new Peer[addresses.size()];
         for (int node = 0; node < peers.length; node++) {
@@ -104,7 +110,7 @@ public final class TcpNetwork implements Network, Poller {
             } catch (IOException e) {
                 // The listener may be the caller, so it is told later.
                 link.close();
-                loop.execute(() -> linkOwner.onFailure(link, e));
+                failureReporter.accept(link, e);
             }
         }
         unflushedLinks.clear();

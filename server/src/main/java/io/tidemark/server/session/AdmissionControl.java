@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.channel.DrainRate;
+import io.tidemark.replication.log.Outage;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Tuning;
 import java.util.ArrayList;
@@ -60,6 +61,9 @@ public final class AdmissionControl {
     /** No overload starts for this long after a term's first command, while the clients' backlog of the failover arrives. */
     private static final long CATCH_UP_DURATION_NS = SECONDS.toNanos(2);
 
+    /** That period grows by this multiple of the outage, in which a gateway at 80% of its capacity applies the backlog. */
+    private static final int CATCH_UP_FACTOR = 4;
+
     private static final long USAGE_HALF_LIFE_NS = MILLISECONDS.toNanos(100);
 
     private final Replica<?> replica;
@@ -78,6 +82,7 @@ public final class AdmissionControl {
 
     private @Nullable User lastActiveUser;
     private long term;
+    private Outage outage = new Outage(0, 0);
     private long catchUpEndNs;
     private boolean isOverloadInherited;
     private long sharedUntilNs = Long.MIN_VALUE;
@@ -156,10 +161,13 @@ public final class AdmissionControl {
 
     private void startTerm(User user, long nowNs) {
         user.term = replica.getTerm();
+        user.termAppliedCount = 0;
         if (term != user.term) {
             term = user.term;
             isOverloadInherited = hasShedRecently.getAsBoolean();
-            catchUpEndNs = nowNs + CATCH_UP_DURATION_NS;
+            outage = replica.getOutage(nowNs);
+            long extensionNs = CATCH_UP_FACTOR * Math.min(outage.getDurationNs(), CATCH_UP_DURATION_NS);
+            catchUpEndNs = Math.max(nowNs, outage.endNs() + extensionNs) + CATCH_UP_DURATION_NS;
         }
         if (isOverloadInherited && nowNs < catchUpEndNs) {
             user.timer.startOverload(nowNs);
@@ -184,6 +192,7 @@ public final class AdmissionControl {
     private static final class User {
         final BackPressureTimer timer;
         long term;
+        long termAppliedCount;
 
         /** Over all connections, without excess. The command that fills the window may exceed it. */
         long inFlightCount;
@@ -215,6 +224,9 @@ public final class AdmissionControl {
         public boolean requestAdmission(long nowNs) {
             lastRequestNs = nowNs;
             recordActivity(user, nowNs);
+            if (getRequestLimit() <= 0) {
+                return false;
+            }
             findCongestedGroups(user, congestedGroups, nowNs);
             if (!congestedGroups.isEmpty() || (nowNs < nextPacedNs && isHeavy(user))) {
                 boolean canStart = !congestedGroups.isEmpty() && nowNs >= catchUpEndNs;
@@ -233,6 +245,12 @@ public final class AdmissionControl {
                 return false;
             }
             return true;
+        }
+
+        @Override
+        public long getRequestLimit() {
+            boolean isSlowStart = SlowStart.isActive(outage, lastRequestNs) && !isOverloadInherited;
+            return isSlowStart ? SlowStart.computeWindow(user.termAppliedCount) - user.inFlightCount : Long.MAX_VALUE;
         }
 
         @Override
@@ -261,6 +279,7 @@ public final class AdmissionControl {
             long drainedCount = removeAdmittedCommands(appliedCount);
             if (drainedCount > 0) {
                 drainRate.recordProgress(drainedCount, nowNs);
+                user.termAppliedCount += drainedCount;
             }
             if (user.inFlightCount == 0) {
                 user.timer.recordIdle();

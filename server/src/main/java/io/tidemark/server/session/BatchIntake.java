@@ -46,6 +46,7 @@ final class BatchIntake {
     private final RateLimiter rateLimiter;
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final RequestBatchEncoder loggedBatch = new RequestBatchEncoder();
+    private final UnsafeBuffer trimmed = new UnsafeBuffer();
     private final RequestResultEncoder result = new RequestResultEncoder();
 
     // Both hold pairs of a request id and a reason.
@@ -54,6 +55,10 @@ final class BatchIntake {
 
     private long firstUnappliedId;
     private long firstUnsubmittedId;
+
+    // The part of the current frame that earlier offers have taken.
+    private int consumedLength;
+    private long consumedRequestCount;
 
     /** {@code nextRequestIdSource} returns the client's first request id that the state machine has not applied. */
     BatchIntake(RoleService service, Client client, LongSupplier nextRequestIdSource, RequestChecker checker) {
@@ -74,9 +79,9 @@ final class BatchIntake {
         return firstUnsubmittedId;
     }
 
-    /** Returns false, with nothing submitted, if the frame must be offered again later. */
+    /** Returns false if the same frame must be offered again later. A part of it may have been submitted. */
     boolean offerBatch(UnsafeBuffer buffer, int offset, int length, long nowNs) throws ProtocolViolationException {
-        long firstRequestId = checkHeader(buffer, offset, length);
+        long firstRequestId = checkHeader(buffer, offset, length) + consumedRequestCount;
         if (!rateLimiter.isAvailable(nowNs) || !gate.requestAdmission(nowNs)) {
             return false;
         }
@@ -84,8 +89,11 @@ final class BatchIntake {
         int firstNewOffset = frameEnd;
         long requestId = firstRequestId;
         batchResults.clear();
-        for (int next = offset + Messages.getFixedLength(buffer, offset);
-                next < frameEnd;
+        long requestLimit = gate.getRequestLimit();
+        int requestsOffset = offset + Messages.getFixedLength(buffer, offset);
+        int next = requestsOffset + consumedLength;
+        for (;
+                next < frameEnd && requestId - firstUnsubmittedId < requestLimit;
                 next += Messages.getFixedLength(buffer, next)) {
             Reason refusal = checker.checkRequest(buffer, next, frameEnd - next);
             Reason reason = refusal != Reason.NONE ? refusal : findEarlierResult(requestId);
@@ -98,7 +106,7 @@ final class BatchIntake {
             }
         }
         if (firstNewOffset < frameEnd) {
-            if (!submitRequests(buffer, offset, firstNewOffset, frameEnd, (int) (requestId - firstUnsubmittedId))) {
+            if (!submitRequests(buffer, offset, firstNewOffset, next, (int) (requestId - firstUnsubmittedId))) {
                 return false;
             }
             firstUnsubmittedId = requestId;
@@ -107,7 +115,10 @@ final class BatchIntake {
         for (int i = 0; i < batchResults.size(); i++) {
             unsentResults.addLong(batchResults.getLong(i));
         }
-        return true;
+        boolean isComplete = next >= frameEnd;
+        consumedLength = isComplete ? 0 : next - requestsOffset;
+        consumedRequestCount = isComplete ? 0 : consumedRequestCount + requestId - firstRequestId;
+        return isComplete;
     }
 
     /** Accounts for newly applied requests, and returns when the rate limit next admits a batch. */
@@ -165,17 +176,17 @@ final class BatchIntake {
 
     /** Submits the requests from {@code firstNewOffset} on, so that retransmissions take no space in the log. */
     private boolean submitRequests(
-            UnsafeBuffer buffer, int offset, int firstNewOffset, int frameEnd, int requestCount) {
+            UnsafeBuffer buffer, int offset, int firstNewOffset, int endOffset, int requestCount) {
         if (firstNewOffset == offset + HEADER_LENGTH) {
             Messages.wrapEncoder(loggedBatch, buffer, offset).member(member);
-            return gate.submitCommand(buffer, offset, frameEnd - offset, requestCount);
+            return gate.submitCommand(buffer, offset, endOffset - offset, requestCount);
         }
-        var trimmed = new UnsafeBuffer(new byte[HEADER_LENGTH + frameEnd - firstNewOffset]);
+        trimmed.wrap(new byte[HEADER_LENGTH + endOffset - firstNewOffset]);
         Messages.wrapEncoder(loggedBatch, trimmed, 0)
                 .clientId(clientId)
                 .firstRequestId(firstUnsubmittedId)
                 .member(member);
-        trimmed.putBytes(HEADER_LENGTH, buffer, firstNewOffset, frameEnd - firstNewOffset);
+        trimmed.putBytes(HEADER_LENGTH, buffer, firstNewOffset, endOffset - firstNewOffset);
         return gate.submitCommand(trimmed, 0, trimmed.capacity(), requestCount);
     }
 }

@@ -9,6 +9,11 @@ public interface CommandGate {
         return true;
     }
 
+    /** Returns how many requests the admitted command should have at most. The rest of a batch must ask again. */
+    default long getRequestLimit() {
+        return Long.MAX_VALUE;
+    }
+
     /** Submits a command of {@code requestCount} requests. Returns false if the log has no room for it. */
     boolean submitCommand(DirectBuffer buffer, int offset, int length, int requestCount);
 

@@ -52,11 +52,9 @@ final class GatewaySession implements Session {
             return false;
         }
         // No order may precede the command that registers its client for cancel on disconnect.
-        if (service.hasDeferredCommands() || !intake.offerBatch(buffer, offset, length, nowNs)) {
-            return false;
-        }
+        boolean isComplete = !service.hasDeferredCommands() && intake.offerBatch(buffer, offset, length, nowNs);
         latencyRecorder.onSubmitted(intake.getFirstUnsubmittedId(), nowNs);
-        return true;
+        return isComplete;
     }
 
     @Override

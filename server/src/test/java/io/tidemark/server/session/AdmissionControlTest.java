@@ -6,12 +6,15 @@ import static io.tidemark.server.session.SimulatedServers.GATEWAY;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.server.session.TestClient.Event;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -80,6 +83,39 @@ class AdmissionControlTest {
         assertThat(alpha.events.stream().map(Event::sequence).toList())
                 .isEqualTo(
                         LongStream.rangeClosed(1, alpha.events.size()).boxed().toList());
+    }
+
+    @Test
+    void backlogOfAFailoverEntersTheLogInPartsAndEachRequestGetsOneResponse() {
+        servers.getCluster().findLeader(GATEWAY).orElseThrow().losePower();
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        List<byte[]> requests = new ArrayList<>();
+        requests.add(TestFrames.encodeOrder(BETA_ACCOUNT, 1));
+        LongStream.rangeClosed(2, 1_000)
+                .forEach(orderId -> requests.add(TestFrames.encodeOrder(ALPHA_ACCOUNT, orderId)));
+
+        alpha.sendRequests(requests.toArray(byte[][]::new));
+
+        assertThat(alpha.awaitEvents(2)).hasSizeLessThan(300);
+        assertThat(alpha.awaitEvents(1_000))
+                .allMatch(event -> event.type() == EventType.ACCEPTED && event.orderId() == event.sequence());
+        assertThat(alpha.receivedFrames)
+                .filteredOn(frame -> Messages.getTemplateId(frame, 0) == RequestResultDecoder.TEMPLATE_ID)
+                .hasSize(1);
+    }
+
+    @Test
+    void backlogOfAHandoverEntersTheLogAtOnce() {
+        var leader = servers.getCluster().findLeader(GATEWAY).orElseThrow();
+        servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(0));
+        leader.getReplica().startHandover();
+        servers.runUntil(() -> !leader.getReplica().isLeader());
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        alpha.skipOrderIds(1);
+
+        alpha.sendOrders(ALPHA_ACCOUNT, 999);
+
+        assertThat(alpha.awaitEvents(2)).hasSize(1_000);
     }
 
     private void sendTraffic(int alphaOrdersPerStep, int durationMs) {

@@ -16,6 +16,8 @@ import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.log.Outage;
+import io.tidemark.server.session.SlowStart;
 import io.tidemark.simulation.SimulatedRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -65,6 +67,7 @@ final class UnreplicatedExchange {
     private final class Group implements Outbox {
         final int index;
         final Queue<Input> inputs = new ArrayDeque<>();
+        final Queue<UnsafeBuffer> waitingCommands = new ArrayDeque<>();
         final StateMachine machine;
 
         /** The number of inputs in the entry in flight, or -1 without one. */
@@ -76,6 +79,12 @@ final class UnreplicatedExchange {
         long scheduledDeadlineNs = StateMachine.NO_DEADLINE;
         long nextRequestId = CLIENT_ID;
         boolean hasApplied;
+        Outage outage = new Outage(0, 0);
+
+        // Of the client's commands.
+        int inFlightCount;
+        int entryCommandCount;
+        long appliedCount;
 
         Group(int index, OpeningAllocation opening, AllocationPolicy policy, Consumer<AuditedEvent> eventListener) {
             this.index = index;
@@ -109,6 +118,21 @@ final class UnreplicatedExchange {
             return true;
         }
 
+        /** Moves the waiting commands to the inputs, within the window that follows a failover. */
+        void admitCommands() {
+            boolean isSlowStart = SlowStart.isActive(outage, nowNs);
+            while (!waitingCommands.isEmpty()
+                    && nowNs >= outage.endNs()
+                    && (!isSlowStart || inFlightCount < SlowStart.computeWindow(appliedCount))) {
+                UnsafeBuffer command = waitingCommands.remove();
+                inFlightCount++;
+                addInput(new Input(CLIENT, command));
+                if (machine instanceof CommandForwarder forwarder) {
+                    forwarder.forwardCommand(command, 0, command.capacity(), UnreplicatedExchange.this::forwardCommand);
+                }
+            }
+        }
+
         void addInput(Input input) {
             inputs.add(input);
             if (entryLength < 0) {
@@ -118,6 +142,7 @@ final class UnreplicatedExchange {
 
         void startEntry() {
             entryLength = inputs.size();
+            entryCommandCount = inFlightCount;
             entryTimeNs = nowNs;
             long commitNs = nowNs + commitTimes.drawCommitTimeNs(random);
             while (nextStallNs <= commitNs) {
@@ -125,7 +150,12 @@ final class UnreplicatedExchange {
                 commitNs = Math.max(commitNs, stallEndNs);
                 nextStallNs = commitTimes.drawNextStallNs(stallRandom, stallEndNs);
             }
-            commitNs += commitTimes.failover().getRemainingNs(index, commitNs - TAPE_START_NS);
+            long outageNs = commitTimes.failover().getRemainingNs(index, commitNs - TAPE_START_NS);
+            if (outageNs > 0) {
+                commitNs += outageNs;
+                outage = new Outage(nowNs, commitNs);
+                appliedCount = 0;
+            }
             wakeups.add(new Wakeup(commitNs, index, true));
         }
 
@@ -145,6 +175,8 @@ final class UnreplicatedExchange {
                 }
             }
             machine.endEntry();
+            inFlightCount -= entryCommandCount;
+            appliedCount += entryCommandCount;
             entryLength = -1;
         }
 
@@ -193,11 +225,8 @@ final class UnreplicatedExchange {
             System.arraycopy(command, 0, batch, header.length, command.length);
             command = batch;
         }
-        var buffer = new UnsafeBuffer(command);
-        group.addInput(new Input(CLIENT, buffer));
-        if (group.machine instanceof CommandForwarder forwarder) {
-            forwarder.forwardCommand(buffer, 0, command.length, this::forwardCommand);
-        }
+        group.waitingCommands.add(new UnsafeBuffer(command));
+        group.admitCommands();
     }
 
     private void forwardCommand(int group, DirectBuffer buffer, int offset, int length) {
@@ -218,6 +247,7 @@ final class UnreplicatedExchange {
             Group group = groups.get(wakeup.group());
             if (wakeup.isCommit()) {
                 group.applyEntry();
+                group.admitCommands();
             }
             if (group.entryLength < 0) {
                 group.scheduleEntry();

@@ -77,6 +77,17 @@ class AllocationPolicyTest {
     }
 
     @Test
+    void failoverOfAThirdOfTheGroupsCausesNoFalseRejectOfTheMarketMaker() {
+        var failover = new Failover(0, Duration.ofMillis(400), Duration.ofMillis(130));
+        PolicyTrial trial = runTrial(
+                createOptions(Scenario.ORDINARY).ordersPerSecond(100_000).duration(Duration.ofMillis(700)),
+                new CommitTimes(COMMIT_TIME.median(), /* hasStalls= */ false, /* stallSeed= */ 0, failover));
+
+        assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
+                .isZero();
+    }
+
+    @Test
     void slicesFollowADemandThatLasts() {
         Workload workload =
                 WorkloadGenerator.generate(createOptions(Scenario.HOT_GATEWAY).build());

@@ -8,6 +8,7 @@ import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.Outage;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.raft.wire.AppendAcceptedDecoder;
 import io.tidemark.replication.log.raft.wire.AppendDecoder;
@@ -54,6 +55,8 @@ public final class RaftLog implements ReplicatedLog {
     private @Nullable Follower follower;
     private int reportedLeader = NO_LEADER;
     private long reportedTerm;
+    private long leaderContactNs = Long.MAX_VALUE;
+    private Outage outage = new Outage(0, 0);
     private boolean isReplaying = true;
     private long nextCheckpointNs = Long.MIN_VALUE;
 
@@ -61,6 +64,7 @@ public final class RaftLog implements ReplicatedLog {
     public RaftLog(int node, LogConfig config, NodeEnvironment environment, Host host) {
         this.host = host;
         clock = environment.clock();
+
         disk = environment.disk();
         context = new RaftContext(node, config, environment);
         recovery = new Recovery(context, clock.nanoTime());
@@ -169,6 +173,11 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public long getPreviousTermStartNs() {
         return leader == null ? UNKNOWN_TIME : leader.getPreviousTermStartNs();
+    }
+
+    @Override
+    public Outage getOutage() {
+        return outage;
     }
 
     @Override
@@ -286,6 +295,7 @@ public final class RaftLog implements ReplicatedLog {
                 return deadlineNs;
             }
             context.logger.info("Elected in term {} at index {}", context.getTerm(), context.log.getLastIndex());
+            outage = new Outage(Math.min(leaderContactNs, nowNs), nowNs);
             leader = new Leader(context, recovery, applier, snapshotTransfer, peerMonitor, nowNs);
         }
         return leader.poll(nowNs);
@@ -392,6 +402,7 @@ public final class RaftLog implements ReplicatedLog {
         if (follower == null) {
             follower = new Follower(context, recovery, applier, snapshotTransfer, peer, append.lastIndex(), nowNs);
         }
+        leaderContactNs = nowNs;
         follower.onAppend(append, recordsLength, nowNs);
     }
 
