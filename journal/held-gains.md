@@ -14,3 +14,8 @@ The options were compared on paper, and only the last was built.
 
 No check of orders became redundant. The hold keeps the money at the exchange, but blocks every honest winner meanwhile. The
 secured loss of an order is what keeps one member from causing that with one order.
+
+## While a shard cannot settle
+
+At first every withdrawal of a member with gains waited for all shards' reports, even for one cent. 4 of 4,080 seeds found that, with one shard
+cut off from an engine. Now all gains count as held until the reports are complete, and only a withdrawal that needs them waits.

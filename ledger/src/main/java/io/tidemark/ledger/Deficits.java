@@ -68,14 +68,19 @@ final class Deficits {
                 new Report(report.tradingDay(), report.amount(), report.members()));
     }
 
-    /** Returns whether all reports are of one day. A mix of two days can omit a deficit that has moved between shards. */
-    boolean areReportsComplete() {
+    /** Returns the gains that are held only until every shard has reported the day's deficits. */
+long getUndecidedGains(LedgerMember member) {
+ return areReportsComplete() ? 0 : member.settlementGains;
+}
+
+/** Returns whether all reports are of one day. A mix of two days can omit a deficit that has moved between shards. */
+    private boolean areReportsComplete() {
         return Arrays.stream(reports).allMatch(report -> report.tradingDay() == settlement.getTradingDay());
     }
 
     /** Returns the equity that counts toward a withdrawal: without unconfirmed gains and held settlement gains. */
     long computeWithdrawableEquity(LedgerMember member) {
-        long heldGains = Math.min(member.settlementGains, sumReports());
+        long heldGains = areReportsComplete() ? Math.min(member.settlementGains, sumReports()) : member.settlementGains;
         return Math.max(0, member.getTargetEquityAfter(member.unconfirmedGains.computeTotal()) - heldGains);
     }
 

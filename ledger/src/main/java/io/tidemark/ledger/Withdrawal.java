@@ -105,14 +105,13 @@ final class Withdrawal {
             FundsMonitor monitor,
             Deficits deficits,
             LedgerMember member) {
-        if (!corrector.requireVersion(member, requiredVersion)
-                || (member.settlementGains > 0 && !deficits.areReportsComplete())) {
+        if (!corrector.requireVersion(member, requiredVersion)) {
             return HoldStatus.WAITING;
         }
         long withdrawableEquity = deficits.computeWithdrawableEquity(member);
-        if (request.amount() > withdrawableEquity - member.getRequirement()) {
-            return HoldStatus.UNCOVERED;
-        }
+        long undecidedGains = deficits.getUndecidedGains(member);
+long missingAmount = request.amount() - (withdrawableEquity - member.getRequirement());
+if (missingAmount > 0) { return missingAmount > undecidedGains ? HoldStatus.UNCOVERED : HoldStatus.WAITING; }
         Pool pool = shard.getFundsPool(member);
         if (pool.isRecallComplete()) {
             holdLimit = NO_LIMIT;
@@ -126,8 +125,7 @@ final class Withdrawal {
         // Without a limit on the hold and a stale feed, the pool's hold is exactly this withdrawal's.
         HoldStatus status =
                 holdLimit != NO_LIMIT || monitor.hasStaleFeed(member) ? HoldStatus.WAITING : pool.getHoldStatus();
-        if (status != HoldStatus.COVERED) {
-            return status;
+        if (status != HoldStatus.COVERED) { return undecidedGains > 0 ? HoldStatus.WAITING : status;
         }
         if (phase == Phase.RECALLING) {
             phase = Phase.PROBING;

@@ -1,4 +1,5 @@
 package io.tidemark.simulation.fault;
+import io.tidemark.protocol.admin.LedgerFunds;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -98,7 +99,7 @@ final class ProgressCheck {
         }
         ReferenceData data = exchange.getOpeningBooks().referenceData();
         for (int member = 0; member < data.getMemberCount(); member++) {
-            if (isConverged(getOwnerGroup(member))) {
+            if (isConverged(getOwnerGroup(member)) && !needsHeldGains(member)) {
                 verifyRequestIsDecided(cluster.workload.createSmallestWithdrawal(member), "withdrawals");
             }
         }
@@ -145,7 +146,13 @@ final class ProgressCheck {
         }
     }
 
-    private boolean canDecideOrder(SimulatedRequest.NewOrder order, ReferenceData data) {
+    /** Returns whether one cent depends on the deficits of a shard that may be unable to settle or to report them. */
+private boolean needsHeldGains(int member) {
+ LedgerFunds funds = exchange.getLedgerFunds(member);
+ return funds.withdrawableEquity() <= funds.requirement() && funds.markedEquity() > funds.requirement() && layout.listGroups(Role.LEDGER).anyMatch(shard -> !isConverged(shard) || !topology.isConnected(shard, getOwnerGroup(member)));
+}
+
+private boolean canDecideOrder(SimulatedRequest.NewOrder order, ReferenceData data) {
         int gateway = data.getAccountGateway(order.account());
         int engineGroup =
                 layout.getEngineGroup(data.getContract(order.contract()).engine());
