@@ -61,8 +61,14 @@ failovers (a start at 330 ms) and cancels of 1,003 ms (450 ms), and failed 5 of 
 
 Leases needed no rule of their own, because no queue now reaches a second.
 
+## The simulated disk's bound
+
+14 of 41 seeds accepted under 90% of the computed maximum, although the disk was busy throughout. The bound assumed 105 bytes for an order and
+17 for a rejection, from a seed where many orders rested. Runs in which all orders trade give 119 and 18.6, so the bound exceeded the bandwidth.
+The bandwidth and the load are unchanged. The bound now uses those sizes, and the disk must also be 98% busy.
+
 ## Not built
 
 - Rejection outside the log. After a failover the next leader could not tell which request ids were rejected, released clients expect an event, and FIX
-  needs the log anyway. A logged rejection takes 17 of an order's 105 bytes, so a disk sheds up to six times its capacity.
-- Letting closing orders pass. Half of a market maker's quotes are closes, and it can place and cancel them without a bound.
+  needs the log anyway. A logged rejection takes 19 of an order's 119 bytes, so a disk sheds up to six times its capacity.
+- Letting every close pass. Half of a market maker's quotes are closes, and it can place and cancel them without a bound. One close of each position passes at a time.

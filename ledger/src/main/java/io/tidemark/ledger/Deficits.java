@@ -69,11 +69,11 @@ final class Deficits {
     }
 
     /** Returns the gains that are held only until every shard has reported the day's deficits. */
-long getUndecidedGains(LedgerMember member) {
- return areReportsComplete() ? 0 : member.settlementGains;
-}
+    long getUndecidedGains(LedgerMember member) {
+        return areReportsComplete() ? 0 : member.settlementGains;
+    }
 
-/** Returns whether all reports are of one day. A mix of two days can omit a deficit that has moved between shards. */
+    /** Returns whether all reports are of one day. A mix of two days can omit a deficit that has moved between shards. */
     private boolean areReportsComplete() {
         return Arrays.stream(reports).allMatch(report -> report.tradingDay() == settlement.getTradingDay());
     }

@@ -110,8 +110,10 @@ final class Withdrawal {
         }
         long withdrawableEquity = deficits.computeWithdrawableEquity(member);
         long undecidedGains = deficits.getUndecidedGains(member);
-long missingAmount = request.amount() - (withdrawableEquity - member.getRequirement());
-if (missingAmount > 0) { return missingAmount > undecidedGains ? HoldStatus.UNCOVERED : HoldStatus.WAITING; }
+        long missingAmount = request.amount() - (withdrawableEquity - member.getRequirement());
+        if (missingAmount > 0) {
+            return missingAmount > undecidedGains ? HoldStatus.UNCOVERED : HoldStatus.WAITING;
+        }
         Pool pool = shard.getFundsPool(member);
         if (pool.isRecallComplete()) {
             holdLimit = NO_LIMIT;
@@ -125,7 +127,8 @@ if (missingAmount > 0) { return missingAmount > undecidedGains ? HoldStatus.UNCO
         // Without a limit on the hold and a stale feed, the pool's hold is exactly this withdrawal's.
         HoldStatus status =
                 holdLimit != NO_LIMIT || monitor.hasStaleFeed(member) ? HoldStatus.WAITING : pool.getHoldStatus();
-        if (status != HoldStatus.COVERED) { return undecidedGains > 0 ? HoldStatus.WAITING : status;
+        if (status != HoldStatus.COVERED) {
+            return undecidedGains > 0 ? HoldStatus.WAITING : status;
         }
         if (phase == Phase.RECALLING) {
             phase = Phase.PROBING;

@@ -102,18 +102,18 @@ class HeldGainsTest {
     }
 
     @Test
-void withdrawalThatNeedsNoGainsWaitsForNoOtherShard() {
- transferByTrades("N", "M", 100);
- TestCluster cluster = exchange.cluster;
- cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getShardGroup(1));
- settleDay();
+    void withdrawalThatNeedsNoGainsWaitsForNoOtherShard() {
+        transferByTrades("N", "M", 100);
+        TestCluster cluster = exchange.cluster;
+        cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getShardGroup(1));
+        settleDay();
 
- assertThat(transferFunds("M", TransferType.WITHDRAW, 31_000_01)).isEqualTo(Reason.INSUFFICIENT_FUNDS);
- assertThat(exchange.getFunds("M").withdrawableEquity()).isEqualTo(11_000_00);
- assertThat(transferFunds("M", TransferType.WITHDRAW, 11_000_00)).isEqualTo(Reason.NONE);
-}
+        assertThat(transferFunds("M", TransferType.WITHDRAW, 31_000_01)).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+        assertThat(exchange.getFunds("M").withdrawableEquity()).isEqualTo(11_000_00);
+        assertThat(transferFunds("M", TransferType.WITHDRAW, 11_000_00)).isEqualTo(Reason.NONE);
+    }
 
-private static TestExchange createExchange() {
+    private static TestExchange createExchange() {
         var builder = ReferenceData.builder()
                 .addProduct("X", "0.1", "10", 1_000_000, 1_000_000)
                 .addContract("X1", "X", 0, "10", "1", "100", "90", "110", "0", 1);

@@ -28,17 +28,23 @@ enum Bottleneck {
 
     private static final long ORDER_COST_NS = SECONDS.toNanos(1) / ORDERS_PER_SECOND;
     private static final long REJECTION_COST_NS = ORDER_COST_NS / 10;
-    private static final int LOGGED_BYTES_PER_ORDER = 105;
-    private static final int LOGGED_BYTES_PER_REJECTION = 17;
+
+    /** Enough for {@link #ORDERS_PER_SECOND} only if about 70% of them trade. */
+    static final int DISK_BYTES_PER_SECOND = 525_000;
+
+    // Measured, including the entries' headers.
+    private static final double LOGGED_BYTES_PER_TRADED_ORDER = 119;
+    private static final double LOGGED_BYTES_PER_REJECTION = 18.6;
 
     /** Returns the orders per second for which the rejections leave capacity, at {@code load} times the capacity. */
     double computeMaxAcceptRate(double load) {
         double rejectionCost = switch (this) {
             case GATEWAY -> (double) REJECTION_COST_NS / ORDER_COST_NS;
-            case DISK -> (double) LOGGED_BYTES_PER_REJECTION / LOGGED_BYTES_PER_ORDER;
+            case DISK -> LOGGED_BYTES_PER_REJECTION / LOGGED_BYTES_PER_TRADED_ORDER;
             case ENGINE, SHARD -> 0;
         };
-        return ORDERS_PER_SECOND * (1 - load * rejectionCost) / (1 - rejectionCost);
+        double capacity = this == DISK ? DISK_BYTES_PER_SECOND / LOGGED_BYTES_PER_TRADED_ORDER : ORDERS_PER_SECOND;
+        return (capacity - load * ORDERS_PER_SECOND * rejectionCost) / (1 - rejectionCost);
     }
 
     /** Charges each committed entry of {@code exchange}, which must have one engine and one shard, to this resource. */
@@ -50,7 +56,7 @@ enum Bottleneck {
                 exchange.getCluster().getNodes().stream()
                         .flatMap(node -> node.listDisks().stream())
                         .distinct()
-                        .forEach(disk -> disk.addBusyTime(ORDER_COST_NS * length / LOGGED_BYTES_PER_ORDER));
+                        .forEach(disk -> disk.addBusyTime(SECONDS.toNanos(length) / DISK_BYTES_PER_SECOND));
                 return;
             }
             long costNs = computeCpuTimeNs(exchange, group) - chargedNs[group];

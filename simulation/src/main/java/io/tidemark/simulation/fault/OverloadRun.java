@@ -22,6 +22,7 @@ import io.tidemark.simulation.SimulationConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** Open-loop traffic at a multiple of an exchange's capacity. Two members trade, and a third moves funds. */
@@ -75,7 +76,14 @@ final class OverloadRun {
 
     /** Checks an overload and the recovery from it, and returns the number of rejected orders. */
     long verifyOverload(double load, Duration duration) {
+        var loggedBytes = new MutableLong();
+        exchange.addCommitListener((group, buffer, offset, length) -> loggedBytes.addAndGet(length));
         List<Call> overloadCalls = sendTraffic(load, duration);
+        Invariant.check(
+                bottleneck != Bottleneck.DISK
+                        || loggedBytes.get() >= 0.98 * Bottleneck.DISK_BYTES_PER_SECOND * duration.toSeconds(),
+                "an overloaded disk is at least 98% busy",
+                loggedBytes.get());
         List<Call> recoveryCalls = sendTraffic(PEAK_LOAD, RECOVERY_TIME);
         List<Call> usualCalls = sendTraffic(PEAK_LOAD, Duration.ofMillis(250));
         exchange.waitUntilQuiescent();

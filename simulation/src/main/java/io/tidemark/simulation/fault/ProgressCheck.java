@@ -1,11 +1,11 @@
 package io.tidemark.simulation.fault;
-import io.tidemark.protocol.admin.LedgerFunds;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Reason;
@@ -147,12 +147,15 @@ final class ProgressCheck {
     }
 
     /** Returns whether one cent depends on the deficits of a shard that may be unable to settle or to report them. */
-private boolean needsHeldGains(int member) {
- LedgerFunds funds = exchange.getLedgerFunds(member);
- return funds.withdrawableEquity() <= funds.requirement() && funds.markedEquity() > funds.requirement() && layout.listGroups(Role.LEDGER).anyMatch(shard -> !isConverged(shard) || !topology.isConnected(shard, getOwnerGroup(member)));
-}
+    private boolean needsHeldGains(int member) {
+        LedgerFunds funds = exchange.getLedgerFunds(member);
+        return funds.withdrawableEquity() <= funds.requirement()
+                && funds.markedEquity() > funds.requirement()
+                && layout.listGroups(Role.LEDGER)
+                        .anyMatch(shard -> !isConverged(shard) || !topology.isConnected(shard, getOwnerGroup(member)));
+    }
 
-private boolean canDecideOrder(SimulatedRequest.NewOrder order, ReferenceData data) {
+    private boolean canDecideOrder(SimulatedRequest.NewOrder order, ReferenceData data) {
         int gateway = data.getAccountGateway(order.account());
         int engineGroup =
                 layout.getEngineGroup(data.getContract(order.contract()).engine());
