@@ -1,4 +1,5 @@
 package io.tidemark.systemtests.faults;
+import io.tidemark.simulation.process.PartitionProxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,14 +100,17 @@ class CancelFaultTest {
     }
 
     @Test
-    @EnabledIf("io.tidemark.systemtests.faults.FaultTest#hasProcessForEachReplica")
     void cancelOnDisconnectOrdersOfALostGatewayTradeForAtMostOneSecond() throws Exception {
         run.client.reconnect(SessionOptions.CANCEL_ON_DISCONNECT);
         for (Fault fault : List.of(Fault.PAUSE, Fault.KILL, Fault.ISOLATION, Fault.OUTBOUND_PARTITION)) {
             run.awaitProgress();
             int gateway = run.random.nextInt(TightExchange.GATEWAY_COUNT);
             List<ReplicaDefinition> replicas = run.cluster.listReplicas(gateway);
-            fault.injectFault(run, replicas);
+            if (run.cluster.hasSharedProcesses()) {
+                cutLinks(replicas, /* isOutboundOnly= */ fault == Fault.OUTBOUND_PARTITION);
+            } else {
+                fault.injectFault(run, replicas);
+            }
             long lostUs = run.client.getTimeUs();
             bans.add(new TradingBan(
                     fault + " of gateway " + gateway,
@@ -114,10 +118,18 @@ class CancelFaultTest {
                     lostUs + LOSS_TIMEOUT_US,
                     Long.MAX_VALUE));
             TimeUnit.MICROSECONDS.sleep(3 * LOSS_TIMEOUT_US);
-            fault.repairFault(run, replicas);
+            (run.cluster.hasSharedProcesses() ? Fault.ISOLATION : fault).repairFault(run, replicas);
         }
 
         assertThat(countCancels(verifyBans(), Reason.DISCONNECTED)).isPositive();
+    }
+
+    /** A signal to shared processes would stop every group, so {@code replicas} lose their links, also to each other. */
+    private void cutLinks(List<ReplicaDefinition> replicas, boolean isOutboundOnly) {
+        List<Integer> ids = replicas.stream().map(ReplicaDefinition::id).toList();
+        run.cluster.setPartition((source, target) -> isOutboundOnly
+                ? ids.contains(source) && target != PartitionProxy.CLIENT
+                : ids.contains(source) || ids.contains(target));
     }
 
     private void sendCommands(AtomicBoolean isDone) throws Exception {
