@@ -29,6 +29,10 @@ class MemoryLimitTest {
 
     private static final String YOUNG_OPTION = "--java-option=-Xmn32m";
 
+    
+    /** Keeps the JVM's default initial heap, 1/64 of the memory, below the maximum heap, as on a real host. */
+    private static final String MEMORY_OPTION = "--java-option=-XX:MaxRAM=1g";
+
     private static final int BATCH_ORDER_COUNT = 2_000;
     private static final Exchange EXCHANGE = new Exchange(ReferenceData.builder()
             .addProduct("X", "0.05", "0", 10_000_000, 10_000_000)
@@ -42,8 +46,9 @@ class MemoryLimitTest {
     @Test
     void ordersAreRejectedBeforeTheHeapIsFullAndTheFullNodesRestart(@TempDir Path directory) throws Exception {
         try (var cluster =
-                TestCluster.start(directory, EXCHANGE, "--nodes=3", "--cores=1", HEAP_OPTION, YOUNG_OPTION)) {
-            try (var client = MemberClient.connect(cluster.createMemberConfig("M"), event -> {})) {
+                TestCluster.start(directory, EXCHANGE, "--nodes=3", "--cores=1", HEAP_OPTION, YOUNG_OPTION, MEMORY_OPTION)) {
+ verifyHeapStartsAtItsMaximum(cluster);
+ try (var client = MemberClient.connect(cluster.createMemberConfig("M"), event -> {})) {
                 TestCluster.waitUntil("the gateway is full", () -> {
                     boolean isRejected = placeOrders(client).contains(Reason.OVERLOADED);
                     return isRejected && readOrderUtilization(cluster) >= 7.0 / 8;
@@ -54,7 +59,7 @@ class MemoryLimitTest {
 
             CommandResult refusal = cluster.runCommand("cluster", "start", "--java-option=-Xmx192m", YOUNG_OPTION);
             assertThat(refusal.errorOutput()).contains("needs a heap of at least");
-            cluster.runCommand("cluster", "start", HEAP_OPTION, YOUNG_OPTION).assertSuccess();
+            cluster.runCommand("cluster", "start", HEAP_OPTION, YOUNG_OPTION, MEMORY_OPTION).assertSuccess();
 
             try (var client = MemberClient.connect(cluster.createMemberConfig("M"), event -> {})) {
                 assertThat(placeOrders(client)).containsOnly(Reason.OVERLOADED);
@@ -62,6 +67,15 @@ class MemoryLimitTest {
                 TestCluster.waitUntil("all orders are cancelled", () -> readMetric(cluster, "live_orders") == 0);
                 assertThat(placeOrders(client)).contains(Reason.NONE);
             }
+        }
+    }
+
+    /** The collector never grows the heap, so a smaller initial heap would end in permanent full collections. */
+    private static void verifyHeapStartsAtItsMaximum(TestCluster cluster) throws Exception {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        String pid = String.valueOf(cluster.awaitLeader("gateway-0").pid());
+        try (InputStream flags = new ProcessBuilder(jcmd, pid, "VM.flags").redirectErrorStream(true).start().getInputStream()) {
+            assertThat(new String(flags.readAllBytes(), UTF_8)).containsPattern("InitialHeapSize=(\\d+) .*:MaxHeapSize=\\1 ");
         }
     }
 
