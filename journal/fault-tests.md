@@ -283,3 +283,50 @@ Single replicas were simulated without the log, which production no longer does.
 | The retention budget | It counted the log, which is outside the budget. The two such tests subtract its fixed size |
 
 `RaftRecoveryTest` also had to damage the log, whose copy otherwise repairs the damaged segment.
+
+## Does each fault of 0.2.0 have a test that fails without its fix?
+
+The history did not show it: each test came in the commit of its fix, and the journal names few failing runs. So a model that wrote none of the
+fixes disabled each at ed6b294, in 39 separate changes. **38 made a test fail.** The exception was the cause of L3's hang.
+
+| Finding | What was disabled, one change at a time | Test that failed |
+|---|---|---|
+| L1, lost commits | The confirmation and revocation of an exclusion | `RaftExclusionTest` |
+| L2, outage that reports ready | The peer's report of silence; the stall detector | `RaftExclusionTest` |
+| L3, full heap | The order capacity | `MemoryLimitTest` |
+| | The initial heap size | **None.** The test's heap was below the default initial size. `MemoryLimitTest` now reads the node's flags, and fails |
+| L4, overload | The rejections; progress of acknowledgements | `OverloadTest`; `ChannelTest` |
+| L5, hedged inventory | The deferral of searches | `LargeHedgeTest`, by the frozen amounts. Only benchmarks measure the time |
+| L6, one member blocks others | The bounds on waits; on chunks; on permits | `RequestOrderTest`; `EventStreamTest`; `ConcurrencyLimitTest` |
+| W1, stale feed | Unreported fills; other engines; the restart | `StaleFeedTest` |
+| W2, self-trade | The order at the engine; at the gateway | `EngineSliceTest`; `ParkingTest` |
+| W3, collusion | Held gains | `CollusionPropertyTest`, `HeldGainsTest` |
+| W4, market orders | The protection price; the unfunded close | `PriceProtectionTest` |
+| W5, unfunded steps | The member's permit | `MemberStepTest` |
+| W6, marks | Volume by open interest; the ratio; the lead | `LeadContractTest` |
+| W7, unusable deposit | Round trips above 100 ms | `RebalancingTest` |
+| W8, queued order | The retraction | `MemberClientTest` |
+| W9, working lots | The gateways' counts | `ConsoleSafetyTest` |
+| W10, revoked token | The replicated revocations | `TokenRevocationTest` |
+| W11, false success | Completeness and majority; old logs; output errors; replayed counters; fractions of a cent; profits in cents | `LogAuditTest`; `StoredDataTest`; `OutputFailureTest`; `MetricsTest`; `ProfitFractionsTest`; `ArchiveTest` |
+| F1, lost fills | Older fills; sessions that await fills | `FixRetentionTest` |
+| F2, wrong status | The first order's status; filled ids; evicted ids | `FixOrderEntryTest`; `FixRetentionTest`; `ClOrdIdArchiveTest` |
+| F3, daily reset | The reset on a new day | `FixSequenceResetTest` |
+
+## Review of the tests that changed after 740bf6b
+
+The same model read the changed assertions of the tests and of the simulator's checks.
+
+| Change | Verdict |
+|---|---|
+| `AllocationPolicyTest`, two replaced assertions | Weaker: nothing bounded the requests that a flood costs other members. Both old ones passed, and are back |
+| Its bounds of 3 and 6 false rejects, 0 in 0.2.0 | **Still weaker**, now 3 and 1. Each must be a replace that W2's rule holds back, and any other cause fails. Three cases still use roomy limits |
+| `FairPricePropertyTest` | The old seeds and assertions. An operator now repairs any wrong mark, so only `LeadContractTest` and the tests of marks notice a lead that carries nothing |
+| `RecoveryCheck` (bde185c) | Right: the last cent is still exact. It bounds held gains only from above, and `HeldGainsTest` has the exact amounts |
+| `ArchiveCheck` | As exact. It derives the rows of an expiry from the client's fills |
+| `PreviousClientTest` | Right: it exempts only `HALTED`, whose translation both old clients must receive |
+| Raft tests with the write-ahead log | Right. After the subtraction the peak is 2,384,122 bytes, so the bounds of 2,397,152 and 2,597,152 still bind |
+| `OverloadTest` | New, and fails without the rejections. It lasts 4 s unless `overload.seconds` is set, and has one engine and one shard |
+| `CancelFaultTest` | Its lost gateway now runs on shared nodes too, by cut links |
+| `RandomInterleavingTest`, `FundsTest`, `RebalancingTest` | Follow the conversion of a close and the new slices. The expected values are unchanged |
+| The audit's `TrackedOrder` | Lets any replace turn a close into an opening order. Only the verifier requires that the order was `auto` |

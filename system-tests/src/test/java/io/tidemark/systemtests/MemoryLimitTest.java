@@ -29,7 +29,6 @@ class MemoryLimitTest {
 
     private static final String YOUNG_OPTION = "--java-option=-Xmn32m";
 
-    
     /** Keeps the JVM's default initial heap, 1/64 of the memory, below the maximum heap, as on a real host. */
     private static final String MEMORY_OPTION = "--java-option=-XX:MaxRAM=1g";
 
@@ -45,10 +44,10 @@ class MemoryLimitTest {
 
     @Test
     void ordersAreRejectedBeforeTheHeapIsFullAndTheFullNodesRestart(@TempDir Path directory) throws Exception {
-        try (var cluster =
-                TestCluster.start(directory, EXCHANGE, "--nodes=3", "--cores=1", HEAP_OPTION, YOUNG_OPTION, MEMORY_OPTION)) {
- verifyHeapStartsAtItsMaximum(cluster);
- try (var client = MemberClient.connect(cluster.createMemberConfig("M"), event -> {})) {
+        try (var cluster = TestCluster.start(
+                directory, EXCHANGE, "--nodes=3", "--cores=1", HEAP_OPTION, YOUNG_OPTION, MEMORY_OPTION)) {
+            verifyHeapStartsAtItsMaximum(cluster);
+            try (var client = MemberClient.connect(cluster.createMemberConfig("M"), event -> {})) {
                 TestCluster.waitUntil("the gateway is full", () -> {
                     boolean isRejected = placeOrders(client).contains(Reason.OVERLOADED);
                     return isRejected && readOrderUtilization(cluster) >= 7.0 / 8;
@@ -59,7 +58,8 @@ class MemoryLimitTest {
 
             CommandResult refusal = cluster.runCommand("cluster", "start", "--java-option=-Xmx192m", YOUNG_OPTION);
             assertThat(refusal.errorOutput()).contains("needs a heap of at least");
-            cluster.runCommand("cluster", "start", HEAP_OPTION, YOUNG_OPTION, MEMORY_OPTION).assertSuccess();
+            cluster.runCommand("cluster", "start", HEAP_OPTION, YOUNG_OPTION, MEMORY_OPTION)
+                    .assertSuccess();
 
             try (var client = MemberClient.connect(cluster.createMemberConfig("M"), event -> {})) {
                 assertThat(placeOrders(client)).containsOnly(Reason.OVERLOADED);
@@ -74,8 +74,12 @@ class MemoryLimitTest {
     private static void verifyHeapStartsAtItsMaximum(TestCluster cluster) throws Exception {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         String pid = String.valueOf(cluster.awaitLeader("gateway-0").pid());
-        try (InputStream flags = new ProcessBuilder(jcmd, pid, "VM.flags").redirectErrorStream(true).start().getInputStream()) {
-            assertThat(new String(flags.readAllBytes(), UTF_8)).containsPattern("InitialHeapSize=(\\d+) .*:MaxHeapSize=\\1 ");
+        try (InputStream flags = new ProcessBuilder(jcmd, pid, "VM.flags")
+                .redirectErrorStream(true)
+                .start()
+                .getInputStream()) {
+            assertThat(new String(flags.readAllBytes(), UTF_8))
+                    .containsPattern("InitialHeapSize=(\\d+) .*:MaxHeapSize=\\1 ");
         }
     }
 

@@ -1,5 +1,4 @@
 package io.tidemark.systemtests.faults;
-import io.tidemark.simulation.process.PartitionProxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.simulation.process.PartitionProxy;
 import io.tidemark.systemtests.TestCluster;
 import io.tidemark.systemtests.faults.TightExchange.Trader;
 import io.tidemark.workload.history.HistoryRow;
@@ -26,7 +26,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
