@@ -217,6 +217,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         log.startHandover();
     }
 
+    /** See {@link ReplicatedLog#setDeclinesLeadership}. */
+    public void setDeclinesLeadership(boolean declinesLeadership) {
+        log.setDeclinesLeadership(declinesLeadership);
+    }
+
     /** Returns the latest term in which this replica has known a leader. */
     public long getTerm() {
         return term;

@@ -40,9 +40,10 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.agrona.concurrent.SystemEpochMicroClock;
+import org.jspecify.annotations.Nullable;
 
 /** One replica of one group with its listeners, wired to the event loop and the log that its process provides. */
-final class HostedReplica {
+final class HostedReplica implements LeaderBalancer.Group {
 
     private final NodeSettings settings;
     private final ReplicaDefinition config;
@@ -52,6 +53,7 @@ final class HostedReplica {
     private final Agent agent;
     private final RoleService service;
     private final Authenticator authenticator;
+    private @Nullable FixListener fixListener;
 
     /** Opens the data directory, which the caller has locked, and binds the listeners. Adds what it opens to {@code resources}. */
     HostedReplica(NodeSettings settings, ProcessContext process, ReplicaLoop loop, Resources resources)
@@ -75,6 +77,29 @@ final class HostedReplica {
     /** Starts to pass the leadership on, if this replica has it. Event-loop thread only. */
     void startHandover() {
         agent.runTask(service.getReplica()::startHandover);
+    }
+
+    @Override
+    public long getAppliedByteCount() {
+        return service.getReplica().getCounters().appliedByteCount();
+    }
+
+    @Override
+    public int getLeaderReplica() {
+        return agent.hasFailed()
+                ? ReplicatedLog.NO_LEADER
+                : service.getReplica().getLeaderReplica();
+    }
+
+    /** A FIX engine takes seconds to reconnect. */
+    @Override
+    public boolean canHandOver() {
+        return fixListener == null || !fixListener.hasConnections();
+    }
+
+    @Override
+    public void setDeclinesLeadership(boolean declinesLeadership) {
+        service.getReplica().setDeclinesLeadership(declinesLeadership);
     }
 
     boolean isNetworkSlow() {
@@ -129,8 +154,9 @@ final class HostedReplica {
         agent.addPoller(clients);
         agent.addPoller(nodeListener);
         if (config.fixAddress() != null && service instanceof GatewayService gateway) {
-            agent.addPoller(new FixListener(
-                    agent, config.getBindAddress(config.fixAddress()), process.tlsContext(), gateway, authenticator));
+            fixListener = new FixListener(
+                    agent, config.getBindAddress(config.fixAddress()), process.tlsContext(), gateway, authenticator);
+            agent.addPoller(fixListener);
         }
         agent.addPoller(new CredentialsReloader(
                 settings.topology().nodeCredentialsFile(), config.dataDirectory(), authenticator, worker));

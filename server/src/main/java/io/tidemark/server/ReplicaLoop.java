@@ -3,6 +3,7 @@ package io.tidemark.server;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.FramedConnection;
+import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
@@ -82,6 +83,9 @@ final class ReplicaLoop {
         });
         for (NodeSettings settings : replicaSettings) {
             openReplica(settings);
+        }
+        if (isGateway && routes.hasUniformPartners()) {
+            loop.addPoller(new LeaderBalancer(replicas, ReplicaIds.getReplica(address)));
         }
         if (address == PeerRoutes.findSharedAddress(topology, topology.getProcessOf(address))) {
             loop.addPoller(shared.attachOwner(loop, connections, router));

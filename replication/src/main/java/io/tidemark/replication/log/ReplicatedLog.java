@@ -79,6 +79,9 @@ public interface ReplicatedLog extends Network.Listener {
      */
     void startHandover();
 
+    /** While this is set, a leader hands over to a follower without it, and a follower is not chosen for a handover. Elections ignore it. */
+    void setDeclinesLeadership(boolean declinesLeadership);
+
     /** The state that the log replicates. The log decides when to take, transfer and load snapshots. */
     interface Host {
         /**

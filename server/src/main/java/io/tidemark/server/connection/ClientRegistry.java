@@ -33,6 +33,7 @@ public final class ClientRegistry implements Poller {
 
     private final Topology topology;
     private final int node;
+    private final int idleTimeoutMs;
     private final RoleService service;
     private final Authenticator authenticator;
     private final Worker worker;
@@ -58,6 +59,7 @@ public final class ClientRegistry implements Poller {
         this.authenticator = authenticator;
         this.worker = worker;
         this.clock = clock;
+        idleTimeoutMs = topology.tuning().getInt(Setting.CLIENT_IDLE_TIMEOUT_MS);
         statusReporter = new StatusReporter(service);
         violationLog = new ThrottledLog(ClientRegistry.class, clock);
     }
@@ -95,7 +97,7 @@ public final class ClientRegistry implements Poller {
     }
 
     int getIdleTimeoutMs() {
-        return topology.tuning().getInt(Setting.CLIENT_IDLE_TIMEOUT_MS);
+        return idleTimeoutMs;
     }
 
     /** Authenticates {@code tokens}, applies the connection limits and sends {@code LogonAccepted}. */

@@ -59,6 +59,10 @@ public final class FixListener implements Poller {
         log = new ThrottledLog(FixListener.class, loop);
     }
 
+    public boolean hasConnections() {
+        return !sockets.isEmpty();
+    }
+
     @Override
     public long poll(long nowNs) {
         Replica<?> replica = service.getReplica();

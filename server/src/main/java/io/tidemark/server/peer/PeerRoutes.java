@@ -21,6 +21,7 @@ public final class PeerRoutes {
 
     private final int[] nextHops;
     private final BitSet partners = new BitSet();
+    private boolean hasUniformPartners = true;
 
     /** {@code replicaIds} are those on the loop. */
     public PeerRoutes(Topology topology, List<Integer> replicaIds) {
@@ -29,7 +30,9 @@ public final class PeerRoutes {
         for (int replicaId : replicaIds) {
             for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
                 int peer = ReplicaIds.getNode(ReplicaIds.getGroup(replicaId), replica);
-                partners.set(topology.getProcessOf(peer).getLoop(peer).get(0), peer != replicaId);
+                int address = topology.getProcessOf(peer).getLoop(peer).get(0);
+                partners.set(address, peer != replicaId);
+                hasUniformPartners &= address == ReplicaIds.getNode(ReplicaIds.getGroup(replicaIds.get(0)), replica);
             }
         }
         for (ProcessConfig process : topology.processes()) {
@@ -62,6 +65,11 @@ public final class PeerRoutes {
 
     public boolean isPartner(int address) {
         return partners.get(address);
+    }
+
+    /** Returns whether all groups of this loop have their replicas on the same three loops, in the same order. */
+    public boolean hasUniformPartners() {
+        return hasUniformPartners;
     }
 
     int getReplicaCount() {

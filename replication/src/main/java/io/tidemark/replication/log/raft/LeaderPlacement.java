@@ -45,6 +45,8 @@ final class LeaderPlacement {
         this.pipeline = pipeline;
         this.monitor = monitor;
         lastRoundNs = nowNs;
+        // It was set for a follower, and an election has overruled it.
+        context.history.setBusy(false);
     }
 
     /** Judges the latest round of probes, and returns the follower that is to take over, or {@code NO_REPLICA}. */
@@ -54,7 +56,11 @@ final class LeaderPlacement {
         lastRoundNs = nowNs;
         long delayNs = monitor.computeDelayNs(context.self, nowNs);
         boolean isLeaderSlow = trackSlowness(delayNs - monitor.computeOwnWorkDelayNs(), roundNs, nowNs);
-        int follower = findPreferredFollower(isLeaderSlow, delayNs, nowNs);
+        boolean isBusy = context.history.isBusy();
+        int follower = findPreferredFollower(isLeaderSlow || isBusy, delayNs, nowNs);
+        if (isBusy && !isLeaderSlow) {
+            return follower;
+        }
         if (!isLeaderSlow || follower == NO_REPLICA) {
             return trackCandidate(follower, roundNs) ? follower : NO_REPLICA;
         }
@@ -107,11 +113,11 @@ final class LeaderPlacement {
         return delayNs;
     }
 
-    /** Returns the first follower that can lead. It must precede this leader in the order of preference, unless that is slow. */
-    private int findPreferredFollower(boolean isLeaderSlow, long leaderDelayNs, long nowNs) {
+    /** Returns the first follower that can lead. It must precede this leader in the order of preference, unless {@code skipsLeader}. */
+    private int findPreferredFollower(boolean skipsLeader, long leaderDelayNs, long nowNs) {
         for (int rank = 0; rank < REPLICA_COUNT; rank++) {
             int replica = (context.config.preferredLeader() + rank * context.config.successorOffset()) % REPLICA_COUNT;
-            if (replica == context.self && !isLeaderSlow) {
+            if (replica == context.self && !skipsLeader) {
                 break;
             }
             if (replica != context.self && canLead(replica, leaderDelayNs, nowNs)) {

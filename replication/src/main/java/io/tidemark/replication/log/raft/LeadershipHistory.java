@@ -16,12 +16,13 @@ final class LeadershipHistory {
     /** A delay that appears this soon after a backoff is a recurrence. The return of the leadership takes half of it. */
     private static final long RECURRENCE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(20);
 
+    private boolean isBusy;
     private long backoffNs;
     private long backoffEndNs = Long.MIN_VALUE;
 
     /** Ignores the repetitions of a handover that has not succeeded. */
     void recordSlowHandover(long nowNs) {
-        if (!declinesLeadership(nowNs)) {
+        if (nowNs >= backoffEndNs) {
             boolean isRecurrence = nowNs < backoffEndNs + RECURRENCE_INTERVAL_NS;
             startBackoff(isRecurrence ? BACKOFF_FACTOR * backoffNs : MIN_BACKOFF_NS, nowNs);
         }
@@ -32,7 +33,16 @@ final class LeadershipHistory {
     }
 
     boolean declinesLeadership(long nowNs) {
-        return nowNs < backoffEndNs;
+        return isBusy || nowNs < backoffEndNs;
+    }
+
+    void setBusy(boolean isBusy) {
+        this.isBusy = isBusy;
+    }
+
+    /** Returns whether this replica declines because its event loop leads too much other traffic. */
+    boolean isBusy() {
+        return isBusy;
     }
 
     private void startBackoff(long durationNs, long nowNs) {

@@ -181,6 +181,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void setDeclinesLeadership(boolean declinesLeadership) {
+        context.history.setBusy(declinesLeadership);
+    }
+
+    @Override
     public void startHandover() {
         if (leader != null) {
             context.history.recordRequestedHandover(clock.nanoTime());
