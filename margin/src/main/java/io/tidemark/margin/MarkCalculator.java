@@ -29,7 +29,7 @@ public final class MarkCalculator {
     private static final int OPEN_INTEREST_DIVISOR = 2;
     private static final int MAX_OPEN_INTEREST_LOTS = 500;
 
-    private final WeightedMedian median = new WeightedMedian(2 * MAX_BASE_LOTS);
+    private final WeightedValues prices = new WeightedValues(2 * MAX_BASE_LOTS);
 
     // By product.
     private int[][] productContracts = {};
@@ -229,13 +229,13 @@ public final class MarkCalculator {
             long price = window.getPrice(index);
             long carriedPrice = price + impliedPrice - window.getImpliedPrice(index);
             // The trade may have anticipated the lead's move, which must not count twice.
-            median.addValue(
+            prices.addValue(
                     Math.max(Math.min(price, impliedPrice), Math.min(Math.max(price, impliedPrice), carriedPrice)),
                     lots);
             missingLots -= lots;
         }
-        median.addValue(impliedPrice, missingLots);
-        return median.takeMedian();
+        prices.addValue(impliedPrice, missingLots);
+        return prices.takeMedian();
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
@@ -303,20 +303,23 @@ public final class MarkCalculator {
         long anchor = anchorPrices[contract];
         long minVolume = getMinVolume(leadIndex);
         long missingLots = minVolume;
-        // Each price is divided before it is weighted, so neither sum overflows.
-        long quotient = 0;
-        long remainder = 0;
-        for (int index = window.getTradeCount() - 1; missingLots > 0; index--) {
-            boolean isTrade = isAfterAnchor(window, index, contract);
-            long lots = isTrade ? Math.min(missingLots, window.getQuantity(index)) : missingLots;
-            long price = isTrade
-                    ? definition.followMove(
-                            definition.settlementPrice(), lead, lead.settlementPrice(), window.getPrice(index))
-                    : anchor;
-            quotient += price / minVolume * lots;
-            remainder += price % minVolume * lots;
+        for (int index = window.getTradeCount() - 1;
+                missingLots > 0 && isAfterAnchor(window, index, contract);
+                index--) {
+            long lots = Math.min(missingLots, window.getQuantity(index));
+            prices.addValue(window.getPrice(index), lots);
             missingLots -= lots;
         }
+        // Each price is divided before it is weighted, so neither sum overflows.
+        long quotient = anchor / minVolume * missingLots;
+        long remainder = anchor % minVolume * missingLots;
+        for (int index = 0; index < prices.getValueCount(); index++) {
+            long price = definition.followMove(
+                    definition.settlementPrice(), lead, lead.settlementPrice(), prices.getValue(index));
+            quotient += price / minVolume * prices.getWeight(index);
+            remainder += price % minVolume * prices.getWeight(index);
+        }
+        prices.clear();
         long floor = quotient + Math.floorDiv(remainder, minVolume);
         return definition.roundToward(floor >= anchor || remainder % minVolume == 0 ? floor : floor + 1, anchor);
     }
