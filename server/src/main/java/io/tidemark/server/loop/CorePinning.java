@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +75,7 @@ public final class CorePinning {
         Path path = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-cores-" + System.getProperty("user.name"));
         FileChannel lockFile = FileChannel.open(path, CREATE, WRITE, LinkOption.NOFOLLOW_LINKS);
         var sharedCores = (BitSet) allowedCores.clone();
+        findDiskInterruptCore(Files.readAllLines(Path.of("/proc/softirqs"))).ifPresent(sharedCores::clear);
         List<Integer> claimedCores = new ArrayList<>();
         for (int i = 0; i < hostThreadCount; i++) {
             int core = sharedCores.length() - 1;
@@ -88,6 +91,20 @@ public final class CorePinning {
         claim = new Claim(lockFile, sharedCores);
         confineThreads(sharedCores, claimedCores);
         return claimedCores;
+    }
+
+    /** Returns the core that completes most disk requests, as for a disk with one queue. A thread runs far slower there. */
+    static OptionalInt findDiskInterruptCore(List<String> softirqLines) {
+        long[] counts = softirqLines.stream()
+                .map(String::strip)
+                .filter(line -> line.startsWith("BLOCK:"))
+                .flatMap(line -> Arrays.stream(line.split(" +")).skip(1))
+                .mapToLong(Long::parseLong)
+                .toArray();
+        long totalCount = Arrays.stream(counts).sum();
+        return IntStream.range(0, counts.length)
+                .filter(core -> counts[core] > totalCount / 2)
+                .findFirst();
     }
 
     /** A collection stops the pinned threads, so its own threads may use their cores. */
