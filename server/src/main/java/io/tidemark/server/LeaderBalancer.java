@@ -6,6 +6,7 @@ import io.tidemark.server.loop.Poller;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongBinaryOperator;
 
 /**
  * Moves leaders off a loop that is much busier than the two other loops with the same groups. Each of the three applies every
@@ -14,10 +15,10 @@ import java.util.concurrent.TimeUnit;
 final class LeaderBalancer implements Poller {
     static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    /** A group's load is the least of these samples, so a burst moves nothing. */
-    private static final int SAMPLE_COUNT = 3;
+    /** A loop is busy by the least of these samples and has room by the highest, so bursts move nothing. */
+    private static final int SAMPLE_COUNT = 4;
 
-    /** About 25,000 orders/s. A loop with less has no queue that is worth a handover. */
+    /** About 30,000 orders/s. A loop with less has no queue that is worth a handover. */
     private static final long MIN_BUSY_BYTES_PER_SECOND = 3_000_000;
 
     /** A handover must lower the higher load of its two loops by this share. */
@@ -53,27 +54,31 @@ final class LeaderBalancer implements Poller {
     @Override
     public long poll(long nowNs) {
         if (nowNs >= previousSampleNs + INTERVAL_NS) {
-            balanceLoads(sampleLoads(nowNs));
+            recordSamples(nowNs);
+            balanceLoads();
         }
         return previousSampleNs + INTERVAL_NS;
     }
 
-    /** Returns each group's sustained rate in bytes per second. */
-    private long[] sampleLoads(long nowNs) {
-        long[] loads = new long[groups.size()];
-        for (int index = 0; index < loads.length; index++) {
+    private void recordSamples(long nowNs) {
+        for (int index = 0; index < samples.length; index++) {
             long byteCount = groups.get(index).getAppliedByteCount();
             samples[index][sampleIndex] =
                     (long) ((byteCount - previousByteCounts[index]) * 1e9 / (nowNs - previousSampleNs));
             previousByteCounts[index] = byteCount;
-            loads[index] = Arrays.stream(samples[index]).min().orElseThrow();
         }
         sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
         previousSampleNs = nowNs;
-        return loads;
     }
 
-    private void balanceLoads(long[] groupLoads) {
+    /** Returns bytes per second by group. */
+    private long[] reduceSamples(LongBinaryOperator reducer) {
+        return Arrays.stream(samples)
+                .mapToLong(rates -> Arrays.stream(rates).reduce(reducer).orElseThrow())
+                .toArray();
+    }
+
+    private long[] sumByLeader(long[] groupLoads) {
         long[] loopLoads = new long[ReplicaIds.REPLICA_COUNT];
         for (int index = 0; index < groupLoads.length; index++) {
             int leader = groups.get(index).getLeaderReplica();
@@ -81,7 +86,13 @@ final class LeaderBalancer implements Poller {
                 loopLoads[leader] += groupLoads[index];
             }
         }
-        int movedIndex = selectGroupToMove(groupLoads, loopLoads);
+        return loopLoads;
+    }
+
+    private void balanceLoads() {
+        long[] groupLoads = reduceSamples(Math::min);
+        long[] loopLoads = sumByLeader(groupLoads);
+        int movedIndex = selectGroupToMove(groupLoads, loopLoads[ownReplica]);
         for (int index = 0; index < groupLoads.length; index++) {
             Group group = groups.get(index);
             int leader = group.getLeaderReplica();
@@ -94,9 +105,9 @@ final class LeaderBalancer implements Poller {
     }
 
     /** Returns the index of the group whose handover gains most, or -1. */
-    private int selectGroupToMove(long[] groupLoads, long[] loopLoads) {
-        long ownLoad = loopLoads[ownReplica];
-        long leastLoad = Arrays.stream(loopLoads).min().orElseThrow();
+    private int selectGroupToMove(long[] groupLoads, long ownLoad) {
+        long[] peakLoads = reduceSamples(Math::max);
+        long leastLoad = Arrays.stream(sumByLeader(peakLoads)).min().orElseThrow();
         // A loop without leaders has failed or is slow. Its leaders return only after a trial.
         if (ownLoad < MIN_BUSY_BYTES_PER_SECOND || leastLoad == 0) {
             return -1;
@@ -105,8 +116,7 @@ final class LeaderBalancer implements Poller {
         long leastPeak = (long) ((1 - MIN_GAIN) * ownLoad);
         for (int index = 0; index < groupLoads.length; index++) {
             Group group = groups.get(index);
-            // Counting the group twice at its destination keeps noise from moving it back.
-            long peak = Math.max(ownLoad - groupLoads[index], leastLoad + 2 * groupLoads[index]);
+            long peak = Math.max(ownLoad - groupLoads[index], leastLoad + peakLoads[index]);
             if (group.getLeaderReplica() == ownReplica && group.canHandOver() && peak < leastPeak) {
                 selectedIndex = index;
                 leastPeak = peak;

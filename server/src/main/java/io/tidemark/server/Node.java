@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.server.config.Certificates;
 import io.tidemark.server.config.NodeCredentials;
@@ -89,7 +90,7 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    /** Gives each gateway loop and the write-ahead log a core of its own, if the host has enough. Call it before {@link #run}. */
+    /** Gives each loop of gateways or engines and the write-ahead log a core of its own, if the host has enough. Call it before {@link #run}. */
     public void pinThreads() {
         int threadCount = listPinnedLoops().size() + 1;
         int processCount =
@@ -98,7 +99,7 @@ public final class Node implements AutoCloseable {
             cores = CorePinning.claimCores(threadCount, threadCount * processCount);
         }
         if (!cores.isEmpty()) {
-            LOG.info("{} pins its gateway loops and its log to the cores {}", config.name(), cores);
+            LOG.info("{} pins its gateway and engine loops and its log to the cores {}", config.name(), cores);
             requireNonNull(sharedLog).pinThread(cores.get(threadCount - 1));
         }
     }
@@ -207,14 +208,14 @@ public final class Node implements AutoCloseable {
         openedLoops.forEach(loop -> loops.add(loop.join()));
     }
 
-    /** The other loops sleep often, and would then find their cores taken by other programs. */
+    /** An accept waits for its gateway, and after a miss for its engine too. */
     private List<ReplicaLoop> listPinnedLoops() {
-        return loops.stream().filter(ReplicaLoop::isGateway).toList();
+        return loops.stream().filter(loop -> loop.getRole() != Role.LEDGER).toList();
     }
 
     private void runLoop(ReplicaLoop loop, AtomicInteger runningCount) {
         try {
-            if (!cores.isEmpty() && loop.isGateway()) {
+            if (!cores.isEmpty() && listPinnedLoops().contains(loop)) {
                 CorePinning.pinCurrentThread(cores.get(listPinnedLoops().indexOf(loop)));
             }
             loop.getEventLoop().run();

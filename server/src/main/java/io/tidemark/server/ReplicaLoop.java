@@ -35,7 +35,7 @@ final class ReplicaLoop {
 
     private final ProcessContext process;
     private final int address;
-    private final boolean isGateway;
+    private final Role role;
     private final boolean hasOwnCore;
     private final boolean hasRemotePeers;
     private final EventLoop loop;
@@ -59,7 +59,7 @@ final class ReplicaLoop {
         SharedLog sharedLog = process.sharedLog();
         loop = process.resources().add(new EventLoop());
         ReplicaDefinition firstReplica = replicaSettings.get(0).node();
-        isGateway = topology.layout().getRole(firstReplica.getGroup()) == Role.GATEWAY;
+        role = topology.layout().getRole(firstReplica.getGroup());
         int threadCount = topology.getProcessOf(address).loops().size() + 1;
         hasOwnCore = threadCount * topology.countProcessesOnHost(firstReplica)
                 <= Runtime.getRuntime().availableProcessors();
@@ -84,7 +84,7 @@ final class ReplicaLoop {
         for (NodeSettings settings : replicaSettings) {
             openReplica(settings);
         }
-        if (isGateway && routes.hasUniformPartners()) {
+        if (role == Role.GATEWAY && routes.hasUniformPartners()) {
             loop.addPoller(new LeaderBalancer(replicas, ReplicaIds.getReplica(address)));
         }
         if (address == PeerRoutes.findSharedAddress(topology, topology.getProcessOf(address))) {
@@ -110,8 +110,8 @@ final class ReplicaLoop {
         return address;
     }
 
-    boolean isGateway() {
-        return isGateway;
+    Role getRole() {
+        return role;
     }
 
     EventLoop getEventLoop() {
@@ -199,7 +199,7 @@ final class ReplicaLoop {
         if (isNetworkSlow) {
             process.sharedConnections().markNetworkSlow();
         }
-        loop.setWaitStrategy(WaitStrategy.selectStrategy(isGateway, hasOwnCore && !isNetworkSlow));
+        loop.setWaitStrategy(WaitStrategy.selectStrategy(role == Role.GATEWAY, hasOwnCore && !isNetworkSlow));
     }
 
     private long pollStop(long nowNs) {

@@ -8,6 +8,7 @@ import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.loop.CorePinning;
 import io.tidemark.simulation.process.PartitionProxy;
 import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.history.History;
@@ -138,12 +139,17 @@ public final class LoadRun implements AutoCloseable {
         history = options.skipsAudit ? null : replay.createHistory(cluster.path());
         ReplayReport report;
         ClusterFigures figures;
+        // The sending threads inherit this thread's cores. A node that the listener starts must not.
+        Runnable restoreCores = CorePinning.avoidClaimedCores();
         try (var monitor = new ClusterMonitor(cluster, endSecond)) {
             report = replay.recordTape(tape, replayOptions, history, (second, answeredCount) -> {
+                restoreCores.run();
                 listener.onProgress(second, answeredCount);
                 monitor.takeSample(second);
             });
             figures = monitor.collectFigures();
+        } finally {
+            restoreCores.run();
         }
         var unaudited =
                 new LoadResult(startDuration, Duration.ZERO, report, figures, OptionalLong.empty(), Optional.empty());

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * other cores are idle (journal/thread-placement.md). The nodes of one user claim cores by locking bytes of one file.
  */
 public final class CorePinning {
-    private static final double MAX_PINNED_SHARE = 0.5;
+    private static final double MAX_PINNED_SHARE = 0.6;
     private static final int MIN_CORE_COUNT = 8;
     private static final int MASK_WORD_COUNT = 64;
     private static final int CURRENT_THREAD = 0;
@@ -62,6 +62,24 @@ public final class CorePinning {
         writeAffinity(CURRENT_THREAD, cores);
     }
 
+    /**
+     * Moves the current thread, and so the threads that it then starts, off the cores that the nodes of this host have claimed. A node
+     * must not call it, because closing the lock file would release its claim.
+     *
+     * @return undoes the move for the thread that runs it
+     */
+    public static synchronized Runnable avoidClaimedCores() throws IOException {
+        BitSet cores = readAffinity();
+        var freeCores = new BitSet();
+        try (FileChannel lockFile = openLockFile()) {
+            for (int core : cores.stream().toArray()) {
+                freeCores.set(core, lockFile.tryLock(core, 1, /* shared= */ false) != null);
+            }
+        }
+        writeAffinity(CURRENT_THREAD, freeCores);
+        return () -> writeAffinity(CURRENT_THREAD, cores);
+    }
+
     /** Moves a new thread off the core that it has inherited from a pinned one. */
     static void unpinCurrentThread() {
         Claim current = claim;
@@ -72,8 +90,7 @@ public final class CorePinning {
 
     private static List<Integer> lockCores(BitSet allowedCores, int threadCount, int hostThreadCount)
             throws IOException {
-        Path path = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-cores-" + System.getProperty("user.name"));
-        FileChannel lockFile = FileChannel.open(path, CREATE, WRITE, LinkOption.NOFOLLOW_LINKS);
+        FileChannel lockFile = openLockFile();
         var sharedCores = (BitSet) allowedCores.clone();
         findDiskInterruptCore(Files.readAllLines(Path.of("/proc/softirqs"))).ifPresent(sharedCores::clear);
         List<Integer> claimedCores = new ArrayList<>();
@@ -118,6 +135,11 @@ public final class CorePinning {
                         runsInPauses(thread) ? pauseCores : sharedCores);
             }
         }
+    }
+
+    private static FileChannel openLockFile() throws IOException {
+        Path path = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-cores-" + System.getProperty("user.name"));
+        return FileChannel.open(path, CREATE, WRITE, LinkOption.NOFOLLOW_LINKS);
     }
 
     private static boolean runsInPauses(Path thread) {

@@ -122,6 +122,26 @@ class LeaderPlacementTest {
     }
 
     @Test
+    void leaderThatDeclinesHandsOverOnlyToFollowerThatDoesNot() {
+        group.cluster.getNodes().forEach(node -> node.getReplica().setDeclinesLeadership(true));
+        group.getNode(0).getReplica().setDeclinesLeadership(false);
+        runLoad(500);
+        group.getNode(0).getReplica().setDeclinesLeadership(true);
+        runLoad(2000);
+        assertThat(leaders).containsExactly(0);
+
+        group.getNode(2).getReplica().setDeclinesLeadership(false);
+        runLoad(300);
+        assertThat(leaders).containsExactly(0, 2);
+        runLoad(20_000);
+        assertThat(leaders).containsExactly(0, 2);
+
+        group.getNode(0).getReplica().setDeclinesLeadership(false);
+        runLoad(12_000);
+        assertThat(leaders).containsExactly(0, 2, 0);
+    }
+
+    @Test
     void leadershipReturnsToRestartedReplica() {
         group.getNode(0).crashProcess();
         runLoad(1000);
