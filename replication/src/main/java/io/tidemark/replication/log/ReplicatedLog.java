@@ -70,7 +70,7 @@ public interface ReplicatedLog extends Network.Listener {
      */
     long getPreviousTermStartNs();
 
-    /** Returns, on a leader, the outage that its election has ended. */
+    /** Returns the latest outage of more than {@link Outage#MIN_DURATION_NS}, or an empty one. */
     Outage getOutage();
 
     /**

@@ -8,8 +8,6 @@ import java.util.concurrent.TimeUnit;
  * backlog's cancels has released some, and so exhaust the slice. {@code journal/failover.md} explains the constants.
  */
 public final class SlowStart {
-    /** Longer than a handover, and shorter than the stall that the slices of funds cover. */
-    private static final long MIN_OUTAGE_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -19,7 +17,7 @@ public final class SlowStart {
     private SlowStart() {}
 
     public static boolean isActive(Outage outage, long nowNs) {
-        return nowNs < outage.endNs() + DURATION_NS && outage.getDurationNs() > MIN_OUTAGE_NS;
+        return nowNs < outage.endNs() + DURATION_NS && outage.getDurationNs() > Outage.MIN_DURATION_NS;
     }
 
     /** Returns the limit once the new leader has applied {@code appliedCount} requests of the user. */

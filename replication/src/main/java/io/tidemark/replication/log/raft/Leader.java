@@ -24,6 +24,7 @@ final class Leader {
     private final Membership membership;
     private final CommitStallDetector stallDetector;
     private final LeaderPlacement placement;
+    private final FailoverPlacement failoverPlacement;
     private final long previousTermStartNs;
     private final long snapshotIntervalBytes;
     private int snapshotFollower = LogConfig.NO_REPLICA;
@@ -39,6 +40,7 @@ final class Leader {
             Applier applier,
             SnapshotTransfer snapshotTransfer,
             PeerMonitor monitor,
+            int survivor,
             long nowNs) {
         this.context = context;
         this.recovery = recovery;
@@ -49,6 +51,7 @@ final class Leader {
         membership = new Membership(context, recovery, pipeline, monitor);
         stallDetector = new CommitStallDetector(context, pipeline);
         placement = new LeaderPlacement(context, pipeline, monitor, nowNs);
+        failoverPlacement = new FailoverPlacement(context, pipeline, monitor, survivor, nowNs);
         previousTermStartNs = context.termClock.startOwnTerm(nowNs);
         nextStandbyBatchNs = nowNs + STANDBY_BATCH_INTERVAL_NS;
         // Groups with equal load must not all write their snapshots at the same time.
@@ -82,6 +85,9 @@ final class Leader {
     /** Starts a handover if the latest round of probes calls for one. */
     void reviewPlacement(long nowNs) {
         int successor = placement.selectSuccessor(nowNs);
+        if (successor == LogConfig.NO_REPLICA) {
+            successor = failoverPlacement.pollSuccessor(nowNs);
+        }
         if (successor != LogConfig.NO_REPLICA && nowNs >= handoverDeadlineNs) {
             startHandover(successor, nowNs);
         }

@@ -55,6 +55,7 @@ public final class RaftLog implements ReplicatedLog {
     private @Nullable Follower follower;
     private int reportedLeader = NO_LEADER;
     private long reportedTerm;
+    private int contactedLeader;
     private long leaderContactNs = Long.MAX_VALUE;
     private Outage outage = new Outage(0, 0);
     private boolean isReplaying = true;
@@ -300,10 +301,18 @@ public final class RaftLog implements ReplicatedLog {
                 return deadlineNs;
             }
             context.logger.info("Elected in term {} at index {}", context.getTerm(), context.log.getLastIndex());
-            outage = new Outage(Math.min(leaderContactNs, nowNs), nowNs);
-            leader = new Leader(context, recovery, applier, snapshotTransfer, peerMonitor, nowNs);
+            boolean isFailover = recordOutage(nowNs) && contactedLeader != context.self;
+            int survivor = isFailover ? context.getThirdReplica(contactedLeader) : LogConfig.NO_REPLICA;
+            leader = new Leader(context, recovery, applier, snapshotTransfer, peerMonitor, survivor, nowNs);
         }
         return leader.poll(nowNs);
+    }
+
+    /** Notes a new leader, and returns whether it ends an outage. */
+    private boolean recordOutage(long nowNs) {
+        boolean isOutage = leaderContactNs < nowNs - Outage.MIN_DURATION_NS;
+        outage = isOutage ? new Outage(leaderContactNs, nowNs) : outage;
+        return isOutage;
     }
 
     /** Returns whether more entries are due. */
@@ -351,6 +360,8 @@ public final class RaftLog implements ReplicatedLog {
     /** Stops leading or following, and prepares the election of {@code successor} or else of any replica. */
     private void leaveRole(int successor, long nowNs) {
         if (leader != null) {
+            leaderContactNs = nowNs;
+            contactedLeader = context.self;
             // Followers that still hear this replica, as in a one-way partition, would otherwise wait another timeout.
             context.sender
                     .beginMessage(new ResignationEncoder())
@@ -405,9 +416,11 @@ public final class RaftLog implements ReplicatedLog {
             election.scheduleCampaign(nowNs);
         }
         if (follower == null) {
+            recordOutage(nowNs);
             follower = new Follower(context, recovery, applier, snapshotTransfer, peer, append.lastIndex(), nowNs);
         }
         leaderContactNs = nowNs;
+        contactedLeader = peer;
         follower.onAppend(append, recordsLength, nowNs);
     }
 

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Handovers that no operator requests, in simulated time. Replica 0 is preferred, and leads at the start of each test. */
 class LeaderPlacementTest {
@@ -66,6 +67,38 @@ class LeaderPlacementTest {
         runLoad(10_000);
 
         assertThat(leaders).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void preferredSurvivorLeadsWithinASecondOfAFailover(int successor) {
+        RaftGroup orderedGroup = RaftGroup.startGroup(LogConfig.builder().setSuccessorOffset(successor));
+        orderedGroup.runLoad(1000, 100);
+        orderedGroup.cluster.getNetwork().blockLink(0, successor);
+        orderedGroup.runLoad(20, 100);
+
+        orderedGroup.getLeader().losePower();
+        orderedGroup.runLoad(200, 100);
+        assertThat(orderedGroup.getLeader().getId()).isNotEqualTo(successor);
+        orderedGroup.runLoad(600, 100);
+
+        assertThat(orderedGroup.getLeader().getId()).isEqualTo(successor);
+        assertThat(orderedGroup.getLeader().getReplica().getOutage(0).getDurationNs())
+                .isGreaterThan(MILLISECONDS.toNanos(100));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DISK", "CPU"})
+    void winnerOfAFailoverDoesNotHandOverToASlowSurvivor(Slowdown slowdown) {
+        setSlow(slowdown, 1, true);
+        runLoad(3000);
+        group.cluster.getNetwork().blockLink(0, 1);
+        runLoad(20);
+
+        group.getLeader().losePower();
+        runLoad(5000);
+
+        assertThat(leaders).containsExactly(0, 2);
     }
 
     @Test
