@@ -99,7 +99,10 @@ public final class WarmUp {
                     ports.reservePort(replica.getBindAddress(endpoint));
                 }
             }
-            LOG.info("{} warms up for at most {} ms of CPU time", process.name(), cpuBudget.toMillis());
+            LOG.info(
+                    "{} warms up on a scratch cluster, with a trading budget of {} ms",
+                    process.name(),
+                    cpuBudget.toMillis());
             Path directory = node.dataDirectory().resolveSibling(process.name() + ".warm-up");
             // Not every scratch crash resets a connection. Socket reads that are compiled without this class are
             // discarded at the first reset.
