@@ -232,6 +232,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return state.getChannels().getBacklogBytes() - channels.getUnloggedAckBytes();
     }
 
+    /** See {@link ReplicatedLog#getCommitLatencyNs}. */
+    public long getCommitLatencyNs() {
+        return log.getCommitLatencyNs();
+    }
+
     public long getAppliedIndex() {
         return appliedIndex;
     }

@@ -64,6 +64,7 @@ public final class AdmissionControl {
     /** That period grows by this multiple of the outage, in which a gateway at 80% of its capacity applies the backlog. */
     private static final int CATCH_UP_FACTOR = 4;
 
+    private static final long MAX_WINDOW_FACTOR = 4;
     private static final long USAGE_HALF_LIFE_NS = MILLISECONDS.toNanos(100);
 
     private final Replica<?> replica;
@@ -122,13 +123,19 @@ public final class AdmissionControl {
     /** Sets {@code congestedGroups} to the groups that have no capacity for a command of {@code user}. */
     private void findCongestedGroups(User user, BitSet congestedGroups, long nowNs) {
         congestedGroups.clear();
-        boolean isFull = user.inFlightCount >= (nowNs < sharedUntilNs ? sharedWindow : exclusiveWindow);
+        boolean isFull = user.inFlightCount >= (nowNs < sharedUntilNs ? computeSharedWindow() : exclusiveWindow);
         if (isHeavy(user)) {
             congestedGroups.or(replica.getCongestedGroups());
             pacedUntilNs = congestedGroups.isEmpty() ? pacedUntilNs : nowNs + PACING_DURATION_NS;
             isFull |= exceedsDelay(MAX_DELAY_NS) || nowNs < saturatedUntilNs;
         }
         congestedGroups.set(group, isFull);
+    }
+
+    /** Requests that wait for their commit delay nobody. If they counted, a slow disk or network would cap the rate. */
+    private long computeSharedWindow() {
+        long window = sharedWindow + drainRate.computeQueueLength(2 * replica.getCommitLatencyNs());
+        return Math.min(window, Math.min(exclusiveWindow, MAX_WINDOW_FACTOR * sharedWindow));
     }
 
     private boolean exceedsDelay(long delayNs) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A gateway whose commits take about 30 ms, so that a window of 100 requests limits a member to about 3,000 orders/s. */
+/** A gateway whose commits take about 30 ms, so that its window grows to 100 requests, which limits a member to about 3,000 orders/s. */
 class AdmissionControlTest {
     private static final int STEP_MS = 10;
     private static final int FLOOD_ORDERS_PER_STEP = 150;
@@ -34,7 +34,7 @@ class AdmissionControlTest {
     @BeforeEach
     void startServers(@TempDir Path directory) throws IOException {
         servers = new SimulatedServers(
-                directory, Map.of("max_shared_requests_in_flight", "100", "max_requests_in_flight", "6000"));
+                directory, Map.of("max_shared_requests_in_flight", "25", "max_requests_in_flight", "6000"));
         alpha = servers.openSession(GATEWAY, "ALPHA");
         beta = servers.openSession(GATEWAY, "BETA");
         alpha.sendOrders(ALPHA_ACCOUNT, 1);
@@ -52,6 +52,13 @@ class AdmissionControlTest {
         assertThat(alpha.events).anyMatch(event -> event.type() == EventType.CANCELLED);
         assertThat(countExcess(alpha)).isGreaterThan(alpha.events.size() / 2);
         assertThat(beta.events).hasSizeGreaterThan(150).allMatch(event -> event.type() == EventType.ACCEPTED);
+    }
+
+    @Test
+    void requestsThatAwaitSlowCommitsDoNotFillTheWindow() {
+        sendTraffic(/* alphaOrdersPerStep= */ 18, 3_000);
+
+        assertThat(alpha.events).hasSizeGreaterThan(5_200).allMatch(event -> event.type() == EventType.ACCEPTED);
     }
 
     @Test

@@ -68,6 +68,10 @@ final class Leader {
         return pipeline.isNetworkSlow();
     }
 
+    long getCommitLatencyNs() {
+        return pipeline.getCommitLatencyNs();
+    }
+
     long getPreviousTermStartNs() {
         return previousTermStartNs;
     }
