@@ -8,6 +8,7 @@ import io.tidemark.replication.EntryStage;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
@@ -137,7 +138,12 @@ final class HostedReplica implements LeaderBalancer.Group {
 
     private FileDisk openDisk(Path directory) {
         return resources.add(new FileDisk(
-                directory, agent::wakeUp, process.backgroundSyncLock(), Worker.createThreadFactory("task")));
+                directory,
+                agent::wakeUp,
+                process.backgroundSyncLock(),
+                queue -> queue == Disk.Queue.APPLY
+                        ? Worker.createLowPriorityThreadFactory("task")
+                        : Worker.createThreadFactory("task")));
     }
 
     /** The pollers run in this order so that a commit reaches its clients in the same iteration. */

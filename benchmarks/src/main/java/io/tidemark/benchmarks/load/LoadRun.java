@@ -139,17 +139,15 @@ public final class LoadRun implements AutoCloseable {
         history = options.skipsAudit ? null : replay.createHistory(cluster.path());
         ReplayReport report;
         ClusterFigures figures;
-        // The sending threads inherit this thread's cores. A node that the listener starts must not.
-        Runnable restoreCores = CorePinning.avoidClaimedCores();
         try (var monitor = new ClusterMonitor(cluster, endSecond)) {
             report = replay.recordTape(tape, replayOptions, history, (second, answeredCount) -> {
-                restoreCores.run();
                 listener.onProgress(second, answeredCount);
                 monitor.takeSample(second);
+                if (second == 0) {
+                    CorePinning.avoidClaimedCores(Replay.THREAD_NAME);
+                }
             });
             figures = monitor.collectFigures();
-        } finally {
-            restoreCores.run();
         }
         var unaudited =
                 new LoadResult(startDuration, Duration.ZERO, report, figures, OptionalLong.empty(), Optional.empty());

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -34,16 +35,17 @@ public final class FileDisk implements Disk, AutoCloseable {
      * @param wakeUp called on a background thread when {@link #pollCompletions} has work
      */
     public FileDisk(Path directory, Runnable wakeUp) {
-        this(directory, wakeUp, /* syncLock= */ null, Thread::new);
+        this(directory, wakeUp, /* syncLock= */ null, queue -> Thread::new);
     }
 
     /** {@code syncLock}, if present, is held during each {@link DiskFile#sync}. */
-    public FileDisk(Path directory, Runnable wakeUp, @Nullable Lock syncLock, ThreadFactory threadFactory) {
+    public FileDisk(
+            Path directory, Runnable wakeUp, @Nullable Lock syncLock, Function<Queue, ThreadFactory> threadFactories) {
         this.syncLock = syncLock;
         this.directory = directory;
         runners = Stream.of(Queue.values())
-                .map(queue ->
-                        new TaskRunner(threadFactory, "task-" + queue.name().toLowerCase(Locale.ROOT), wakeUp))
+                .map(queue -> new TaskRunner(
+                        threadFactories.apply(queue), "task-" + queue.name().toLowerCase(Locale.ROOT), wakeUp))
                 .toArray(TaskRunner[]::new);
     }
 

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,10 @@ public final class CorePinning {
     private static final int MIN_CORE_COUNT = 8;
     private static final int MASK_WORD_COUNT = 64;
     private static final int CURRENT_THREAD = 0;
+    private static final int PRIO_PROCESS = 0;
+
+    /** Beside a busy thread it still gets 3% of a core. A failover or a safepoint may have to wait for it. */
+    private static final int BACKGROUND_NICE_VALUE = 15;
 
     /** The locks last as long as their channel is reachable. */
     private record Claim(FileChannel lockFile, BitSet sharedCores) {}
@@ -63,21 +68,28 @@ public final class CorePinning {
     }
 
     /**
-     * Moves the current thread, and so the threads that it then starts, off the cores that the nodes of this host have claimed. A node
-     * must not call it, because closing the lock file would release its claim.
-     *
-     * @return undoes the move for the thread that runs it
+     * Moves the threads named {@code threadName} off the cores that the nodes of this host have claimed. A node must not call it,
+     * because closing the lock file would release its claim.
      */
-    public static synchronized Runnable avoidClaimedCores() throws IOException {
+    public static synchronized void avoidClaimedCores(String threadName) throws IOException {
         BitSet cores = readAffinity();
-        var freeCores = new BitSet();
         try (FileChannel lockFile = openLockFile()) {
             for (int core : cores.stream().toArray()) {
-                freeCores.set(core, lockFile.tryLock(core, 1, /* shared= */ false) != null);
+                cores.set(core, lockFile.tryLock(core, 1, /* shared= */ false) != null);
             }
         }
-        writeAffinity(CURRENT_THREAD, freeCores);
-        return () -> writeAffinity(CURRENT_THREAD, cores);
+        forEachThread((name, threadId) -> {
+            if (name.equals(threadName)) {
+                writeAffinity(threadId, cores);
+            }
+        });
+    }
+
+    /** Lets the other threads on the unpinned cores, such as the ledger's loops, go ahead of the current one. */
+    static void lowerCurrentPriority() {
+        if (claim != null) {
+            Libc.setpriority(PRIO_PROCESS, CURRENT_THREAD, BACKGROUND_NICE_VALUE);
+        }
     }
 
     /** Moves a new thread off the core that it has inherited from a pinned one. */
@@ -128,11 +140,16 @@ public final class CorePinning {
     private static void confineThreads(BitSet sharedCores, List<Integer> claimedCores) throws IOException {
         var pauseCores = (BitSet) sharedCores.clone();
         claimedCores.forEach(pauseCores::set);
+        forEachThread((name, threadId) ->
+                writeAffinity(threadId, name.matches("GC Thread#\\d+|VM Thread") ? pauseCores : sharedCores));
+    }
+
+    private static void forEachThread(ObjIntConsumer<String> nameAndIdConsumer) throws IOException {
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
-                writeAffinity(
-                        Integer.parseInt(thread.getFileName().toString()),
-                        runsInPauses(thread) ? pauseCores : sharedCores);
+                nameAndIdConsumer.accept(
+                        readThreadName(thread),
+                        Integer.parseInt(thread.getFileName().toString()));
             }
         }
     }
@@ -142,11 +159,11 @@ public final class CorePinning {
         return FileChannel.open(path, CREATE, WRITE, LinkOption.NOFOLLOW_LINKS);
     }
 
-    private static boolean runsInPauses(Path thread) {
+    private static String readThreadName(Path thread) {
         try {
-            return Files.readString(thread.resolve("comm")).matches("(GC Thread#\\d+|VM Thread)\n");
+            return Files.readString(thread.resolve("comm")).strip();
         } catch (IOException threadHasEnded) {
-            return false;
+            return "";
         }
     }
 
@@ -166,6 +183,8 @@ public final class CorePinning {
         static {
             Native.register("c");
         }
+
+        static native int setpriority(int which, int threadId, int niceValue);
 
         static native int sched_getaffinity(int threadId, NativeLong maskLength, long[] mask);
 

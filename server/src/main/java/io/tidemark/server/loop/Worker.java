@@ -38,6 +38,13 @@ public record Worker(Executor background, Executor loop) {
         };
     }
 
+    public static ThreadFactory createLowPriorityThreadFactory(String threadName) {
+        return task -> createThreadFactory(threadName).newThread(() -> {
+            CorePinning.lowerCurrentPriority();
+            task.run();
+        });
+    }
+
     /** An exception that {@code work} throws is a bug. It is thrown again on the loop, where it stops the node. */
     public <T> void submit(Supplier<T> work, Consumer<T> resultHandler) {
         background.execute(() -> {

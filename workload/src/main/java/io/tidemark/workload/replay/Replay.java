@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One open-loop run of a tape: each row is sent at its time, whether or not earlier rows have been answered. */
 public final class Replay {
+    public static final String THREAD_NAME = "tidemark-replay";
+
     /** Lets every thread see the start time before it is due. */
     private static final Duration START_DELAY = Duration.ofMillis(20);
 
@@ -71,7 +73,7 @@ public final class Replay {
     ReplayReport run(ProgressListener progress) throws IOException, InterruptedException {
         // Empties the young generation. The run then allocates too little to fill it again.
         System.gc();
-        ExecutorService threads = Executors.newCachedThreadPool(task -> new Thread(task, "tidemark-replay"));
+        ExecutorService threads = Executors.newCachedThreadPool(task -> new Thread(task, THREAD_NAME));
         try {
             List<Future<ReplayReport>> results = workers.stream()
                     .map(worker -> threads.submit(() -> runWorker(worker)))
