@@ -193,6 +193,6 @@ class UpgradeTest {
         assertThat(members)
                 .extracting(MemberFigures::cash)
                 .containsExactly(OPENING_CASH - 700_00, OPENING_CASH + 500_00, OPENING_CASH, OPENING_CASH);
-        assertThat(members).extracting(MemberFigures::frozen).containsOnly(0L);
+        assertThat(members).as("%s", members).extracting(MemberFigures::frozen).containsOnly(0L);
     }
 }
