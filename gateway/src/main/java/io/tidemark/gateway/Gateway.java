@@ -209,7 +209,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return leases.areAllHeld();
     }
 
-    /** Returns whether the gateway has rejected the excess of an overload within the last second of log time. */
+    /** Returns whether the gateway has rejected the excess of an overload within the last 10 s of log time. */
     public boolean hasShedRecently() {
         return shedder.hasShedRecently();
     }

@@ -16,7 +16,8 @@ import java.util.concurrent.TimeUnit;
  * checks, because a rejection has to cost far less than an accept.
  */
 final class LoadShedder {
-    private static final long RECENT_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+    /** In an overload of shared cores, one gateway can reject nothing for several seconds. */
+    private static final long RECENT_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
 
     private final int gateway;
     private final GroupLayout layout;

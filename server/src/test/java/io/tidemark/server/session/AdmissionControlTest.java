@@ -21,6 +21,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway whose commits take about 30 ms, so that its window grows to 100 requests, which limits a member to about 3,000 orders/s. */
 class AdmissionControlTest {
@@ -72,9 +74,11 @@ class AdmissionControlTest {
         assertThat(alpha.awaitEvents(2_901)).allMatch(event -> event.type() == EventType.ACCEPTED);
     }
 
-    @Test
-    void nextLeaderContinuesTheOverloadAndEachRequestGetsOneEvent() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6_000})
+    void nextLeaderContinuesTheOverloadAndEachRequestGetsOneEvent(int pauseMs) {
         sendTraffic(FLOOD_ORDERS_PER_STEP, 1_500);
+        sendTraffic(0, pauseMs);
         servers.getCluster().findLeader(GATEWAY).orElseThrow().crashProcess();
         List<Event> earlierEvents = alpha.events;
         alpha = servers.openSession(GATEWAY, "ALPHA");
