@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.nio.channels.NetworkChannel;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import javax.net.ssl.SSLContext;
@@ -120,11 +119,6 @@ public final class FramedConnection implements FrameSink, AutoCloseable {
         if (output.getLength() > 0 && isConnected && !isWriteBlocked && !isClosed) {
             writeOutput();
         }
-    }
-
-    /** Gives access to the socket options. */
-    public NetworkChannel getChannel() {
-        return transport.channel;
     }
 
     /** Returns whether the TCP handshake has completed. */

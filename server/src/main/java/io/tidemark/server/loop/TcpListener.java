@@ -45,7 +45,6 @@ public final class TcpListener implements SocketHandler, Poller {
         ServerSocketChannel channel = ServerSocketChannel.open();
         try {
             channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
-            CongestionControl.replaceBbr(channel);
             channel.bind(address.resolveAddress(), BACKLOG).configureBlocking(false);
         } catch (IOException e) {
             channel.close();

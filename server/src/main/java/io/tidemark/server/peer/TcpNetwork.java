@@ -7,7 +7,6 @@ import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.FramedConnection;
 import io.tidemark.replication.io.Network;
-import io.tidemark.server.loop.CongestionControl;
 import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.ThrottledLog;
@@ -216,7 +215,6 @@ public final class TcpNetwork implements Network, Poller {
             try {
                 var connection = FramedConnection.connect(
                         socketAddress, tlsContext, loop.getSelector(), PeerLink.HANDSHAKE_LIMITS);
-                CongestionControl.replaceBbr(connection.getChannel());
                 link = new PeerLink(connection, identity, node, linkOwner);
             } catch (IOException e) {
                 reportDisconnect();
