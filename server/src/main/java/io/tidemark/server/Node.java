@@ -90,6 +90,11 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    /** Returns whether the last process that ran {@code replica} ended without a clean stop, or still runs. */
+    public static boolean hasUnreleasedLog(ReplicaDefinition replica) {
+        return Files.exists(replica.dataDirectory().resolve(LogOwnerFile.FILE_NAME));
+    }
+
     /** Gives each loop of gateways or engines and the write-ahead log a core of its own, if the host has enough. Call it before {@link #run}. */
     public void pinThreads() {
         int threadCount = listPinnedLoops().size() + 1;

@@ -10,6 +10,7 @@ import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.DataDirectoryLock;
+import io.tidemark.server.Node;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Setting;
@@ -80,8 +81,8 @@ public final class WarmUp {
     }
 
     /**
-     * Warms up this process for a node, unless the node rejoins a running group: that group needs its third
-     * replica more. A failure costs only speed, so it is logged and the node starts anyway.
+     * Warms up this process for a node, unless its start is urgent. A failure costs only speed, so it is logged and the node
+     * starts anyway.
      */
     public static void warmUpProcess(Topology topology, ProcessConfig process) throws IOException {
         List<ReplicaDefinition> replicas = topology.listReplicas(process);
@@ -90,7 +91,7 @@ public final class WarmUp {
                 Exchange.readBinaryFile(topology.exchangeFile()).referenceData().getAccountCount();
         Duration cpuBudget = computeCpuBudget(
                 topology, node, accountCount, Runtime.getRuntime().availableProcessors());
-        if (cpuBudget.toSeconds() == 0 || isGroupRunning(topology, node)) {
+        if (cpuBudget.toSeconds() == 0 || isStartUrgent(topology, node)) {
             return;
         }
         try (var ports = new PortReservations()) {
@@ -193,6 +194,11 @@ public final class WarmUp {
             System.setErr(logStream);
             IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
         }
+    }
+
+    /** After a crash clients wait for the node, and a running group needs its third replica. */
+    static boolean isStartUrgent(Topology topology, ReplicaDefinition node) {
+        return Node.hasUnreleasedLog(node) || isGroupRunning(topology, node);
     }
 
     private static boolean isGroupRunning(Topology topology, ReplicaDefinition node) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.server.Node;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.workload.generate.Preset;
@@ -13,6 +15,7 @@ import io.tidemark.workload.generate.Scenario;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.WorkloadOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -42,13 +45,28 @@ class WarmUpTest {
     @CsvSource({"90000, 32, 20", "90000, 9, 10", "90000, 4, 0", "600, 32, 3", "100, 32, 0"})
     void budgetFollowsExchangeSizeAndCoresPerNode(int accountCount, int coreCount, int expectedSeconds)
             throws IOException {
+        Topology topology = generateTopology();
+
+        assertThat(WarmUp.computeCpuBudget(topology, topology.nodes().get(0), accountCount, coreCount))
+                .hasSeconds(expectedSeconds);
+    }
+
+    @Test
+    void startAfterCrashIsUrgent() throws IOException {
+        Topology topology = generateTopology();
+        ReplicaDefinition replica = topology.nodes().get(0);
+        assertThat(Node.hasUnreleasedLog(replica)).isFalse();
+
+        Files.createFile(Files.createDirectories(replica.dataDirectory()).resolve("write-ahead-log-owner"));
+
+        assertThat(WarmUp.isStartUrgent(topology, replica)).isTrue();
+    }
+
+    private Topology generateTopology() throws IOException {
         Exchange exchange = WorkloadGenerator.generate(
                         WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY).build())
                 .exchange();
         var plan = ClusterPlan.createLocal(new GroupLayout(3, 2, 1), ClusterPlan.DEFAULT_BASE_PORT, Tuning.DEFAULTS);
-        Topology topology = ClusterFiles.generate(directory, plan, exchange);
-
-        assertThat(WarmUp.computeCpuBudget(topology, topology.nodes().get(0), accountCount, coreCount))
-                .hasSeconds(expectedSeconds);
+        return ClusterFiles.generate(directory, plan, exchange);
     }
 }
