@@ -60,6 +60,24 @@ cause was not isolated; a smaller step on a quiet machine is the first thing to 
 engine's 8 more bytes per order cost. The first pair for each role was slower afterwards: 5.1 to 7.5 against 5.8 to 13.2 µs at a
 gateway, and 1.8 to 2.4 against 2.0 to 2.7 µs at an engine.
 
+### For release 0.3.0
+
+The same command, one run on a busy machine, without a reject:
+
+| Case | Other member's longest wait, ms | Longest entry in thread CPU time, ms |
+|---|---:|---:|
+| `sweep` | **21.4** | 17.9 |
+| `kill_switch` | 4.7 | 2.4 |
+| `mass_cancel`, `disconnect` | 3.9 | 0.3 |
+| `shortfall` | 4.1 | 0.7 |
+| `fence` | 14.6 | 12.0 |
+| `settlement` | 3.6 | 1.6 |
+| `query` | 3.3 | 0.6 |
+
+Three more sweeps had waits of 23.9, 4.4 and 35.9 ms, and three more fences at most 5.8 ms. A sweep's longest entries are those that allocate 4 to 5 MB,
+nearly all at the shard. On this virtual machine the first touch of that memory takes up to 20 ms. With `-XX:+AlwaysPreTouch`, the waits were 9.5, 4.4 and 4.0 ms.
+A shared node touches its young generation at its start. Real processes were not measured again.
+
 ## Mistakes
 
 - The first `price_levels` case cancelled the best level first, which was always cheap, and showed only 87 ms.

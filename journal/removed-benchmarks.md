@@ -14,7 +14,7 @@ Commit 740bf6b is the last to have these:
 
 | Path | Command | Question | Results | What checks it now |
 |---|---|---|---|---|
-| `bulk/` | `bulk` | How long does an operation on many orders delay other members? | [Large operations](large-operations.md) | The tests of the step size |
+| `bulk/` | `bulk` | How long does an operation on many orders delay other members? | [Large operations](large-operations.md) | `bulk` again: the tests of the step size time nothing |
 | `KillSwitchCommand.java` | `kill-switch` | How long until a blocked member's last order is cancelled? | [Components](measurements-0.1.0-components.md) | No timing; the tests check the effect |
 | `check/CheckCommand.java`, `CheckProfiler.java`, `GatewayBenchmark.java`, `GatewayRecording.java`, and JMH | `check` | What does one pre-trade check cost? | [Gateway speed](gateway-speed.md) | `state-machines` |
 | `check/ColdEntriesCommand.java` | `cold-entries` | Why is a real gateway slower than the benchmark? Its caches are cold | [Gateway speed](gateway-speed.md) | `state-machines`, and `load` |
