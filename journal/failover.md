@@ -72,6 +72,12 @@ average of 30. The audit passed, and 10 orders were rejected. Times are in ms.
 - In the logs, most handovers took 7 to 22 ms until the successor served, and up to 60 ms to a restarted process, which is cold.
 - The command failed because it skipped two trials. The first restarted node needed 8 s to listen and 9 s to replay, and the schedule allows 10 s.
 
+## A leader too slow to hand over
+
+On 12 hosts at 42d861bc, a host with 32 busy loops on its 8 cores kept leaders for 8 s, and 353,000 orders were rejected. Each handover expired before
+the pipeline drained, and late heartbeats prevented an election. Such a leader now resigns when its handover expires, if both followers were healthy,
+and does not campaign for 350 ms. In simulation, with waits of up to 600 ms for a CPU, it left after 1.3 s instead of 3.2 s. The target is 1 s.
+
 ## A stock FIX engine
 
 `FixRecoveryTest` through HAProxy, from the pause until both engines had their cancel confirmed, at a load average of about 20. The orders stayed.

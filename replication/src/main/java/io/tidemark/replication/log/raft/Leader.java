@@ -32,6 +32,7 @@ final class Leader {
     private long nextStandbyBatchNs;
     private long commitRecordIndex;
     private long handoverDeadlineNs = Long.MIN_VALUE;
+    private long resignationNs = Long.MAX_VALUE;
     private int chosenSuccessor = LogConfig.NO_REPLICA;
 
     Leader(
@@ -94,6 +95,11 @@ final class Leader {
         }
         if (successor != LogConfig.NO_REPLICA && nowNs >= handoverDeadlineNs) {
             startHandover(successor, nowNs);
+            boolean canFollowersElect = pipeline.getPrimary().isHealthy(nowNs)
+                    && pipeline.getStandby().isHealthy(nowNs);
+            resignationNs = placement.isLeaderSlow() && canFollowersElect
+                    ? Math.min(resignationNs, handoverDeadlineNs)
+                    : resignationNs;
         }
     }
 
@@ -110,6 +116,11 @@ final class Leader {
     /** Returns whether neither follower has responded for a response timeout. */
     boolean hasLostQuorum() {
         return quorumDetector.isExpired();
+    }
+
+    /** Returns whether this leader has been too slow to complete the handover that its slowness caused. */
+    boolean isResignationDue(long nowNs) {
+        return nowNs >= resignationNs;
     }
 
     boolean isCommitStalled() {

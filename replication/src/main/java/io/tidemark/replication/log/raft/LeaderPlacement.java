@@ -32,6 +32,7 @@ final class LeaderPlacement {
     private final Pipeline pipeline;
     private final PeerMonitor monitor;
     private long lastRoundNs;
+    private long slowVerdictNs = Long.MIN_VALUE;
     private long peakFollowerDelayNs;
 
     /** The time for which this leader was slow, less the later time for which it was not. */
@@ -70,8 +71,14 @@ final class LeaderPlacement {
                 follower,
                 TimeUnit.NANOSECONDS.toMicros(monitor.computeDelayNs(follower, nowNs)));
         context.history.recordSlowHandover(nowNs);
+        slowVerdictNs = nowNs;
         slowDurationNs = 0;
         return follower;
+    }
+
+    /** Returns whether the latest round selected a successor because this leader is slow. */
+    boolean isLeaderSlow() {
+        return slowVerdictNs == lastRoundNs;
     }
 
     /** Returns whether this leader has been slow for long enough. */

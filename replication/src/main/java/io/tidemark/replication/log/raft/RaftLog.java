@@ -355,6 +355,12 @@ public final class RaftLog implements ReplicatedLog {
             context.logger.info("Handing over to replica {} after term {}", successor, context.getTerm());
         } else if (currentLeader.hasLostQuorum()) {
             context.logger.info("Resigning from term {} because no follower answers", context.getTerm());
+        } else if (currentLeader.isResignationDue(nowNs)) {
+            context.logger.info("Resigning from term {} because the handover has timed out", context.getTerm());
+            leaveRole(LogConfig.NO_REPLICA, nowNs);
+            // This replica has the longest log, and would win again if it campaigned at once.
+            election.awaitCandidate(context.self, nowNs);
+            return true;
         } else {
             return false;
         }

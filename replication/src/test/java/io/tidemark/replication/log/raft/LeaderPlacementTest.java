@@ -101,6 +101,20 @@ class LeaderPlacementTest {
         assertThat(leaders).containsExactly(0, 2);
     }
 
+    /** Its handover expires before its entries commit, but its late heartbeats prevent an election. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 600})
+    void starvedLeaderThatCannotCompleteAHandoverResigns(int maxCpuWaitMs) {
+        runLoad(2000);
+        for (int step = 1; step <= 10; step++) {
+            group.getNode(0).setMaxCpuWait(MILLISECONDS.toNanos(maxCpuWaitMs) * step / 10);
+            runLoad(100);
+        }
+        runLoad(2000);
+
+        assertThat(leaders).hasSize(2).doesNotHaveDuplicates();
+    }
+
     @Test
     void slowLinkToOneFollowerCausesNoHandover() {
         group.cluster.getNetwork().setLinkDelay(0, 1, MILLISECONDS.toNanos(20));
