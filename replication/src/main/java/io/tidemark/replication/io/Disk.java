@@ -46,7 +46,9 @@ public interface Disk {
         /** Long tasks, such as writing a snapshot. */
         BULK,
         /** A follower's state machine, which needs only CPU time. */
-        APPLY
+        APPLY,
+        /** The same under heavy load, where it may have to leave the CPU to other threads. */
+        LARGE_APPLY
     }
 
     /** Blocking work. Submission happens before {@link #run}, which happens before {@link #onComplete}. */
