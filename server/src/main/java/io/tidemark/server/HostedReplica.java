@@ -141,7 +141,7 @@ final class HostedReplica implements LeaderBalancer.Group {
                 directory,
                 agent::wakeUp,
                 process.backgroundSyncLock(),
-                queue -> queue == Disk.Queue.LARGE_APPLY
+                queue -> queue == Disk.Queue.APPLY
                         ? Worker.createLowPriorityThreadFactory("task")
                         : Worker.createThreadFactory("task")));
     }

@@ -46,9 +46,7 @@ public interface Disk {
         /** Long tasks, such as writing a snapshot. */
         BULK,
         /** A follower's state machine, which needs only CPU time. */
-        APPLY,
-        /** The same under heavy load, where it may have to leave the CPU to other threads. */
-        LARGE_APPLY
+        APPLY
     }
 
     /** Blocking work. Submission happens before {@link #run}, which happens before {@link #onComplete}. */

@@ -235,7 +235,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void submitTask(Queue queue, Task task) {
-        if (queue == Queue.APPLY || queue == Queue.LARGE_APPLY) {
+        if (queue == Queue.APPLY) {
             long initialCrashCount = crashCount;
             scheduler.schedule(APPLY_LATENCY_NS, () -> {
                 if (crashCount == initialCrashCount) {

@@ -30,7 +30,10 @@ public final class CorePinning {
     private static final int MIN_CORE_COUNT = 8;
     private static final int MASK_WORD_COUNT = 64;
     private static final int CURRENT_THREAD = 0;
-    private static final int SCHED_IDLE = 5;
+    private static final int PRIO_PROCESS = 0;
+
+    /** Beside a busy thread it still gets 3% of a core. A failover or a safepoint may have to wait for it. */
+    private static final int BACKGROUND_NICE_VALUE = 15;
 
     /** The locks last as long as their channel is reachable. */
     private record Claim(FileChannel lockFile, BitSet sharedCores) {}
@@ -82,10 +85,10 @@ public final class CorePinning {
         });
     }
 
-    /** Lets the other threads on the unpinned cores, such as the ledger's loops, preempt the current one. A nice value does not. */
+    /** Lets the other threads on the unpinned cores, such as the ledger's loops, go ahead of the current one. */
     static void lowerCurrentPriority() {
         if (claim != null) {
-            Libc.sched_setscheduler(CURRENT_THREAD, SCHED_IDLE, new int[] {0});
+            Libc.setpriority(PRIO_PROCESS, CURRENT_THREAD, BACKGROUND_NICE_VALUE);
         }
     }
 
@@ -181,7 +184,7 @@ public final class CorePinning {
             Native.register("c");
         }
 
-        static native int sched_setscheduler(int threadId, int policy, int[] priority);
+        static native int setpriority(int which, int threadId, int niceValue);
 
         static native int sched_getaffinity(int threadId, NativeLong maskLength, long[] mask);
 

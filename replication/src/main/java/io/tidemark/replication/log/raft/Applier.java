@@ -17,9 +17,6 @@ final class Applier {
     /** A few milliseconds of work, for which a failover or a query may have to wait. */
     private static final int MAX_BYTES_PER_BATCH = 64 << 10;
 
-    /** About half a millisecond of work. */
-    private static final int MIN_LARGE_BATCH_BYTES = 16 << 10;
-
     private final RaftContext context;
     private final Disk disk;
     private final ReplicatedLog.Host host;
@@ -120,8 +117,7 @@ final class Applier {
             batchEndIndex = context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), maxByteCount, records);
             if (usesBackground) {
                 isApplying = true;
-                boolean isLarge = context.log.countBytesAfter(appliedIndex) >= MIN_LARGE_BATCH_BYTES;
-                disk.submitTask(isLarge ? Disk.Queue.LARGE_APPLY : Disk.Queue.APPLY, backgroundBatch);
+                disk.submitTask(Disk.Queue.APPLY, backgroundBatch);
                 return false;
             }
             deliverRecords();
