@@ -8,7 +8,6 @@ import io.tidemark.replication.EntryStage;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaIds;
-import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
@@ -141,9 +140,8 @@ final class HostedReplica implements LeaderBalancer.Group {
                 directory,
                 agent::wakeUp,
                 process.backgroundSyncLock(),
-                queue -> queue == Disk.Queue.APPLY
-                        ? Worker.createLowPriorityThreadFactory("task")
-                        : Worker.createThreadFactory("task")));
+                Worker.createThreadFactory("task"),
+                process.applyExecutor()));
     }
 
     /** The pollers run in this order so that a commit reaches its clients in the same iteration. */

@@ -13,6 +13,7 @@ import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.loop.CorePinning;
+import io.tidemark.server.loop.Worker;
 import io.tidemark.server.peer.MessageRouter;
 import io.tidemark.server.peer.PeerIdentity;
 import io.tidemark.server.peer.SharedConnections;
@@ -180,6 +181,8 @@ public final class Node implements AutoCloseable {
                 sharedLog,
                 new SharedConnections(),
                 new ReentrantLock(/* fair= */ true),
+                // More threads would take the cores of the unpinned loops (journal/thread-placement.md).
+                Worker.createExecutor("task-apply", (config.loops().size() + 1) / 2),
                 resources);
     }
 

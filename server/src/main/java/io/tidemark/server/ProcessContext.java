@@ -6,6 +6,7 @@ import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.peer.SharedConnections;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -26,4 +27,5 @@ record ProcessContext(
         SharedLog sharedLog,
         SharedConnections sharedConnections,
         Lock backgroundSyncLock,
+        Executor applyExecutor,
         Resources resources) {}

@@ -15,18 +15,19 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Lock;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
-/** A directory of the file system. Each queue gets its own thread when it is first used. */
+/** A directory of the file system. Each queue but that of applies gets its own thread when it is first used. */
 public final class FileDisk implements Disk, AutoCloseable {
     private final Path directory;
     private final @Nullable Lock syncLock;
     private final TaskRunner[] runners;
+    private final Executor applyExecutor;
     private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
 
     /**
@@ -35,17 +36,22 @@ public final class FileDisk implements Disk, AutoCloseable {
      * @param wakeUp called on a background thread when {@link #pollCompletions} has work
      */
     public FileDisk(Path directory, Runnable wakeUp) {
-        this(directory, wakeUp, /* syncLock= */ null, queue -> Thread::new);
+        this(directory, wakeUp, /* syncLock= */ null, Thread::new, Runnable::run);
     }
 
     /** {@code syncLock}, if present, is held during each {@link DiskFile#sync}. */
     public FileDisk(
-            Path directory, Runnable wakeUp, @Nullable Lock syncLock, Function<Queue, ThreadFactory> threadFactories) {
+            Path directory,
+            Runnable wakeUp,
+            @Nullable Lock syncLock,
+            ThreadFactory threadFactory,
+            Executor applyExecutor) {
+        this.applyExecutor = applyExecutor;
         this.syncLock = syncLock;
         this.directory = directory;
         runners = Stream.of(Queue.values())
-                .map(queue -> new TaskRunner(
-                        threadFactories.apply(queue), "task-" + queue.name().toLowerCase(Locale.ROOT), wakeUp))
+                .map(queue ->
+                        new TaskRunner(threadFactory, "task-" + queue.name().toLowerCase(Locale.ROOT), wakeUp))
                 .toArray(TaskRunner[]::new);
     }
 
@@ -87,7 +93,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     @SuppressWarnings("EnumOrdinal") // An array is iterated without allocation.
     public void submitTask(Queue queue, Task task) {
-        runners[queue.ordinal()].submitTask(task);
+        if (queue == Queue.APPLY) {
+            runners[queue.ordinal()].submitTask(task, applyExecutor);
+        } else {
+            runners[queue.ordinal()].submitTask(task);
+        }
     }
 
     @Override

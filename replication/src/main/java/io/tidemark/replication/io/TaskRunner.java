@@ -3,6 +3,7 @@ package io.tidemark.replication.io;
 import io.tidemark.protocol.base.Invariant;
 import java.io.IOException;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.LangUtil;
@@ -28,6 +29,12 @@ final class TaskRunner {
         thread = threadFactory.newThread(this::runTasks);
         thread.setName(threadName);
         thread.setDaemon(true);
+    }
+
+    /** Runs {@code task} on {@code executor} instead. No other task may be pending, and {@link #stop} does not wait for it. */
+    void submitTask(Disk.Task task, Executor executor) {
+        Invariant.check(pendingTaskCount++ == 0, "a shared executor runs one task of a queue at a time");
+        executor.execute(() -> runTask(task));
     }
 
     void submitTask(Disk.Task task) {
@@ -71,15 +78,19 @@ final class TaskRunner {
             Disk.Task task = submittedTasks.poll();
             if (task == null) {
                 LockSupport.park(this);
-                continue;
+            } else {
+                runTask(task);
             }
-            try {
-                task.run();
-                finishedTasks.add(task);
-            } catch (Throwable e) {
-                failure = e;
-            }
-            wakeUp.run();
         }
+    }
+
+    private void runTask(Disk.Task task) {
+        try {
+            task.run();
+            finishedTasks.add(task);
+        } catch (Throwable e) {
+            failure = e;
+        }
+        wakeUp.run();
     }
 }

@@ -61,7 +61,7 @@ class FileDiskTest {
     @Test
     void termIsSyncedWhileAnotherFileHoldsTheSyncLock() throws Exception {
         var syncLock = new ReentrantLock();
-        try (var disk = new FileDisk(directory, wakeUps::release, syncLock, queue -> Thread::new)) {
+        try (var disk = new FileDisk(directory, wakeUps::release, syncLock, Thread::new, Runnable::run)) {
             var terms = new TermStore(disk);
             syncLock.lock();
             try {

@@ -30,10 +30,6 @@ public final class CorePinning {
     private static final int MIN_CORE_COUNT = 8;
     private static final int MASK_WORD_COUNT = 64;
     private static final int CURRENT_THREAD = 0;
-    private static final int PRIO_PROCESS = 0;
-
-    /** Beside a busy thread it still gets 3% of a core. A failover or a safepoint may have to wait for it. */
-    private static final int BACKGROUND_NICE_VALUE = 15;
 
     /** The locks last as long as their channel is reachable. */
     private record Claim(FileChannel lockFile, BitSet sharedCores) {}
@@ -83,13 +79,6 @@ public final class CorePinning {
                 writeAffinity(threadId, cores);
             }
         });
-    }
-
-    /** Lets the other threads on the unpinned cores, such as the ledger's loops, go ahead of the current one. */
-    static void lowerCurrentPriority() {
-        if (claim != null) {
-            Libc.setpriority(PRIO_PROCESS, CURRENT_THREAD, BACKGROUND_NICE_VALUE);
-        }
     }
 
     /** Moves a new thread off the core that it has inherited from a pinned one. */
@@ -183,8 +172,6 @@ public final class CorePinning {
         static {
             Native.register("c");
         }
-
-        static native int setpriority(int which, int threadId, int niceValue);
 
         static native int sched_getaffinity(int threadId, NativeLong maskLength, long[] mask);
 

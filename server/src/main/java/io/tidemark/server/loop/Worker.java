@@ -13,13 +13,13 @@ public record Worker(Executor background, Executor loop) {
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
 
     public static Worker create(String threadName, Executor loop) {
-        return new Worker(createExecutor(threadName), loop);
+        return new Worker(createExecutor(threadName, 1), loop);
     }
 
-    /** Returns a daemon thread that exists only while there is work. Its users bound what they queue. */
-    private static Executor createExecutor(String threadName) {
+    /** Returns daemon threads that exist only while there is work. Their users bound what they queue. */
+    public static Executor createExecutor(String threadName, int threadCount) {
         var pool = new ThreadPoolExecutor(
-                1, 1, IDLE_THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
+                threadCount, threadCount, IDLE_THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
         pool.setThreadFactory(createThreadFactory(threadName));
         pool.allowCoreThreadTimeOut(true);
         return pool;
@@ -36,13 +36,6 @@ public record Worker(Executor background, Executor loop) {
             thread.setDaemon(true);
             return thread;
         };
-    }
-
-    public static ThreadFactory createLowPriorityThreadFactory(String threadName) {
-        return task -> createThreadFactory(threadName).newThread(() -> {
-            CorePinning.lowerCurrentPriority();
-            task.run();
-        });
     }
 
     /** An exception that {@code work} throws is a bug. It is thrown again on the loop, where it stops the node. */
