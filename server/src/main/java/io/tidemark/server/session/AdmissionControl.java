@@ -64,7 +64,7 @@ public final class AdmissionControl {
     /** That period grows by this multiple of the outage, in which a gateway at 80% of its capacity applies the backlog. */
     private static final int CATCH_UP_FACTOR = 4;
 
-    private static final long MAX_WINDOW_FACTOR = 4;
+    private static final int MIN_WINDOW_DIVISOR = 4;
     private static final long USAGE_HALF_LIFE_NS = MILLISECONDS.toNanos(100);
 
     private final Replica<?> replica;
@@ -134,8 +134,8 @@ public final class AdmissionControl {
 
     /** Requests that wait for their commit delay nobody. If they counted, a slow disk or network would cap the rate. */
     private long computeSharedWindow() {
-        long window = sharedWindow + drainRate.computeQueueLength(2 * replica.getCommitLatencyNs());
-        return Math.min(window, Math.min(exclusiveWindow, MAX_WINDOW_FACTOR * sharedWindow));
+        long committingCount = drainRate.computeQueueLength(2 * replica.getCommitLatencyNs());
+        return Math.min(sharedWindow, Math.max(1, sharedWindow / MIN_WINDOW_DIVISOR) + committingCount);
     }
 
     private boolean exceedsDelay(long delayNs) {

@@ -36,7 +36,7 @@ class AdmissionControlTest {
     @BeforeEach
     void startServers(@TempDir Path directory) throws IOException {
         servers = new SimulatedServers(
-                directory, Map.of("max_shared_requests_in_flight", "25", "max_requests_in_flight", "6000"));
+                directory, Map.of("max_shared_requests_in_flight", "100", "max_requests_in_flight", "6000"));
         alpha = servers.openSession(GATEWAY, "ALPHA");
         beta = servers.openSession(GATEWAY, "BETA");
         alpha.sendOrders(ALPHA_ACCOUNT, 1);
