@@ -27,3 +27,5 @@ the CPU time of each role without a cluster.
 
 Commit 8d8cc3d has `Replica.paceChannel` and its test, which limited a channel to one packet per commit latency
 ([packet rate](packet-rate.md)). No node has called it since all nodes got one commit path.
+
+Commit 5c8aa70 restored `bulk`.
