@@ -36,6 +36,30 @@ the capacity differs between the rows. No run had a fence, a refused transfer or
 Only the last run was confined. The others were meant to be, but the affinity was set after the tape. Five times the capacity is therefore met
 only in the simulator, and the full size is not measured.
 
+### Three nodes confined to three cores
+
+`scenario overload --gateways 4 --engines 2 --rate 25000 --factor N --overload-start S --threads 3 --cluster DIR`, with the driver on four other
+cores, and only the history audited. Other jobs shared the cores, and 0 to 19% of the CPU time was stolen, so these are indications. Such a small
+cluster skips its warm-up, and was still compiling after 40 s. Its capacity was about 65,000 orders/s then, and 80,000 after 90 s. No run had a fence.
+
+| Orders/s sent | Start, s | Seconds | Accepted/s | Rejection | Confirmed cancel | p99 before; after | Note |
+|---|---|---|---|---|---|---|---|
+| 100,000 | 40 | 10 | 60,741 | 513 | 894 | 28; 11 | |
+| 150,000 | 40 | 30 | 67,773 | 724 | **1,003** | 23; 16 | |
+| 350,000 | 40 | 30 | 58,122 | **1,631** | **1,867** | 76; 21 | |
+| 100,000 | 40 | 30 | 68,942 | 766 | **1,355** | 778; 14 | A handover, below. The usual rate was also shed |
+| 100,000 | 40 | 30 | 64,424 | **1,204** | **1,334** | 86; 38 | From here on at 586a254b. Late only in the first 3 s. The usual rate was also shed |
+| 125,000 | 90 | 30 | 77,761 | 681 | 871 | 11; 13 | |
+| 425,000 | 90 | 10 | 39,315 | 889 | 996 | 10; **23** | |
+
+Earlier runs with one sending thread had cancels of 1,501 ms (160,000/s after 7 s), 841 (300,000), 1,042 (200,000), 3,918 (500,000), and 2,132
+(120,000 on two cores). At 500,000 that thread and the nodes were both saturated, with a flat profile. A rejected order still costs its replaces and
+its cancel on three replicas, about a third of an accepted one on this tape. So five times the capacity leaves no margin, short of rejection outside the log.
+
+A gateway that had rejected nothing for 6 s was handed over in 100 ms. Its new leader then used the slow start and shed nothing for 2 s. A leader now
+continues an overload of the last 10 s instead of 1 s. The 200 and 300 ms before an overload make up half of the limit of 1 s; shorter ones were not
+tried, because they would reject the backlog of a stall.
+
 ## Decision
 
 Back pressure first, and rejection only if it lasts. Congestion anywhere stops the gateway's reading, so the backlog stays in the sockets, where
