@@ -79,7 +79,7 @@ The whole runs, on seed 1. The last had its own variants, with pauses of up to 2
 | 1 | No | CUBIC | 9.4 | 34 | 73 | 81 | 81 | 61 | 237 | not audited | 26 | 0.8, 2.4 |
 | 1, depth 32, other hosts | No | BBR | 11.8 | 57 | 124 | 83 | 139 | 105 | 375 | not audited | 29 | 1.3, 3.7 |
 
-Both pinned runs were among the worst. Since e9dcfb6d a host with 8 cores pins nothing, and the depth is 6.
+The two pinned runs were the worst here, but the very first run was pinned too, and was the best. Since e9dcfb6d a host with 8 cores pins nothing, and the depth is 6.
 
 ### False rejects
 
@@ -130,7 +130,7 @@ caused 2,475 of the rejects in the first run with lost hosts. A usual second has
 | Process killed | Elected within 0.2 s; p99 90; no further rejects | Ready after 0.17 to 0.66 s; p99 614; 839 rejects |
 
 - The starved leader chose a successor after 0.9 s, and again every 1 to 3 s, but most of these handovers did not complete. With delays of 150 to 740 ms its pipeline
-  probably could not drain within the handover's 350 ms, while its late heartbeats prevented an election.
+  probably could not drain within the handover's 350 ms, while its late heartbeats prevented an election. Since 29cdd707 such a leader resigns; that was not measured on separate hosts.
 - An earlier unaudited run at 668a515b had a kill, a pause and a starved host. Their worst seconds had a p99 of 1,098, 496 and 1,212 ms, and 342,000 orders were rejected.
 
 ### Power loss on all hosts
