@@ -78,6 +78,9 @@ On 12 hosts at 42d861bc, a host with 32 busy loops on its 8 cores kept leaders f
 the pipeline drained, and late heartbeats prevented an election. Such a leader now resigns when its handover expires, if both followers were healthy,
 and does not campaign for 350 ms. In simulation, with waits of up to 600 ms for a CPU, it left after 1.3 s instead of 3.2 s. The target is 1 s.
 
+Seed 910082 of `RaftSimulationTest` then took 1,038 ms to replace a paused leader, against a limit of 1,000. Its timeout of 350 ms still had an extension
+of 650 ms from earlier faults. The extension's cap of 1.3 s had been derived for the default timeout only, so the cap of 1.4 s in all now covers longer ones too.
+
 ## A stock FIX engine
 
 `FixRecoveryTest` through HAProxy, from the pause until both engines had their cancel confirmed, at a load average of about 20. The orders stayed.

@@ -9,15 +9,22 @@ import java.util.concurrent.TimeUnit;
  */
 final class DelayHistory {
     private static final long MAX_EXTENSION_NS = TimeUnit.MILLISECONDS.toNanos(1300);
+
+    /** A timeout grows beyond this only up to twice its setting. */
+    private static final long MAX_EXTENDED_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1410);
+
     private static final long HALF_LIFE_NS = TimeUnit.SECONDS.toNanos(2);
     private static final int LATENESS_FACTOR = 2;
 
     private final long maxLatenessNs;
+    private final long maxExtensionNs;
     private long nextDecayNs = Long.MIN_VALUE;
     private long extensionNs;
 
     DelayHistory(long electionTimeoutNs) {
         maxLatenessNs = electionTimeoutNs;
+        maxExtensionNs =
+                Math.min(MAX_EXTENSION_NS, Math.max(MAX_EXTENDED_TIMEOUT_NS - electionTimeoutNs, electionTimeoutNs));
     }
 
     /** Records an event that was {@code latenessNs} late, which is negative for one on time. Returns the added extension. */
@@ -27,7 +34,7 @@ final class DelayHistory {
             extensionNs /= 2;
         }
         long addedNs = LATENESS_FACTOR * Math.max(0, Math.min(latenessNs, maxLatenessNs));
-        addedNs = Math.min(addedNs, MAX_EXTENSION_NS - extensionNs);
+        addedNs = Math.min(addedNs, maxExtensionNs - extensionNs);
         extensionNs += addedNs;
         return addedNs;
     }
