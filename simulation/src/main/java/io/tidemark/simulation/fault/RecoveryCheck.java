@@ -2,6 +2,8 @@ package io.tidemark.simulation.fault;
 
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.ledger.Ledger;
+import io.tidemark.margin.Bounds;
+import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
@@ -187,8 +189,13 @@ final class RecoveryCheck {
     /** Repeats every mark as an operator's, so that no loss that trades have reversed is withheld from a withdrawal. */
     private void confirmMarks() {
         for (int contract = 0; contract < exchange.getReferenceData().getContractCount(); contract++) {
-            var request =
-                    new SimulatedRequest.SetMark(contract, exchange.getLedger(0).getMark(contract));
+            Contract terms = exchange.getReferenceData().getContract(contract);
+            // Narrowed daily limits can leave the mark beyond the range of an operator's mark.
+            long maxPrice =
+                    Bounds.MAX_MARK_FACTOR * Math.max(Math.abs(terms.lowerLimit()), Math.abs(terms.upperLimit()));
+            long price =
+                    Math.max(-maxPrice, Math.min(maxPrice, exchange.getLedger(0).getMark(contract)));
+            var request = new SimulatedRequest.SetMark(contract, price);
             checkEqual(
                     "response to " + request,
                     exchange.executeRequest(request),
