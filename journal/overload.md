@@ -52,6 +52,7 @@ cluster skips its warm-up, and was still compiling after 40 s. Its capacity was 
 | 125,000 | 90 | 30 | 77,761 | 681 | 871 | 11; 13 | |
 | 425,000 | 90 | 10 | 39,315 | 889 | 996 | 10; **23** | |
 
+A run of 30 s at 400,000/s, starting at 90 s, had printed no figures when it was stopped after 10 minutes; the cause is unknown.
 Earlier runs with one sending thread had cancels of 1,501 ms (160,000/s after 7 s), 841 (300,000), 1,042 (200,000), 3,918 (500,000), and 2,132
 (120,000 on two cores). At 500,000 that thread and the nodes were both saturated, with a flat profile. A rejected order still costs its replaces and
 its cancel on three replicas, about a third of an accepted one on this tape. So five times the capacity leaves no margin, short of rejection outside the log.
