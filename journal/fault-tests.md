@@ -330,3 +330,32 @@ The same model read the changed assertions of the tests and of the simulator's c
 | `CancelFaultTest` | Its lost gateway now runs on shared nodes too, by cut links |
 | `RandomInterleavingTest`, `FundsTest`, `RebalancingTest` | Follow the conversion of a close and the new slices. The expected values are unchanged |
 | The audit's `TrackedOrder` | Lets any replace turn a close into an opening order. Only the verifier requires that the order was `auto` |
+| `ProgressCheck` (4b53daf) | Narrower, by a documented rule: while a shard is cut off, it skips a member with no withdrawable cent but held gains. Two of the six failed seeds need that |
+| The accept rate of an overloaded disk (5561376) | **Lower**, by 47% at five times the load, because the old bound exceeded the bandwidth. The 14 seeds reach 1.04 to 1.58 of the new maximum. The disk must now also be 98% busy |
+
+## The final check of 0.3.0
+
+The same model ran these checks. No failed run was repeated before a change.
+
+| Command | Commit | Result |
+|---|---|---|
+| `./tidemark simulate`, 5,880 seeds from 18,000,000 and 18,100,000 | 8fc997c | 26 failed: 6 withdrawals that waited for another shard (4b53daf), and 20 of the disk's bound |
+| `./tidemark simulate`, seeds 18,300,000 to 18,309,999 | 3322afe | **9,999 passed**, and 18306835 failed |
+| The same seeds | 6ec57b7 | 8,000 passed, that one included. The time limit ended the other 2,000 without a result |
+| `simulation/planted-bugs/run`, `replication/planted-bugs/run` | 3322afe | 50 of 50, and 9 of 9 caught |
+| `model/run` | 3322afe | 74 checks, no unexpected result |
+| `OverloadTest` with `-Doverload.seconds=30` | 3322afe | Passed |
+| `check-promises 150 180427` | ed6b294 | Two tests failed: a thread logged behind the reason of a fatal stop. Passed at 67762b1, after 30d9da9 |
+| `check-promises 150 SEED`: 18300026 and 18300028; with `nodes=3`, 18300025 and 18300027 | 3322afe | All passed: the scripted faults, and 152 random ones. No violation in 4.1 million checks of the verifier, with marks that move by up to 15% |
+
+Seed 18306835 was an error of `RecoveryCheck`. After the daily limits were narrowed, it repeated a mark beyond the documented range of an
+operator's mark, which was rightly refused. It now clamps that mark. **That change has had no second review.** The only change of the product
+between 3322afe and 6ec57b7 is 8fb8117.
+
+| Promises of the requirements and `docs/guarantees.md` | Checked under faults by |
+|---|---|
+| Margin within equity, reclaimed slices, durability, exactly once, position limits, usable deposits, withdrawals after the recall, order of events | The verifier or the audit on real processes, and the simulator |
+| Formulas, one response, closes within the position, matching, nothing left frozen, the last cent and lot, the archive, cancels, kill switches, broken links, floods, backups | `check-promises` |
+| Power loss, failed syncs, overload, settlement, held gains | The simulator and scripted tests |
+| FIX, TLS, access control, stale feeds, a price move within 2 s | Scripted tests only |
+| Revaluing 90,000 accounts within 2 s, and 300,000 orders/s | Benchmarks, which were no part of this check |
