@@ -37,9 +37,9 @@ recovery, and changes no format. A commit still takes four times the bare sync.
 preallocation and the entry intervals of crowded hosts. None ran on shared nodes, and none was tried there again. Speculation could hide
 only the 0.01 to 0.05 ms of an apply. Without events from followers, an accept between hosts takes four hops in every layout.
 
-## Open
+## Before pinning
 
-On the default limits, in the order run:
+[Thread placement](thread-placement.md) continues from here. On the default limits, in the order run:
 
 | Variant | p50 | p99 | p99.9 | Stolen cores |
 |---|---|---|---|---|
