@@ -60,3 +60,7 @@ bandwidth-delay product, up to 16,384. `AdmissionControlTest` shows the effect; 
 - At 30,000 orders/s the p99 is still 5.0 ms, because 3% of the orders miss a slice.
 - A run of 200 s, before the last two changes, had a p99 of 9, 24, 115 and 22 by minute, and rejected 218 orders in 100,000. Syncs slowed about every 33 s, to up to 123 ms.
   The guess is the host's writeback: the nodes had written 39 GB. Each node had one collection, of 33 to 39 ms.
+- In a 60 s run of seed 203, the busiest shard's loop spent 22 s in iterations of 1 to 121 ms, and its leader was replaced as slow. The untested guess is that
+  its congestion holds back the gateways, and causes the p99 of 20 to 44 ms on quiet hosts.
+- `price-move` with seed 211 shed nothing on one machine and 80,839 orders on another. In the first run the audit passed, but found input in the logs that
+  the history lacks, and so did not judge the rejects. The cause is unknown.
