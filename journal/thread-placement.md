@@ -62,5 +62,5 @@ bandwidth-delay product, up to 16,384. `AdmissionControlTest` shows the effect; 
   The guess is the host's writeback: the nodes had written 39 GB. Each node had one collection, of 33 to 39 ms.
 - In a 60 s run of seed 203, the busiest shard's loop spent 22 s in iterations of 1 to 121 ms, and its leader was replaced as slow. The untested guess is that
   its congestion holds back the gateways, and causes the p99 of 20 to 44 ms on quiet hosts.
-- `price-move` with seed 211 shed nothing on one machine and 80,839 orders on another. In the first run the audit passed, but found input in the logs that
-  the history lacks, and so did not judge the rejects. The cause is unknown.
+- `price-move` with seed 211 shed nothing on one machine and 80,839 orders on another. In the first run the audit passed, but did not judge the
+  rejects. The cause is unknown: `ClusterAudit.compareHistoryWithLogs` has several, and `scenario` prints one message for all.
