@@ -201,6 +201,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return log.isReplaying() || state.isAwaitingUpgrade();
     }
 
+    /** See {@link ReplicatedLog#isLagging}. */
+    public boolean isLagging() {
+        return log.isLagging();
+    }
+
     /** Returns whether this replica leads, and has measured that a hop to its followers outlasts a sync. */
     public boolean isNetworkSlow() {
         return log.isNetworkSlow();

@@ -27,7 +27,7 @@ public interface Disk {
 
     void syncDirectory() throws IOException;
 
-    /** Queues a task without allocating. Only the event-loop thread may call. */
+    /** Queues a task. Only the event-loop thread may call. */
     void submitTask(Queue queue, Task task);
 
     /**

@@ -16,18 +16,22 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
-/** A directory of the file system. Each queue but that of applies gets its own thread when it is first used. */
+/** A directory of the file system. Each queue but that of applies has its own thread while it is in use. */
 public final class FileDisk implements Disk, AutoCloseable {
+    private static final long IDLE_THREAD_TIMEOUT_SECONDS = 10;
+
     private final Path directory;
     private final @Nullable Lock syncLock;
     private final TaskRunner[] runners;
-    private final Executor applyExecutor;
     private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
 
     /**
@@ -46,12 +50,11 @@ public final class FileDisk implements Disk, AutoCloseable {
             @Nullable Lock syncLock,
             ThreadFactory threadFactory,
             Executor applyExecutor) {
-        this.applyExecutor = applyExecutor;
         this.syncLock = syncLock;
         this.directory = directory;
         runners = Stream.of(Queue.values())
-                .map(queue ->
-                        new TaskRunner(threadFactory, "task-" + queue.name().toLowerCase(Locale.ROOT), wakeUp))
+                .map(queue -> new TaskRunner(
+                        queue == Queue.APPLY ? applyExecutor : createExecutor(queue, threadFactory), wakeUp))
                 .toArray(TaskRunner[]::new);
     }
 
@@ -93,11 +96,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     @SuppressWarnings("EnumOrdinal") // An array is iterated without allocation.
     public void submitTask(Queue queue, Task task) {
-        if (queue == Queue.APPLY) {
-            runners[queue.ordinal()].submitTask(task, applyExecutor);
-        } else {
-            runners[queue.ordinal()].submitTask(task);
-        }
+        runners[queue.ordinal()].submitTask(task);
     }
 
     @Override
@@ -127,6 +126,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public String toString() {
         return directory.toString();
+    }
+
+    /** The executor needs no shutdown, because its thread ends when it is idle. */
+    private static Executor createExecutor(Queue queue, ThreadFactory threadFactory) {
+        return new ThreadPoolExecutor(
+                0, 1, IDLE_THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> {
+                    Thread thread = threadFactory.newThread(task);
+                    thread.setName("task-" + queue.name().toLowerCase(Locale.ROOT));
+                    thread.setDaemon(true);
+                    return thread;
+                });
     }
 
     private DiskFile addFile(FileChannel channel, @Nullable DirectWriter writer) {

@@ -59,6 +59,9 @@ public interface ReplicatedLog extends Network.Listener {
     /** Returns true from a restart until this replica has recovered and then applied every committed entry once. */
     boolean isReplaying();
 
+    /** Returns whether committed entries wait for about 2 s or longer until this replica applies them. */
+    boolean isLagging();
+
     /** Returns whether this replica leads, and has measured that a network hop outlasts a sync. */
     boolean isNetworkSlow();
 

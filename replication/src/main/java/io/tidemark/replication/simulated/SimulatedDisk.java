@@ -45,6 +45,7 @@ public final class SimulatedDisk implements Disk {
     private Runnable wakeUp = () -> {};
     private long minLatencyNs = 100_000;
     private long maxLatencyNs = 500_000;
+    private long applyLatencyNs = APPLY_LATENCY_NS;
     private long capacityBytes = Long.MAX_VALUE;
     private boolean areWritesFailing;
     private boolean isNextSyncFailing;
@@ -69,6 +70,15 @@ public final class SimulatedDisk implements Disk {
     public void setLatency(long minLatencyNs, long maxLatencyNs) {
         this.minLatencyNs = minLatencyNs;
         this.maxLatencyNs = maxLatencyNs;
+    }
+
+    /** Sets the duration of each task of {@link Queue#APPLY} that starts from now on. */
+    public void setApplyLatency(long applyLatencyNs) {
+        this.applyLatencyNs = applyLatencyNs;
+    }
+
+    public void resetApplyLatency() {
+        applyLatencyNs = APPLY_LATENCY_NS;
     }
 
     /** Makes every write fail that would grow the total size of the files beyond {@code capacityBytes}. */
@@ -237,7 +247,7 @@ public final class SimulatedDisk implements Disk {
     public void submitTask(Queue queue, Task task) {
         if (queue == Queue.APPLY) {
             long initialCrashCount = crashCount;
-            scheduler.schedule(APPLY_LATENCY_NS, () -> {
+            scheduler.schedule(applyLatencyNs, () -> {
                 if (crashCount == initialCrashCount) {
                     runTask(task);
                     wakeUp.run();

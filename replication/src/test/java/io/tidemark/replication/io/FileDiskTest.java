@@ -9,9 +9,17 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -73,6 +81,62 @@ class FileDiskTest {
             disk.pollCompletions();
 
             assertThat(terms.isSynced()).isTrue();
+        }
+    }
+
+    /** Each apply starts on the other thread as soon as the completion of the previous one is visible. */
+    @Test
+    void appliesOnAlternatingThreadsLoseNoCompletion() throws Exception {
+        var nextTasks = new AtomicReferenceArray<@Nullable Runnable>(2);
+        var submittedCount = new AtomicInteger();
+        Executor executor = task -> nextTasks.set(submittedCount.getAndIncrement() % nextTasks.length(), task);
+        ExecutorService threads = Executors.newCachedThreadPool();
+        IntStream.range(0, nextTasks.length()).forEach(index -> threads.execute(() -> runTasks(nextTasks, index)));
+        var finishedCount = new AtomicInteger();
+        var completedCount = new AtomicInteger();
+        try (var disk = new FileDisk(directory, finishedCount::incrementAndGet, null, Thread::new, executor)) {
+            Disk.Task task = Disk.Task.of(() -> {}, completedCount::incrementAndGet);
+            long endNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+            for (int taskCount = 1; System.nanoTime() < endNs; taskCount++) {
+                disk.submitTask(Disk.Queue.APPLY, task);
+                while (completedCount.get() < taskCount) {
+                    boolean isFinished = finishedCount.get() == taskCount;
+                    disk.pollCompletions();
+                    if (isFinished) {
+                        assertThat(completedCount).hasValue(taskCount);
+                    }
+                }
+            }
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    @Test
+    void closeWaitsForRunningApply() throws Exception {
+        var disk = new FileDisk(directory, () -> {}, null, Thread::new, task -> new Thread(task).start());
+        var closingThread = new Thread(disk::close);
+        var stateAtEndOfApply = new CompletableFuture<Thread.State>();
+
+        disk.submitTask(Disk.Queue.APPLY, () -> {
+            closingThread.start();
+            while (closingThread.getState() == Thread.State.RUNNABLE) {
+                Thread.onSpinWait();
+            }
+            stateAtEndOfApply.complete(closingThread.getState());
+        });
+
+        assertThat(stateAtEndOfApply.get()).isNotEqualTo(Thread.State.TERMINATED);
+        closingThread.join();
+    }
+
+    private static void runTasks(AtomicReferenceArray<@Nullable Runnable> nextTasks, int index) {
+        while (!Thread.currentThread().isInterrupted()) {
+            Runnable task = nextTasks.get(index);
+            if (task != null) {
+                nextTasks.set(index, null);
+                task.run();
+            }
         }
     }
 

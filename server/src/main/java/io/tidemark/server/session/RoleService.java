@@ -48,7 +48,10 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     /** Returns whether the replica has caught up with a leader and its group can accept requests. */
     public boolean isReady() {
         Replica<?> replica = getReplica();
-        return !replica.isReplaying() && replica.canGroupCommit() && replica.getAppliedIndex() > 0;
+        return !replica.isReplaying()
+                && !replica.isLagging()
+                && replica.canGroupCommit()
+                && replica.getAppliedIndex() > 0;
     }
 
     public final int getGroup() {

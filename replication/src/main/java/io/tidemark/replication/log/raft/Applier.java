@@ -77,6 +77,7 @@ final class Applier {
     boolean isDelayed() {
         return isSavingSnapshot
                 || isRestoring
+                || context.applyLag.isDelayed()
                 || context.log.countBytesAfter(appliedIndex) > context.config.bufferBytes();
     }
 

@@ -61,6 +61,7 @@ final class Follower {
 
     void onAppend(AppendDecoder append, int recordsLength, long nowNs) {
         failureDetector.recordContact(nowNs);
+        context.applyLag.recordCommit(append.commitIndex());
         if (!context.containsEntry(append.previousIndex(), append.previousTerm())) {
             rejectAppend(append, nowNs);
             return;

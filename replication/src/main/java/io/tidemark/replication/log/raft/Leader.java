@@ -229,9 +229,10 @@ final class Leader {
         }
     }
 
-    /** Returns whether this replica was elected while it cannot apply, or its own disk holds up the group. */
+    /** Returns whether this replica was elected while it cannot apply, no longer applies, or its own disk holds up the group. */
     private boolean isUnableToServe() {
         return (applier.getAppliedIndex() < pipeline.getFirstIndex() && applier.isDelayed())
+                || context.applyLag.isLagging()
                 || (pipeline.isEmpty() && !context.log.hasCapacity(ReplicatedLog.MAX_ENTRY_LENGTH));
     }
 

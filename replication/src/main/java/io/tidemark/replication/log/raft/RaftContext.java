@@ -31,6 +31,7 @@ final class RaftContext {
 
     final DelayHistory delays;
     final LeadershipHistory history = new LeadershipHistory();
+    final ApplyLag applyLag = new ApplyLag();
     final TermClock termClock = new TermClock(this);
     final RandomGenerator random;
     final RaftSender sender;

@@ -121,6 +121,8 @@ public final class RaftLog implements ReplicatedLog {
         if (pollApplier(nowNs)) {
             deadlineNs = nowNs;
         }
+        context.applyLag.recordCommit(context.getCommitIndex());
+        context.applyLag.recordApply(applier.getAppliedIndex());
         if (isReplaying) {
             isReplaying = !recovery.isComplete() || applier.getAppliedIndex() < context.getCommitIndex();
         }
@@ -159,6 +161,11 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public boolean isReplaying() {
         return isReplaying;
+    }
+
+    @Override
+    public boolean isLagging() {
+        return context.applyLag.isLagging();
     }
 
     @Override
@@ -271,6 +278,7 @@ public final class RaftLog implements ReplicatedLog {
     private void pollMonitor(long nowNs) {
         localDelays.recordSyncProgress(nowNs);
         if (nowNs >= peerMonitor.getNextRoundNs()) {
+            context.applyLag.endRound();
             peerMonitor.runRound(leader != null && leader.isCommitStalled(), nowNs);
             if (leader != null) {
                 leader.reviewPlacement(nowNs);
