@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages between the three replicas of one group. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
-                   package="io.tidemark.replication.log.raft.wire" id="3" version="3" byteOrder="littleEndian">
+                   package="io.tidemark.replication.log.raft.wire" id="3" version="4" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>

@@ -3,7 +3,6 @@ package io.tidemark.engine;
 import static io.tidemark.engine.BookOrderPool.NO_SLOT;
 
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -148,7 +147,7 @@ final class BookOrderTable {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        capacity = Snapshots.getVersion(input) >= 3 ? input.readInt() : MAX_ORDER_COUNT;
+        capacity = input.readInt();
         lastSequence = input.readLong();
         pool.readSnapshot(input);
     }

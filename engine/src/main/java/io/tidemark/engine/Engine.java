@@ -371,9 +371,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         matcher.readSnapshot(input);
         lots.readSnapshot(input, orders);
         directCancels.readSnapshot(input);
-        if (Snapshots.getVersion(input) >= 3) {
-            reservations.readSnapshot(input);
-        }
+        reservations.readSnapshot(input);
     }
 
     @Override

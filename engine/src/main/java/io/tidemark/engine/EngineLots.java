@@ -255,7 +255,7 @@ final class EngineLots {
                     : Objects.requireNonNull(orders.findOrder(input.readInt(), input.readLong()));
             order.setUndecided(isUndecided);
             LotWait wait = startWait(order);
-            wait.readSnapshot(input, orders);
+            wait.readSnapshot(input);
             wait.versions.forEach(version -> deferredOrders.addWaitingRequest(wait.order, version.sequence()));
             waitsByClaimId.put(wait.claimId, wait);
         });

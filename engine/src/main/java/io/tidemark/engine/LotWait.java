@@ -52,7 +52,7 @@ final class LotWait {
         });
     }
 
-    void readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
+    void readSnapshot(DataInput input) throws IOException {
         Snapshots.readLongs(input, reservedLots);
         claimId = input.readLong();
         claimedLots = input.readLong();
@@ -61,19 +61,12 @@ final class LotWait {
         Snapshots.readEach(
                 input,
                 () -> versions.add(new Version(
-                        readSequence(input, orders),
+                        input.readLong(),
                         input.readInt(),
                         input.readInt(),
                         input.readLong(),
                         input.readLong(),
-                        Snapshots.getVersion(input) < 3 || input.readBoolean(),
+                        input.readBoolean(),
                         Reason.get(input.readShort()))));
-    }
-
-    private long readSequence(DataInput input, BookOrderTable orders) throws IOException {
-        if (Snapshots.getVersion(input) >= 3) {
-            return input.readLong();
-        }
-        return order.isUndecided() && versions.isEmpty() ? order.getSequence() : orders.takeSequence();
     }
 }

@@ -221,10 +221,7 @@ final class MarkPublisher {
         Snapshots.readBits(input, skippedGateways);
         calculator.readSnapshot(input, referenceData.get());
         feed.readSnapshot(input);
-        Arrays.fill(openInterests, 0);
-        if (Snapshots.getVersion(input) >= 3) {
-            Snapshots.readLongs(input, openInterests);
-        }
+        Snapshots.readLongs(input, openInterests);
     }
 
     private void addContracts() {

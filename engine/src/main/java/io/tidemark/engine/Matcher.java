@@ -7,7 +7,6 @@ import io.tidemark.escrow.Slice;
 import io.tidemark.escrow.StepPacer;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -211,9 +210,7 @@ final class Matcher {
         books.readSnapshot(input, orders);
         waitingOrders.readSnapshot(input, orders);
         heldOrders.readSnapshot(input, orders);
-        if (Snapshots.getVersion(input) >= 3) {
-            deferredOrders.readSnapshot(input, orders);
-        }
+        deferredOrders.readSnapshot(input, orders);
     }
 
     /** The book may have changed during the wait, so a failure counts only against a maker that needs as much. */

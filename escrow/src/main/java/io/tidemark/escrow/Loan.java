@@ -1,6 +1,5 @@
 package io.tidemark.escrow;
 
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -173,7 +172,7 @@ final class Loan {
             loan.awaitedNumber = input.readInt();
             loan.isFenced = input.readBoolean();
             loan.provisional = input.readLong();
-            loan.demand = Snapshots.getVersion(input) >= 3 ? input.readLong() : 0;
+            loan.demand = input.readLong();
         }
         return loan;
     }

@@ -1,7 +1,6 @@
 package io.tidemark.escrow;
 
 import io.tidemark.margin.MarginMath;
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -258,11 +257,9 @@ public final class Slice {
         slice.shortage = input.readBoolean() ? Shortage.readSnapshot(input) : null;
         slice.allocationNumber = input.readInt();
         slice.requestCount = input.readLong();
-        if (Snapshots.getVersion(input) >= 3) {
-            slice.firstDemandWindow = input.readLong();
-            slice.reportedDemand = input.readLong();
-            slice.isReportDue = input.readBoolean();
-        }
+        slice.firstDemandWindow = input.readLong();
+        slice.reportedDemand = input.readLong();
+        slice.isReportDue = input.readBoolean();
         if (input.readBoolean()) {
             slice.provisional = input.readLong();
             slice.isProvisionalReported = input.readBoolean();

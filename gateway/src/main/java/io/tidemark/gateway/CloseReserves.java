@@ -280,9 +280,7 @@ final class CloseReserves {
             account.closeReserveEpoch = input.readInt();
         });
         exits.readSnapshot(input, accounts);
-        if (Snapshots.getVersion(input) >= 3) {
-            searches.readSnapshot(input, accounts);
-        }
+        searches.readSnapshot(input, accounts);
     }
 
     /** Makes the reserve exact. Returns the reason to cancel the closes, or {@code NONE}. */

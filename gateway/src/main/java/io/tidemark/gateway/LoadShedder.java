@@ -82,9 +82,7 @@ final class LoadShedder {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 3) {
-            Snapshots.readBits(input, overloadedGroups);
-        }
+        Snapshots.readBits(input, overloadedGroups);
     }
 
     private boolean isOverloaded(int contract, AccountState account) {

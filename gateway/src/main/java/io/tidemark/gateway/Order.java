@@ -2,7 +2,6 @@ package io.tidemark.gateway;
 
 import io.tidemark.gateway.fix.GatewayLookup;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -243,8 +242,8 @@ final class Order implements GatewayLookup.OrderState {
         isBuy = input.readBoolean();
         isOpening = input.readBoolean();
         isMarket = input.readBoolean();
-        isProtected = Snapshots.getVersion(input) >= 3 && input.readBoolean();
-        isAutomaticEffect = Snapshots.getVersion(input) >= 3 && input.readBoolean();
+        isProtected = input.readBoolean();
+        isAutomaticEffect = input.readBoolean();
         isImmediateOrCancel = input.readBoolean();
         cancelRequestId = input.readLong();
         cancelReason = input.readShort();

@@ -2,7 +2,6 @@ package io.tidemark.gateway;
 
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.KeyedHash;
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -248,7 +247,7 @@ final class OrderTable {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        capacity = Snapshots.getVersion(input) >= 3 ? input.readInt() : MAX_ORDER_COUNT;
+        capacity = input.readInt();
         lastOrderNumber = input.readLong();
         highestUsedSlot = input.readInt();
         allocateChunks(highestUsedSlot);

@@ -164,9 +164,6 @@ final class ParkedRequests {
             Snapshots.readEach(input, () -> {
                 Request request = new Request();
                 request.readSnapshot(input, account);
-                if (request.isReplace && Snapshots.getVersion(input) < 3) {
-                    request.contract = admission.findContract(request, account);
-                }
                 enqueueRequest(request, account);
             });
             getQueue(account).progressTimeNs = input.readLong();

@@ -76,9 +76,7 @@ final class PositionExpiries {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 3) {
-            Snapshots.readEach(input, () -> awaitedKeys.addLong(input.readLong()));
-        }
+        Snapshots.readEach(input, () -> awaitedKeys.addLong(input.readLong()));
     }
 
     private boolean isLive(long key) {

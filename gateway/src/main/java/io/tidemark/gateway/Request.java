@@ -1,7 +1,6 @@
 package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -121,11 +120,9 @@ final class Request {
         freezePrice = input.readLong();
         announcedCents = input.readLong();
         hasWaitedForLedger = input.readBoolean();
-        stepDenial = Snapshots.getVersion(input) >= 3 ? Reason.get(input.readShort()) : Reason.NONE;
+        stepDenial = Reason.get(input.readShort());
         claimedCents = input.readLong();
-        if (!isReplace || Snapshots.getVersion(input) >= 3) {
-            contract = input.readInt();
-        }
+        contract = input.readInt();
         if (!isReplace) {
             isBuy = input.readBoolean();
             isAutomaticEffect = input.readBoolean();

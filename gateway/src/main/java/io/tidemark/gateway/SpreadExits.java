@@ -169,9 +169,7 @@ final class SpreadExits {
 
     void readSnapshot(DataInput input, AccountStates accounts) throws IOException {
         Snapshots.readBits(input, exemptMembers);
-        if (Snapshots.getVersion(input) >= 3) {
-            permits.readSnapshot(input);
-        }
+        permits.readSnapshot(input);
         Snapshots.readEach(input, () -> {
             Exit exit = new Exit();
             addExit(accounts.getAccount(input.readInt()), exit);

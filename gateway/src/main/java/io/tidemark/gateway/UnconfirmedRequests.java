@@ -119,7 +119,7 @@ final class UnconfirmedRequests {
             pending.lotMargin = input.readLong();
             pending.gatewayQuantity = input.readInt();
             pending.provisionalCents = input.readLong();
-            pending.isOpening = Snapshots.getVersion(input) >= 3 ? input.readBoolean() : order.isOpening;
+            pending.isOpening = input.readBoolean();
         });
     }
 

@@ -7,7 +7,6 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.Statement;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Side;
@@ -19,7 +18,6 @@ import org.agrona.collections.LongArrayList;
 
 /** Adds the shard's fills, transfers and statements to its archive, and attributes each day's profit to accounts. */
 final class ArchiveRecorder {
-    private static final long MODULAR_INVERSE_OF_25 = 0x8F5C28F5C28F5C29L;
 
     private final ArchiveState archive = new ArchiveState();
     private final Shard shard;
@@ -114,9 +112,7 @@ final class ArchiveRecorder {
         archive.readSnapshot(input);
         for (LedgerMember member : members.listMembers()) {
             for (int index = 0; index < member.accounts.size(); index++) {
-                int account = member.accounts.getInt(index);
-                long cost = input.readLong();
-                setCost(account, Snapshots.getVersion(input) >= 3 ? cost : convertCost(account, cost));
+                setCost(member.accounts.getInt(index), input.readLong());
             }
         }
     }
@@ -175,13 +171,6 @@ final class ArchiveRecorder {
                     positions.getEntryShortLots(account, entry),
                     shard.getReferenceData().getContract(contract).settlementPrice());
         }
-    }
-
-    /** Version 2 stored 100 times the cents, modulo 2^64. Their difference from the settled value is exact modulo 2^62. */
-    private long convertCost(int account, long storedCost) {
-        long value = computeSettledValue(account);
-        long quadrupledDifference = (storedCost - value * MarginMath.VALUE_UNITS_PER_CENT) * MODULAR_INVERSE_OF_25;
-        return value + (quadrupledDifference >> 2);
     }
 
     private long computeLotCents(int contract, long price) {

@@ -4,7 +4,6 @@ import io.tidemark.ledger.command.CommandDescriptions;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Role;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.DeficitReportDecoder;
 import io.tidemark.protocol.wire.DeficitReportEncoder;
 import java.io.DataInput;
@@ -106,10 +105,8 @@ final class Deficits {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 3) {
-            for (int index = 0; index < reports.length; index++) {
-                reports[index] = new Report(input.readInt(), input.readLong(), input.readUTF());
-            }
+        for (int index = 0; index < reports.length; index++) {
+            reports[index] = new Report(input.readInt(), input.readLong(), input.readUTF());
         }
     }
 

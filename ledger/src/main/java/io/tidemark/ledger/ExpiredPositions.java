@@ -85,9 +85,7 @@ final class ExpiredPositions {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 3) {
-            Snapshots.readEach(input, () -> earlyLots.put(input.readLong(), input.readLong()));
-        }
+        Snapshots.readEach(input, () -> earlyLots.put(input.readLong(), input.readLong()));
     }
 
     /** A position can exceed the quantity of one fill. */

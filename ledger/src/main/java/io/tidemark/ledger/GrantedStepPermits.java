@@ -53,13 +53,11 @@ final class GrantedStepPermits {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 3) {
-            Snapshots.readEach(input, () -> {
-                int member = input.readInt();
-                Permit permit = new Permit(input.readInt(), new BitSet());
-                Snapshots.readBits(input, permit.refusedGateways());
-                permitsByMember.put(member, permit);
-            });
-        }
+        Snapshots.readEach(input, () -> {
+            int member = input.readInt();
+            Permit permit = new Permit(input.readInt(), new BitSet());
+            Snapshots.readBits(input, permit.refusedGateways());
+            permitsByMember.put(member, permit);
+        });
     }
 }

@@ -147,6 +147,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
+    public void onUpgrade(int sourceVersion) {
+        members.onUpgrade(sourceVersion);
+    }
+
+    @Override
     public void limitOmittedTime(long maxOmittedNs) {
         feedMonitor.limitOmittedTime(maxOmittedNs);
     }

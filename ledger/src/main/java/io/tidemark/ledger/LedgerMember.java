@@ -2,7 +2,6 @@ package io.tidemark.ledger;
 
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -96,10 +95,8 @@ final class LedgerMember {
     void readSnapshot(DataInput input, ReferenceData referenceData, Map<Long, Valuation> readVersions)
             throws IOException {
         valuation = Valuation.readSnapshot(input, referenceData, readVersions);
-        if (Snapshots.getVersion(input) >= 3) {
-            settlementGains = input.readLong();
-            exposedCredit = input.readLong();
-        }
+        settlementGains = input.readLong();
+        exposedCredit = input.readLong();
         profit.readSnapshot(input);
         requirement.readSnapshot(input);
         openingCash = input.readLong();

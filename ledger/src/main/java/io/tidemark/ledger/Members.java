@@ -3,7 +3,6 @@ package io.tidemark.ledger;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CarriedLotsEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
@@ -26,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The members that a shard owns, and their positions. */
 final class Members {
+    private static final int OPEN_INTEREST_SINCE_VERSION = 3;
     private static final long NO_VERSION = -1;
 
     private final Shard shard;
@@ -85,7 +85,11 @@ final class Members {
         }
     }
 
-    /** Gives the engines the open interest, which those of release 0.2.0 did not count. */
+    void onUpgrade(int sourceVersion) {
+        areCarriedLotsDue = sourceVersion < OPEN_INTEREST_SINCE_VERSION;
+    }
+
+    /** Gives the engines the open interest, which those of releases 0.1.0 and 0.2.0 did not count. */
     void sendCarriedLotsIfDue() {
         for (int contract = 0;
                 areCarriedLotsDue && contract < shard.getReferenceData().getContractCount();
@@ -226,7 +230,6 @@ final class Members {
         adoptReferenceData();
         accountPositions = PositionStore.readFrom(input);
         memberPositions = PositionStore.readFrom(input);
-        areCarriedLotsDue = Snapshots.getVersion(input) < 3;
         for (LedgerMember member : members) {
             member.readSnapshot(input, shard.getReferenceData(), readVersions);
         }

@@ -152,14 +152,6 @@ final class Settlement {
         closingVersion = input.readLong();
         expiredPositions.readSnapshot(input);
         Snapshots.readEach(input, () -> addStatement(readStatement(input)));
-        if (Snapshots.getVersion(input) < 3) {
-            // A deficit may predate the upgrade. If there is none, the first reports clear these gains.
-            statements.values().stream()
-                    .flatMap(day -> day.values().stream())
-                    .forEach(statement -> members.getMember(
-                                    shard.getReferenceData().requireMember(statement.member()))
-                            .addSettlementProfit(statement.profit()));
-        }
     }
 
     private void settleMember(LedgerMember member, Valuation closing) {

@@ -77,9 +77,7 @@ final class Valuation {
             Snapshots.readLongs(input, marginRates);
             long[] minMargins = new long[marks.length];
             Snapshots.readLongs(input, minMargins);
-            int spreadCount = Snapshots.getVersion(input) >= 3
-                    ? input.readInt()
-                    : current.getSpreads().size();
+            int spreadCount = input.readInt();
             valuation = new Valuation(version, restoreTerms(current, marginRates, minMargins, spreadCount), marks);
             readVersions.put(version, valuation);
         }

@@ -253,45 +253,21 @@ public final class MarkCalculator {
             Snapshots.readLongs(input, values);
         }
         Arrays.setAll(windows, contract -> new TradeWindow());
-        if (Snapshots.getVersion(input) >= 3) {
-            Snapshots.readLongs(input, baseLots);
-            Snapshots.readLongs(input, anchorOpenInterests);
-            for (int index = 0; index < windows.length; index++) {
-                int contract = index;
-                Snapshots.readEach(
-                        input,
-                        () -> windows[contract].addTrade(
-                                (int) input.readLong(),
-                                input.readLong(),
-                                input.readLong(),
-                                (int) input.readLong(),
-                                input.readLong(),
-                                input.readLong()));
-            }
-        } else {
-            Arrays.fill(anchorOpenInterests, 0);
-            for (int product = 0; product < leads.length; product++) {
-                Snapshots.readEach(input, () -> readVersion2Trade(input, referenceData));
-            }
+        Snapshots.readLongs(input, baseLots);
+        Snapshots.readLongs(input, anchorOpenInterests);
+        for (int index = 0; index < windows.length; index++) {
+            int contract = index;
+            Snapshots.readEach(
+                    input,
+                    () -> windows[contract].addTrade(
+                            (int) input.readLong(),
+                            input.readLong(),
+                            input.readLong(),
+                            (int) input.readLong(),
+                            input.readLong(),
+                            input.readLong()));
         }
         IntStream.range(0, leads.length).forEach(this::selectLead);
-    }
-
-    /** In release 0.2.0 a trade counted for every contract of its product. */
-    private void readVersion2Trade(DataInput input, ReferenceData referenceData) throws IOException {
-        int closedDay = (int) input.readLong();
-        long stamp = input.readLong();
-        int tradedIndex = (int) input.readLong();
-        long tradePrice = input.readLong();
-        long lots = Math.min(baseLots[tradedIndex], input.readLong());
-        input.readLong(); // The volume, which follows from the lots.
-        Contract traded = referenceData.getContract(tradedIndex);
-        for (int index : productContracts[traded.product()]) {
-            Contract contract = referenceData.getContract(index);
-            long price = contract.followMove(contract.settlementPrice(), traded, traded.settlementPrice(), tradePrice);
-            int quantity = (int) Math.max(1, lots * baseLots[index] / baseLots[tradedIndex]);
-            addTrade(index, closedDay, stamp, price, quantity, /* openInterest= */ 0, price);
-        }
     }
 
     /** Averages the prices that the lead's latest trades imply for a contract. Its anchor makes up the missing volume. */

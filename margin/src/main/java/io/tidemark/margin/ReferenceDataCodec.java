@@ -68,7 +68,7 @@ public final class ReferenceDataCodec {
                 () -> builder.putOverride(
                         new LimitOverride(readScope(input), input.readInt(), input.readInt(), input.readLong())));
         Snapshots.readEach(input, () -> builder.addSpread(readSpread(input)));
-        if (opening != null && Snapshots.getVersion(input) >= 3) {
+        if (opening != null) {
             builder.tradingStatus.restoreFrom(input);
         }
         return builder.build();

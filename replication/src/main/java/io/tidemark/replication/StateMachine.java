@@ -30,6 +30,12 @@ public interface StateMachine {
      */
     default void limitOmittedTime(long maxOmittedNs) {}
 
+    /**
+     * Called once the state of an earlier release has been read, before the first entry of this one. {@code sourceVersion} is the
+     * version of the last entry. The releases between the two have converted the state, but have applied no entry.
+     */
+    default void onUpgrade(int sourceVersion) {}
+
     /** Called after {@link #beginEntry} in the first entry of each leader, including the first leader. */
     void onLeaderChange();
 

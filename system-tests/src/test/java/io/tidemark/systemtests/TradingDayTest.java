@@ -196,9 +196,9 @@ class TradingDayTest {
         expectMakerEvent(EventType.FILLED, Reason.NONE);
         try (MemberClient late = MemberClient.connect(cluster.createMemberConfig("LATE"), event -> {})) {
             assertThat(late.placeOrder(Order.createMarket("L1", 1, "X1", Side.BUY, 1))
-                            .get()
-                            .type())
-                    .isEqualTo(EventType.ACCEPTED);
+                            .get())
+                    .extracting(OrderEvent::type, OrderEvent::reason)
+                    .containsExactly(EventType.ACCEPTED, Reason.NONE);
         }
         expectMakerEvent(EventType.FILLED, Reason.NONE);
         runDesk("withdraw", "MAKER", 600);

@@ -87,6 +87,11 @@ public abstract class GroupChecker implements StateMachine {
     }
 
     @Override
+    public final void onUpgrade(int sourceVersion) {
+        getStateMachine().onUpgrade(sourceVersion);
+    }
+
+    @Override
     public final void limitOmittedTime(long maxOmittedNs) {
         getStateMachine().limitOmittedTime(maxOmittedNs);
     }

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.fix;
 
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -79,12 +78,7 @@ final class ClOrdIdArchive {
 
     void readSnapshot(DataInput input) throws IOException {
         tradingDay = input.readInt();
-        if (Snapshots.getVersion(input) >= 3) {
-            inheritedHistory.readSnapshot(input);
-        } else {
-            input.readLong(); // The number of fingerprints ever added.
-            Snapshots.readEach(input, () -> inheritedHistory.addFingerprint(input.readLong()));
-        }
+        inheritedHistory.readSnapshot(input);
     }
 
     private static int findPrefixLength(ClOrdId id) {

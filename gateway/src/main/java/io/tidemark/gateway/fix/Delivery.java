@@ -1,6 +1,5 @@
 package io.tidemark.gateway.fix;
 
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -78,7 +77,7 @@ final class Delivery {
         testRequestTimeNs = input.readLong();
         mayHaveGap = input.readBoolean();
         logoutConnectionId = input.readLong();
-        lastFillSeqNum = Snapshots.getVersion(input) >= 3 ? input.readLong() : lastReportSeqNum;
-        isNewConnection = Snapshots.getVersion(input) >= 3 && input.readBoolean();
+        lastFillSeqNum = input.readLong();
+        isNewConnection = input.readBoolean();
     }
 }

@@ -2,7 +2,6 @@ package io.tidemark.gateway.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.FixInputDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -159,8 +158,5 @@ public final class FixAcceptor {
         orderRequests.readSnapshot(snapshot);
         sessions.archive.readSnapshot(snapshot);
         reports.readSnapshot(snapshot);
-        if (Snapshots.getVersion(snapshot) < 3) {
-            sessions.getSessions().forEach(session -> session.lastReceiveTradingDay = sessions.archive.getTradingDay());
-        }
     }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.fix;
 
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -107,16 +106,11 @@ final class FixSession {
         session.sequenceTradingDay = input.readInt();
         session.sequenceEpochDay = input.readLong();
         session.resetChargeEndNs = input.readLong();
-        if (Snapshots.getVersion(input) >= 3) {
-            session.hasUnknownHistory = input.readBoolean();
-            session.lastReceiveTradingDay = input.readInt();
-            session.lastSendingSecond = input.readLong();
-            session.previousSequenceEndSecond = input.readLong();
-            session.history.readSnapshot(input);
-        } else {
-            // The index of the session's first archived id, if it has any.
-            session.hasUnknownHistory = input.readLong() != Long.MAX_VALUE;
-        }
+        session.hasUnknownHistory = input.readBoolean();
+        session.lastReceiveTradingDay = input.readInt();
+        session.lastSendingSecond = input.readLong();
+        session.previousSequenceEndSecond = input.readLong();
+        session.history.readSnapshot(input);
         return session;
     }
 }

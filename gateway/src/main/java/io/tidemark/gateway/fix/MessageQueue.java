@@ -107,14 +107,12 @@ final class MessageQueue {
         });
     }
 
-    /** In version 2 the numbers of a chunk were consecutive, and a record had none. */
     void readSnapshot(DataInput input) throws IOException {
-        boolean hasSeqNums = Snapshots.getVersion(input) >= 3;
         Snapshots.readEach(input, () -> {
-            long nextSeqNum = input.readLong();
+            input.readLong(); // The first number of the chunk, which its first record repeats.
             ByteBuffer records = ByteBuffer.wrap(Snapshots.readBytes(input));
             while (records.hasRemaining()) {
-                long seqNum = hasSeqNums ? records.getLong() : nextSeqNum++;
+                long seqNum = records.getLong();
                 int bodyLength = records.getShort();
                 append(seqNum, (char) records.get(), records.getLong(), records.slice(records.position(), bodyLength));
                 records.position(records.position() + bodyLength);

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.fix;
 
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -108,11 +107,7 @@ public final class MessageStore {
     void readSnapshot(DataInput input) throws IOException {
         nextSeqNum = input.readLong();
         recentMessages.readSnapshot(input);
-        if (Snapshots.getVersion(input) >= 3) {
-            lastEvictedFillSeqNum = input.readLong();
-            olderFills.readSnapshot(input);
-        } else {
-            lastEvictedFillSeqNum = getFirstRecentSeqNum() - 1;
-        }
+        lastEvictedFillSeqNum = input.readLong();
+        olderFills.readSnapshot(input);
     }
 }

@@ -149,9 +149,7 @@ final class SessionOrders {
 
     void readSnapshot(DataInput input) throws IOException {
         Map<Long, FixOrder> restoredOrders = new HashMap<>();
-        if (Snapshots.getVersion(input) >= 3) {
-            Snapshots.readEach(input, () -> filledIds.add(readId(input, restoredOrders)));
-        }
+        Snapshots.readEach(input, () -> filledIds.add(readId(input, restoredOrders)));
         Snapshots.readEach(input, () -> retireId(readId(input, restoredOrders)));
         Snapshots.readEach(input, () -> {
             FixOrder order = readId(input, restoredOrders).getOrder();

@@ -151,7 +151,7 @@ final class SessionTable {
         lastClientId = input.readLong();
         Snapshots.readEach(input, () -> {
             FixSession session = FixSession.readSnapshot(input, pools);
-            if (Snapshots.getVersion(input) < 3 || input.readBoolean()) {
+            if (input.readBoolean()) {
                 addSession(session);
             } else {
                 historyOwners.add(session);

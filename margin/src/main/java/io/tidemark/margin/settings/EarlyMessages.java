@@ -54,8 +54,6 @@ public final class EarlyMessages {
     }
 
     public void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 3) {
-            Snapshots.readEach(input, () -> messages.put(input.readLong(), Snapshots.readBytes(input)));
-        }
+        Snapshots.readEach(input, () -> messages.put(input.readLong(), Snapshots.readBytes(input)));
     }
 }

@@ -210,9 +210,7 @@ public final class ExchangeSettings {
         for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
             IntStream.of(ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT)).forEach(blocked::set);
         }
-        if (Snapshots.getVersion(input) >= 3) {
-            tokenRegistry.readSnapshot(input);
-        }
+        tokenRegistry.readSnapshot(input);
         Snapshots.readEach(input, () -> tokenHashesByMember.put(input.readInt(), input.readUTF()));
         Snapshots.readEach(input, () -> pendingUpdates.add(ReferenceUpdate.readFrom(input)));
     }

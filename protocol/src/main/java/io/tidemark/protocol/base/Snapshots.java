@@ -8,8 +8,8 @@ import java.util.Collection;
 
 /** Writes and reads the format version and the collections of stored state. */
 public final class Snapshots {
-    /** The version that a gateway, an engine or a shard writes. Release 0.2.0 wrote version 2. */
-    public static final int STATE_VERSION = 3;
+    /** The version that a gateway, an engine or a shard writes. Release 0.3.0 wrote version 3. */
+    public static final int STATE_VERSION = 4;
 
     @FunctionalInterface
     public interface ElementWriter<T> {

@@ -78,6 +78,7 @@ public final class ReplicatedState<S extends StateMachine> {
     /** Moves the state from the predecessor to the state machine. Only entries of this release may follow. */
     public void upgradeState() {
         copyPredecessorTo(stateMachine);
+        stateMachine.onUpgrade(version);
         predecessor = null;
         version = EntryFormat.VERSION;
     }

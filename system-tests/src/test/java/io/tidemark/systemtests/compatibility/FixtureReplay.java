@@ -68,8 +68,9 @@ final class FixtureReplay {
         return lines;
     }
 
-    /** Calls {@code visitor} after each committed entry. */
-    void replayLog(ReplicaDefinition replica, GatewayListener events, StateVisitor visitor) throws IOException {
+    /** Calls {@code visitor} after each committed entry, and returns the final state. */
+    ReplicatedState<StateMachine> replayLog(ReplicaDefinition replica, GatewayListener events, StateVisitor visitor)
+            throws IOException {
         var state = new ReplicatedState<>(
                 topology.layout().getGroupCount(),
                 outbox -> createStateMachine(replica.getGroup(), outbox, events),
@@ -81,6 +82,7 @@ final class FixtureReplay {
             state.applyEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
             visitor.visitState(entry.getIndex(), state);
         }
+        return state;
     }
 
     StateMachine createStateMachine(int group, Outbox outbox, GatewayListener events) {

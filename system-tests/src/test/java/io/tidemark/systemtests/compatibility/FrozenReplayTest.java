@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Replays the fixtures' logs without starting a node. */
@@ -66,6 +67,26 @@ class FrozenReplayTest {
                         .isEqualTo(converted);
             });
         }
+    }
+
+    /** The engines of releases 0.1.0 and 0.2.0 did not count the open interest, and the frozen 0.3.0 sends nothing in a conversion. */
+    @ParameterizedTest
+    @CsvSource({"0.1.0.zip, true", "0.2.0.zip, true", "0.3.0.zip, false"})
+    void shardSendsTheOpenInterestOnlyIfTheEnginesLackIt(String fixtureName, boolean isSent, @TempDir Path directory)
+            throws IOException {
+        Topology topology = Fixtures.unpackCluster(Fixtures.DIRECTORY.resolve(fixtureName), directory.resolve("data"))
+                .topology();
+        ReplicaDefinition shard = topology.nodes().stream()
+                .filter(replica -> replica.getGroup() == topology.layout().getShardGroup(0))
+                .findFirst()
+                .orElseThrow();
+        var state = new FixtureReplay(topology).replayLog(shard, NO_EVENTS, (index, replayed) -> {});
+        state.upgradeState();
+        long backlogBytes = state.getChannels().getBacklogBytes();
+
+        state.getStateMachine().beginEntry(state.getLogTimeNs(), 0);
+
+        assertThat(state.getChannels().getBacklogBytes() > backlogBytes).isEqualTo(isSent);
     }
 
     private static byte[] writeSnapshot(StateMachine stateMachine) throws IOException {

@@ -45,7 +45,7 @@ class StoredDataTest {
 
             checkLedger(cluster);
             checkOrders(cluster);
-            checkFixSession(cluster, /* hasUnconfirmedReports= */ fixture.endsWith("0.1.0.zip"));
+            checkFixSession(cluster, listUnconfirmedReports(fixture));
             cluster.runCommand("cluster", "stop").assertSuccess();
             cluster.runCommand("audit").assertSuccess();
         }
@@ -106,12 +106,19 @@ class StoredDataTest {
         }
     }
 
-    /** Release 0.1.0 did not ask a client to confirm its reports. */
-    private static void checkFixSession(TestCluster cluster, boolean hasUnconfirmedReports) throws Exception {
+    /** Release 0.1.0 did not ask a client to confirm its reports. The client of 0.3.0's fixture had confirmed only the first. */
+    private static List<String> listUnconfirmedReports(Path fixture) {
+        return switch (fixture.getFileName().toString()) {
+            case "0.1.0.zip" -> List.of("97=Y|150=0|11=first", "97=Y|150=5|11=second");
+            case "0.3.0.zip" -> List.of("97=Y|150=5|11=second");
+            default -> List.of();
+        };
+    }
+
+    private static void checkFixSession(TestCluster cluster, List<String> unconfirmedReports) throws Exception {
         try (var seller = FixClient.logOn(cluster, 0, "SELLER", "RECORDED", "141=Y")) {
-            if (hasUnconfirmedReports) {
-                seller.expectMessage("97=Y|150=0|11=first");
-                seller.expectMessage("97=Y|150=5|11=second");
+            for (String report : unconfirmedReports) {
+                seller.expectMessage(report);
             }
             seller.sendMessage(MsgType.ORDER_CANCEL_REQUEST, "11=third|41=second|55=X1|54=2|38=2");
             seller.expectMessage("150=4|41=second|38=2|44=120");
