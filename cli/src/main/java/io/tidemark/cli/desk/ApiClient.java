@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.CommandFailedException;
@@ -19,6 +20,7 @@ import io.tidemark.server.config.Topology;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -33,6 +35,7 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -77,15 +80,17 @@ public final class ApiClient {
     }
 
     public JsonNode readJson(String path) throws IOException {
-        return JSON.readTree(readBytes(path));
+        return parseJson(readBytes(path));
     }
 
+    /** Throws an {@link IOException} if the outcome may be unknown. Any other exception means that nothing changed. */
     public JsonNode sendChange(String method, String path, String key, Object body) throws IOException {
-        return JSON.readTree(sendRequest(
+        byte[] response = sendRequest(
                 method,
                 path,
                 Map.of(ChangeRoutes.KEY_HEADER, key, "Content-Type", "application/json"),
-                AdminJson.write(body)));
+                AdminJson.write(body));
+        return parseJson(response);
     }
 
     byte[] readBytes(String path) throws IOException {
@@ -127,6 +132,15 @@ public final class ApiClient {
             } catch (IOException error) {
                 error.addSuppressed(nodeFailure);
                 throw new IOException(node + ": " + error.getMessage(), error);
+            } catch (InvalidInputException | CommandFailedException refusal) {
+                if (method.equals("GET") || nodeFailure instanceof ConnectException) {
+                    throw refusal;
+                }
+                // A refusal of the repetition says nothing about the first request.
+                throw new IOException(
+                        "the first attempt failed (" + nodeFailure.getMessage() + "), and the second was refused ("
+                                + refusal.getMessage() + ")",
+                        refusal);
             }
         }
     }
@@ -139,6 +153,9 @@ public final class ApiClient {
         headers.forEach(connection::setRequestProperty);
         if (body.length > 0) {
             connection.setDoOutput(true);
+            // Without streaming, HttpURLConnection repeats a request whose connection closes, and hides the first
+            // attempt.
+            connection.setFixedLengthStreamingMode(body.length);
             try (OutputStream output = connection.getOutputStream()) {
                 output.write(body);
             }
@@ -153,10 +170,11 @@ public final class ApiClient {
                 return input.readAllBytes();
             }
         }
-        String message = "HTTP status " + status;
+        // A streamed request has no error stream after status 401.
+        String message = (status == HTTP_UNAUTHORIZED ? "the token is invalid: " : "") + "HTTP status " + status;
         try (InputStream input = connection.getErrorStream()) {
             if (input != null && "application/json".equals(connection.getContentType())) {
-                message = JSON.readTree(input).path("error").asString(message);
+                message = parseJson(input.readAllBytes()).path("error").asString(message);
             }
         }
         if (status >= HTTP_INTERNAL_ERROR) {
@@ -165,6 +183,14 @@ public final class ApiClient {
         throw status == HTTP_BAD_REQUEST || status == HTTP_NOT_FOUND
                 ? new InvalidInputException(message)
                 : new CommandFailedException(message);
+    }
+
+    private static JsonNode parseJson(byte[] response) throws IOException {
+        try {
+            return JSON.readValue(response, JsonNode.class);
+        } catch (JacksonException error) {
+            throw new IOException("the response is not valid JSON: " + error.getOriginalMessage(), error);
+        }
     }
 
     private boolean isReady(URI node) {

@@ -30,6 +30,25 @@ abstract class ApiCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
+    /**
+     * Sends a change that applies once per {@code key}, the value of {@code keyOption}. Whenever the outcome stays unknown, also
+     * because a signal ends the process, the error output names that value.
+     */
+    final JsonNode sendKeyedChange(
+            ApiClient client, String method, String path, String keyOption, String key, Object body)
+            throws IOException {
+        String advice = "the outcome is unknown; repeat the command with " + keyOption + " " + key;
+        var terminationHook = new Thread(() -> System.err.println("tidemark: terminated; " + advice));
+        Runtime.getRuntime().addShutdownHook(terminationHook);
+        try {
+            return client.sendChange(method, path, key, body);
+        } catch (IOException error) {
+            throw new IOException(error.getMessage() + "; " + advice, error);
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(terminationHook);
+        }
+    }
+
     final PrintWriter getOutput() {
         return spec.commandLine().getOut();
     }

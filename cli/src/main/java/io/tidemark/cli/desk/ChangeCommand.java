@@ -19,12 +19,7 @@ abstract class ChangeCommand extends ApiCommand {
     String key = UUID.randomUUID().toString();
 
     final void sendChange(ApiClient client, String method, String path, Object body) throws IOException {
-        JsonNode change;
-        try {
-            change = client.sendChange(method, path, ChangeRoutes.checkKey("--key", key), body);
-        } catch (IOException error) {
-            throw new IOException(error.getMessage() + "; repeat the command with --key " + key, error);
-        }
+        JsonNode change = sendKeyedChange(client, method, path, "--key", ChangeRoutes.checkKey("--key", key), body);
         String status = change.get("status").asString();
         String detail = change.get("detail").asString();
         printResult(

@@ -47,15 +47,11 @@ abstract class TransferCommand extends ApiCommand {
 
     final void sendTransfer(ApiClient client, String resource, String verb) throws IOException {
         var body = new ChangeRoutes.TransferBody(transferId, Arguments.parseDecimal("AMOUNT", amount, Money.SCALE));
-        try {
-            JsonNode result = client.sendChange(
-                    "POST", ApiClient.formatPath("members", member, resource), Long.toString(transferId), body);
-            printResult(
-                    result,
-                    verb + " " + Money.format(body.amount()) + " for member " + member + " (transfer id " + transferId
-                            + ")");
-        } catch (IOException error) {
-            throw new IOException(error.getMessage() + "; repeat the command with --id " + transferId, error);
-        }
+        String path = ApiClient.formatPath("members", member, resource);
+        JsonNode result = sendKeyedChange(client, "POST", path, "--id", Long.toString(transferId), body);
+        printResult(
+                result,
+                verb + " " + Money.format(body.amount()) + " for member " + member + " (transfer id " + transferId
+                        + ")");
     }
 }
