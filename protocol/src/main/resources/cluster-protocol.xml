@@ -332,6 +332,7 @@
   <!-- A shard's follower to its leader. -->
   <sbe:message name="ArchiveProgress" id="176">
     <field name="writtenSegmentEnd" id="1" type="int32" description="It has synced all lower segments that no checkpoint covers"/>
+    <field name="retentionDays" id="2" type="int32" sinceVersion="4" description="Its own archive_retention_days"/>
   </sbe:message>
 
   <!-- Between the replicas of a shard. -->

@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
@@ -233,6 +234,55 @@ class ArchiveTest {
     }
 
     @Test
+    void lowerRetentionAppliesOnlyOnceEveryReplicaHasIt() {
+        startExchange(8 << 10);
+        for (int day = 1; day <= 4; day++) {
+            tradeLots(1);
+            settleDay("100");
+        }
+        exchange.setArchiveConfig(new ArchiveConfig(1, 8 << 10, TimeUnit.MINUTES.toNanos(10)));
+        List<SimulatedNode<StateMachine>> nodes = listShardNodes();
+
+        for (SimulatedNode<StateMachine> node : nodes.subList(0, 2)) {
+            restartNode(node);
+            for (int attempt = 0; !node.getReplica().isLeader(); attempt++) {
+                assertThat(attempt).isLessThan(50);
+                nodes.stream()
+                        .filter(other -> other.getReplica().isLeader())
+                        .findFirst()
+                        .orElseThrow()
+                        .getReplica()
+                        .startHandover();
+                exchange.runFor(Duration.ofSeconds(3));
+            }
+            exchange.runFor(Duration.ofSeconds(3));
+            assertThat(exchange.getLedger(0).getArchive().getFirstDay().tradingDay())
+                    .isOne();
+        }
+
+        restartNode(nodes.get(2));
+        assertThat(exchange.getLedger(0).getArchive().getFirstDay().tradingDay())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void daysExpireWhileOneReplicaStaysDown() {
+        startExchange(8 << 10);
+        exchange.setArchiveConfig(new ArchiveConfig(1, 8 << 10, TimeUnit.SECONDS.toNanos(10)));
+        listShardNodes().get(2).crashProcess();
+        exchange.runFor(Duration.ofSeconds(8));
+        listShardNodes().subList(0, 2).forEach(this::restartNode);
+        for (int day = 1; day <= 3; day++) {
+            settleDay("100");
+        }
+
+        exchange.runFor(Duration.ofSeconds(12));
+
+        assertThat(exchange.getLedger(0).getArchive().getFirstDay().tradingDay())
+                .isEqualTo(3);
+    }
+
+    @Test
     void damagedBlockAffectsOnlyItsMemberAndIsRepairedFromAPeer() throws IOException {
         startExchange(8 << 10);
         tradeLots(100);
@@ -341,6 +391,13 @@ class ArchiveTest {
 
     private List<SimulatedNode<StateMachine>> listShardNodes() {
         return exchange.getCluster().getGroupNodes(exchange.getLayout().getShardGroup(0));
+    }
+
+    private void restartNode(SimulatedNode<StateMachine> node) {
+        node.crashProcess();
+        node.startProcess();
+        waitUntilRebuilt(node);
+        exchange.runFor(Duration.ofSeconds(3));
     }
 
     private void waitUntilRebuilt(SimulatedNode<StateMachine> node) {

@@ -4,7 +4,7 @@ import io.tidemark.ledger.archive.ArchiveState;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The settings of a shard's archive. The leader logs the first two, so its values apply to its whole group.
+ * The settings of a shard's archive. The leader logs its segment size, and the longest retention of the three replicas.
  *
  * @param retentionDays how many settled days are kept besides the current day
  * @param segmentBytes the uncompressed size at which a segment is sealed

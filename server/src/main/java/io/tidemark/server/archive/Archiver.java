@@ -27,6 +27,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Archiver implements ReplicaExtension {
     private static final long RESEND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RETENTION_REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** The figures of one replica. {@code pendingSegmentCount} segments are sealed, but still part of the state. */
     public record Status(long byteCount, int missingSegmentCount, int pendingSegmentCount, boolean isComplete) {}
@@ -40,6 +41,7 @@ public final class Archiver implements ReplicaExtension {
     private final SegmentDirectory directory;
     private final SegmentFetcher fetcher;
     private final SegmentScrubber scrubber;
+    private final RetentionAgreement retention;
 
     /** By replica, the number below which it has synced every segment that no checkpoint covers. */
     private final int[] writtenSegmentEnds = new int[ReplicaIds.REPLICA_COUNT];
@@ -71,6 +73,8 @@ public final class Archiver implements ReplicaExtension {
         directory = new SegmentDirectory(disk);
         fetcher = new SegmentFetcher(localNode, directory, disk, environment);
         scrubber = new SegmentScrubber(directory, environment.clock());
+        retention =
+                new RetentionAgreement(localNode, config, environment.clock().nanoTime());
     }
 
     @Override
@@ -84,6 +88,9 @@ public final class Archiver implements ReplicaExtension {
         int firstSegment = archive.getFirstDay().firstSegment();
         directory.requireSegments(firstSegment, archive.getStoredSegmentEnd());
         writeNextSegment(archive);
+        if (!replica.isLeader()) {
+            retention.clearPeerSettings(nowNs);
+        }
         long reportDeadlineNs = replica.isLeader() ? submitCheckpoint(archive, nowNs) : sendProgress(archive, nowNs);
         return Math.min(
                 Math.min(reportDeadlineNs, deleteExpiredFiles(firstSegment, nowNs)),
@@ -94,11 +101,11 @@ public final class Archiver implements ReplicaExtension {
     @Override
     public boolean onPeerMessage(int node, DirectBuffer buffer, int offset, int length) {
         switch (Messages.getTemplateId(buffer, offset)) {
-            case ArchiveProgressDecoder.TEMPLATE_ID ->
-                setWrittenSegmentEnd(
-                        node,
-                        Messages.wrapDecoder(new ArchiveProgressDecoder(), buffer, offset)
-                                .writtenSegmentEnd());
+            case ArchiveProgressDecoder.TEMPLATE_ID -> {
+                var progress = Messages.wrapDecoder(new ArchiveProgressDecoder(), buffer, offset);
+                setWrittenSegmentEnd(node, progress.writtenSegmentEnd());
+                retention.setRetentionDays(node, progress.retentionDays());
+            }
             case ArchiveChunkRequestDecoder.TEMPLATE_ID ->
                 fetcher.onChunkRequest(node, Messages.wrapDecoder(new ArchiveChunkRequestDecoder(), buffer, offset));
             case ArchiveChunkDecoder.TEMPLATE_ID ->
@@ -171,15 +178,15 @@ public final class Archiver implements ReplicaExtension {
     private long sendProgress(ArchiveState archive, long nowNs) {
         int writtenEnd = writtenSegmentEnds[ReplicaIds.getReplica(localNode)];
         int leader = replica.getLeaderReplica();
-        if (writtenEnd <= archive.getStoredSegmentEnd()
-                || leader == ReplicatedLog.NO_LEADER
-                || leader == ReplicaIds.getReplica(localNode)) {
+        if (leader == ReplicatedLog.NO_LEADER || leader == ReplicaIds.getReplica(localNode)) {
             return Long.MAX_VALUE;
         }
         if (nowNs >= resendTimeNs) {
-            resendTimeNs = nowNs + RESEND_INTERVAL_NS;
-            byte[] message =
-                    Messages.encode(new ArchiveProgressEncoder(), progress -> progress.writtenSegmentEnd(writtenEnd));
+            resendTimeNs = nowNs
+                    + (writtenEnd > archive.getStoredSegmentEnd() ? RESEND_INTERVAL_NS : RETENTION_REPORT_INTERVAL_NS);
+            byte[] message = Messages.encode(
+                    new ArchiveProgressEncoder(),
+                    progress -> progress.writtenSegmentEnd(writtenEnd).retentionDays(config.retentionDays()));
             int leaderNode = ReplicaIds.getNode(ReplicaIds.getGroup(localNode), leader);
             environment.network().send(leaderNode, new UnsafeBuffer(message), 0, message.length);
         }
@@ -189,7 +196,7 @@ public final class Archiver implements ReplicaExtension {
     private long submitCheckpoint(ArchiveState archive, long nowNs) {
         int[] ends = writtenSegmentEnds;
         int medianEnd = Math.max(Math.min(ends[0], ends[1]), Math.min(Math.max(ends[0], ends[1]), ends[2]));
-        int firstDay = archive.getCurrentDay().tradingDay() - config.retentionDays();
+        int firstDay = archive.getCurrentDay().tradingDay() - retention.computeRetentionDays(nowNs);
         if (medianEnd <= archive.getStoredSegmentEnd()
                 && firstDay <= archive.getFirstDay().tradingDay()
                 && config.segmentBytes() == archive.getSegmentBytes()) {
