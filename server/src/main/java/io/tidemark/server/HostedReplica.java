@@ -148,7 +148,8 @@ final class HostedReplica implements LeaderBalancer.Group {
     private void startListeners() throws IOException {
         Worker worker = Worker.create("codec", agent);
         var clients = new ClientRegistry(settings.topology(), config.id(), service, authenticator, worker, agent);
-        var nodeListener = new NodeListener(agent, process.tlsContext(), loop.getConnections(), clients);
+        var nodeListener = resources.add(
+                new NodeListener(agent, process.tlsContext(), loop.getConnections(), clients, process.inputBudget()));
         Replica<?> replica = service.getReplica();
         agent.addPoller(nowNs -> replica.poll());
         if (service.getRole() != Role.LEDGER) {
@@ -158,15 +159,23 @@ final class HostedReplica implements LeaderBalancer.Group {
         agent.addPoller(clients);
         agent.addPoller(nodeListener);
         if (config.fixAddress() != null && service instanceof GatewayService gateway) {
-            fixListener = new FixListener(
-                    agent, config.getBindAddress(config.fixAddress()), process.tlsContext(), gateway, authenticator);
+            fixListener = resources.add(new FixListener(
+                    agent,
+                    config.getBindAddress(config.fixAddress()),
+                    process.tlsContext(),
+                    gateway,
+                    authenticator,
+                    process.inputBudget()));
             agent.addPoller(fixListener);
         }
         agent.addPoller(new CredentialsReloader(
                 settings.topology().nodeCredentialsFile(), config.dataDirectory(), authenticator, worker));
         TcpListener.listen(agent, config.getBindAddress(config.address()), nodeListener);
         resources.add(new HttpListener(
-                config.getBindAddress(config.httpAddress()), process.tlsContext(), createRouter(clients)));
+                config.getBindAddress(config.httpAddress()),
+                process.tlsContext(),
+                createRouter(clients),
+                process.httpQuotas()));
     }
 
     private Router createRouter(ClientRegistry clients) {

@@ -1,5 +1,6 @@
 package io.tidemark.server;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
@@ -9,14 +10,15 @@ import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.events.EventRing;
+import io.tidemark.server.loop.InputBudget;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.util.List;
 import org.agrona.BitUtil;
 
 /**
- * Derives from a process's heap how many live orders its gateways and engines may hold. If the heap is too small for their
- * full capacities, all shrink by the same factor. {@code journal/memory.md} has the measured sizes.
+ * Derives from a process's heap how many bytes its connections, and how many live orders its gateways and engines may hold.
+ * If the heap is too small for their full capacities, all shrink by the same factor. {@code journal/memory.md} has the measured sizes.
  */
 public final class MemoryBudget {
     private static final long MIB = 1 << 20;
@@ -27,13 +29,22 @@ public final class MemoryBudget {
     private static final int GATEWAY_CAPACITY = 1 << 20;
     private static final int ENGINE_CAPACITY = 1 << 23;
 
-    /** The rest of the spare heap is for new positions, waiting requests, snapshots being loaded and garbage. */
+    private static final long MIN_INPUT_BYTES = 32 * MIB;
+
+    /** The share of the spare heap that connections get besides {@link #MIN_INPUT_BYTES}. */
+    private static final double INPUT_SHARE = 1.0 / 6;
+
+    /** The other file descriptors are for logs, snapshots and peers. */
+    private static final double CONNECTION_DESCRIPTOR_SHARE = 2.0 / 3;
+
+    /** The rest of the spare heap is for connections, new positions, waiting requests, snapshots being loaded and garbage. */
     private static final double ORDER_SHARE = 2.0 / 3;
 
     private static final double MIN_CAPACITY_FACTOR = 1.0 / 64;
 
     private final GroupLayout layout;
     private final double capacityFactor;
+    private final long inputBytes;
 
     /** Refuses a {@code oldGenerationBytes} that would leave next to no capacity. */
     MemoryBudget(Topology topology, ProcessConfig process, Exchange exchange, long oldGenerationBytes) {
@@ -42,6 +53,7 @@ public final class MemoryBudget {
                 .map(id -> layout.getRole(ReplicaIds.getGroup(id)))
                 .toList();
         long openingBytes = PROCESS_BYTES
+                + MIN_INPUT_BYTES
                 + PROCESS_BYTES_PER_ACCOUNT * exchange.referenceData().getAccountCount()
                 + roles.stream()
                         .mapToLong(role -> REPLICA_BYTES + estimateOpeningBytes(topology, exchange, role))
@@ -57,6 +69,7 @@ public final class MemoryBudget {
                             .formatted(process.name(), requiredBytes / MIB + 1, oldGenerationBytes / MIB));
         }
         capacityFactor = Math.min(1, (oldGenerationBytes - openingBytes) / fullCapacityBytes);
+        inputBytes = MIN_INPUT_BYTES + (long) (INPUT_SHARE * (oldGenerationBytes - openingBytes));
     }
 
     /** Returns the bytes that long-lived objects may occupy in this JVM. */
@@ -67,6 +80,11 @@ public final class MemoryBudget {
                 .mapToLong(pool -> pool.getUsage().getMax())
                 .max()
                 .orElse(Runtime.getRuntime().maxMemory());
+    }
+
+    InputBudget createInputBudget() {
+        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        return new InputBudget(inputBytes, (long) (CONNECTION_DESCRIPTOR_SHARE * system.getMaxFileDescriptorCount()));
     }
 
     /** Returns the live orders that one replica of {@code role} may hold. */

@@ -12,7 +12,9 @@ import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.http.HttpQuotas;
 import io.tidemark.server.loop.CorePinning;
+import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.Worker;
 import io.tidemark.server.peer.MessageRouter;
 import io.tidemark.server.peer.PeerIdentity;
@@ -169,10 +171,14 @@ public final class Node implements AutoCloseable {
         sharedLog = resources.add(new SharedLog(config, replicas, termination::completeExceptionally));
         Exchange exchange = Exchange.readBinaryFile(topology.exchangeFile());
         OpeningAllocation opening = NodeSettings.createOpeningAllocation(topology, exchange);
+        var memory = new MemoryBudget(topology, config, exchange, MemoryBudget.readOldGenerationLimit());
+        InputBudget inputBudget = memory.createInputBudget();
         return new ProcessContext(
                 exchange,
                 opening,
-                new MemoryBudget(topology, config, exchange, MemoryBudget.readOldGenerationLimit()),
+                memory,
+                inputBudget,
+                new HttpQuotas(inputBudget),
                 NodeCredentials.read(topology.nodeCredentialsFile()),
                 tlsContext,
                 Optional.ofNullable(topology.tlsDirectory())

@@ -2,12 +2,14 @@ package io.tidemark.server;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.FrameHandler;
 import io.tidemark.protocol.net.FramedConnection;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.PeerHelloDecoder;
 import io.tidemark.server.connection.ClientConnection;
 import io.tidemark.server.connection.ClientRegistry;
+import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.LoopContext;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.SocketHandler;
@@ -16,6 +18,7 @@ import io.tidemark.server.loop.ThrottledLog;
 import io.tidemark.server.loop.UnauthenticatedConnections;
 import io.tidemark.server.peer.TcpNetwork;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * The node port, which clients and peers share. It passes a connection that starts with {@code PeerHello} to the network,
  * and moves the frames of all others between their sockets and their {@link ClientConnection}s.
  */
-final class NodeListener implements TcpListener.ChannelHandler, Poller {
+final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoCloseable {
     /** Small, because unsent events wait in the shared ring. */
     private static final int SEND_BUFFER_LIMIT = 128 << 10;
 
@@ -41,12 +45,19 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
     private final @Nullable SSLContext tlsContext;
     private final TcpNetwork network;
     private final ClientRegistry registry;
+    private final InputBudget inputBudget;
     private final ThrottledLog log;
     private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
     private final List<ClientSocket> sockets = new ArrayList<>();
     private int firstPolledIndex;
 
-    NodeListener(LoopContext loop, @Nullable SSLContext tlsContext, TcpNetwork network, ClientRegistry registry) {
+    NodeListener(
+            LoopContext loop,
+            @Nullable SSLContext tlsContext,
+            TcpNetwork network,
+            ClientRegistry registry,
+            InputBudget inputBudget) {
+        this.inputBudget = inputBudget;
         this.loop = loop;
         this.tlsContext = tlsContext;
         this.network = network;
@@ -57,9 +68,17 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
     @Override
     public void onAccepted(SocketChannel channel) throws IOException {
         var limits = new FramedConnection.Limits(SessionProtocol.MAX_REQUEST_FRAME_LENGTH, SEND_BUFFER_LIMIT);
-        var socket = new ClientSocket(FramedConnection.accept(channel, tlsContext, loop.getSelector(), limits));
+        var socket = new ClientSocket(
+                FramedConnection.accept(channel, tlsContext, loop.getSelector(), limits),
+                channel.socket().getInetAddress());
         sockets.add(socket);
         unauthenticated.addConnection(socket.connection, socket::isAwaitingAuthentication, loop.nanoTime());
+    }
+
+    /** Returns the reservations of a replica that has stopped, whose sockets its agent closes. */
+    @Override
+    public void close() {
+        sockets.forEach(socket -> socket.reservation.close());
     }
 
     /** Starts with another client each time, so that blocked clients take turns when the log has room again. */
@@ -73,20 +92,22 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
                     deadlineNs,
                     sockets.get(i < socketCount ? i : i - socketCount).poll(nowNs));
         }
-        sockets.removeIf(ClientSocket::isDetached);
+        sockets.removeIf(ClientSocket::tryReleaseReservation);
         return deadlineNs;
     }
 
     private final class ClientSocket implements SocketHandler, FrameHandler {
         private final FramedConnection connection;
         private final ClientConnection client;
+        private final InputBudget.Reservation reservation;
         private boolean hasLoggedOn;
         private boolean isPeer;
         private BooleanSupplier isPeerAuthenticated = () -> false;
 
-        ClientSocket(FramedConnection connection) {
+        ClientSocket(FramedConnection connection, InetAddress remoteAddress) {
             this.connection = connection;
             client = registry.openConnection(connection, connection.describeRemoteAddress());
+            reservation = inputBudget.createReservation(remoteAddress, () -> loop.execute(this::closeOverBudget));
             connection.attach(loop.wrapHandler(this));
         }
 
@@ -100,6 +121,8 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
             }
             if (isPeer) {
                 isPeerAuthenticated = network.adoptConnection(connection);
+            } else {
+                updateReservation();
             }
         }
 
@@ -114,7 +137,11 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
                 return false;
             }
             client.onFrame(buffer, offset, length);
-            hasLoggedOn = client.isLoggedOn();
+            Principal user = client.findUser();
+            hasLoggedOn = user != null;
+            if (user != null && !reservation.tryAssignUser(user)) {
+                client.closeWithError(ErrorCode.LIMIT_EXCEEDED, InputBudget.EXHAUSTION_MESSAGE);
+            }
             connection.setLimits(new FramedConnection.Limits(client.getMaxFrameLength(), SEND_BUFFER_LIMIT));
             return true;
         }
@@ -138,6 +165,7 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
             if (client.isCloseDue(nowNs)) {
                 close();
             }
+            updateReservation();
             boolean hasSubmitted = client.isBlocked() && retryBlockedFrame();
             return hasSubmitted || connection.isClosed() || (wasFull && connection.canSend()) ? nowNs : deadlineNs;
         }
@@ -146,8 +174,36 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller {
             return isPeer || connection.isClosed();
         }
 
+        /** Returns whether the listener is done with the socket: it is a peer's, or it is closed and its calls have ended. */
+        boolean tryReleaseReservation() {
+            boolean isDone = isPeerAuthenticated.getAsBoolean() || (connection.isClosed() && !client.hasPendingCalls());
+            if (isDone) {
+                reservation.close();
+            }
+            return isDone;
+        }
+
         boolean isAwaitingAuthentication() {
             return !hasLoggedOn && !isPeerAuthenticated.getAsBoolean() && !connection.isClosed();
+        }
+
+        private void updateReservation() {
+            long tlsBytes = tlsContext == null ? 0 : InputBudget.TLS_BYTES;
+            if (!reservation.tryResize(tlsBytes + connection.getBufferBytes() + client.getRetainedBytes())) {
+                closeOverBudget();
+            }
+        }
+
+        /** Does not linger, because the buffers of an open socket would grow further. */
+        private void closeOverBudget() {
+            if (connection.isClosed() || isPeerAuthenticated.getAsBoolean()) {
+                return;
+            }
+            if (!isPeer) {
+                client.closeWithError(ErrorCode.LIMIT_EXCEEDED, InputBudget.EXHAUSTION_MESSAGE);
+                CloseHelper.quietClose(connection::flush);
+            }
+            close();
         }
 
         private boolean retryBlockedFrame() {

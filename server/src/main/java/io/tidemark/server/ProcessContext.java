@@ -3,6 +3,8 @@ package io.tidemark.server;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.server.config.NodeCredentials;
+import io.tidemark.server.http.HttpQuotas;
+import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.peer.SharedConnections;
 import java.time.Instant;
 import java.util.Optional;
@@ -21,6 +23,8 @@ record ProcessContext(
         Exchange exchange,
         OpeningAllocation opening,
         MemoryBudget memory,
+        InputBudget inputBudget,
+        HttpQuotas httpQuotas,
         NodeCredentials credentials,
         @Nullable SSLContext tlsContext,
         Optional<Instant> certificateExpiry,

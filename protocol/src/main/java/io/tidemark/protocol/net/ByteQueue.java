@@ -37,6 +37,10 @@ final class ByteQueue {
         return tail - head;
     }
 
+    int getCapacity() {
+        return buffer.capacity();
+    }
+
     /** Makes room for {@code length} bytes at the tail. May move the content. */
     void reserve(int length) {
         if (buffer.capacity() - tail >= length) {

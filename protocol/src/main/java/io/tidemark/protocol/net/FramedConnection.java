@@ -130,6 +130,11 @@ public final class FramedConnection implements FrameSink, AutoCloseable {
         return isClosed;
     }
 
+    /** Returns the heap that the buffers of unhandled and unwritten frames take. */
+    public long getBufferBytes() {
+        return (long) input.getCapacity() + output.getCapacity();
+    }
+
     /** Returns the remote address, for log messages. */
     public String describeRemoteAddress() {
         return transport.describeRemoteAddress();

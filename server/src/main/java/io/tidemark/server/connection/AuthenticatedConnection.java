@@ -191,7 +191,11 @@ final class AuthenticatedConnection implements Poller {
         call.getRequest(json, 0, json.length);
         FrameChecks.checkFrameEnd(call, offset + length);
         pendingCallCount++;
-        registry.startAdminCall(identity, call.correlationId(), json, call.actingVersion(), this::finishCall);
+        parent.addPendingCallBytes(length);
+        registry.startAdminCall(identity, call.correlationId(), json, call.actingVersion(), reply -> {
+            parent.addPendingCallBytes(-length);
+            finishCall(reply);
+        });
     }
 
     private void finishCall(byte[] reply) {

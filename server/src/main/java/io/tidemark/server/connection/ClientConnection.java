@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.FrameHandler;
 import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.LogonDecoder;
 import io.tidemark.protocol.wire.ProtocolErrorEncoder;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.session.ClientOutput;
 import io.tidemark.server.session.FrameChecks;
@@ -24,6 +26,8 @@ public final class ClientConnection implements FrameHandler, Poller {
     /** Leaves room for the envelope of the longest {@code AdminCall}. */
     private static final int MAX_OPERATOR_FRAME_LENGTH = AdminCodec.MAX_REQUEST_LENGTH + 1_000;
 
+    private static final int MAX_READ_ONLY_FRAME_LENGTH = 1_001_000;
+
     /** How long the socket stays open after a {@code ProtocolError}, so that a reset does not overtake it. */
     private static final long LINGER_NS = MILLISECONDS.toNanos(200);
 
@@ -36,6 +40,7 @@ public final class ClientConnection implements FrameHandler, Poller {
     private long lastActiveNs;
     private long closeTimeNs = NO_DEADLINE;
     private long progressCount;
+    private long pendingCallBytes;
     private boolean isBlocked;
 
     ClientConnection(ClientRegistry registry, FrameSink sink, String remoteAddress, NanoClock clock) {
@@ -91,9 +96,30 @@ public final class ClientConnection implements FrameHandler, Poller {
     }
 
     public int getMaxFrameLength() {
-        return authenticated != null && authenticated.getIdentity().getRole() != UserRole.MEMBER
-                ? MAX_OPERATOR_FRAME_LENGTH
-                : SessionProtocol.MAX_REQUEST_FRAME_LENGTH;
+        Principal user = findUser();
+        if (user == null || user.role() == UserRole.MEMBER) {
+            return SessionProtocol.MAX_REQUEST_FRAME_LENGTH;
+        }
+        return user.role() == UserRole.OPERATOR ? MAX_OPERATOR_FRAME_LENGTH : MAX_READ_ONLY_FRAME_LENGTH;
+    }
+
+    /** Returns the user to whom the connection is charged, or null unless it is logged on. */
+    public @Nullable Principal findUser() {
+        return authenticated == null ? null : authenticated.getIdentity().getPrimaryPrincipal();
+    }
+
+    /** Returns the heap that unanswered calls and queued replies take. */
+    public long getRetainedBytes() {
+        return InputBudget.BYTES_PER_REQUEST_BYTE * pendingCallBytes + output.getQueuedByteCount();
+    }
+
+    /** A call continues after its connection has closed. */
+    public boolean hasPendingCalls() {
+        return pendingCallBytes > 0;
+    }
+
+    void addPendingCallBytes(long byteCount) {
+        pendingCallBytes += byteCount;
     }
 
     public boolean isClosing() {

@@ -88,6 +88,11 @@ public final class FixConnection implements ConnectionListener {
         return user != null;
     }
 
+    @Nullable
+    Principal findUser() {
+        return user == null || isClosing ? null : user.principal();
+    }
+
     /** Returns whether the socket is to close once the output is written. */
     public boolean isClosing() {
         return isClosing;

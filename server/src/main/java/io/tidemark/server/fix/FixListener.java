@@ -5,6 +5,7 @@ import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.connection.Authenticator;
+import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.LoopContext;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.TcpListener;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The FIX port of a gateway node. It is open only while the node leads: FIX has no redirect, and a stock initiator or a
  * TCP load balancer moves on to its next address only when a connection is refused.
  */
-public final class FixListener implements Poller {
+public final class FixListener implements Poller, AutoCloseable {
     private static final long BIND_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Exceeds the shared sessions plus the unauthenticated connections, so it binds only those that are closing. */
@@ -36,6 +37,7 @@ public final class FixListener implements Poller {
     private final @Nullable SSLContext tlsContext;
     private final GatewayService service;
     private final Authenticator authenticator;
+    private final InputBudget inputBudget;
     private final ThrottledLog log;
     private final MessageParser parser = new MessageParser();
     private final SecureRandom random = new SecureRandom();
@@ -50,7 +52,9 @@ public final class FixListener implements Poller {
             Endpoint address,
             @Nullable SSLContext tlsContext,
             GatewayService service,
-            Authenticator authenticator) {
+            Authenticator authenticator,
+            InputBudget inputBudget) {
+        this.inputBudget = inputBudget;
         this.loop = loop;
         this.address = address;
         this.tlsContext = tlsContext;
@@ -87,6 +91,12 @@ public final class FixListener implements Poller {
         return deadlineNs;
     }
 
+    /** Returns the reservations of a replica that has stopped, whose sockets its agent closes. */
+    @Override
+    public void close() {
+        sockets.forEach(FixSocket::releaseReservation);
+    }
+
     private long tryListen(long nowNs) {
         if (nowNs >= bindTimeNs) {
             try {
@@ -121,6 +131,9 @@ public final class FixListener implements Poller {
                         output));
         transport.attach(loop.wrapHandler(socket));
         sockets.add(socket);
+        socket.reserveMemory(
+                inputBudget.createReservation(channel.socket().getInetAddress(), () -> loop.execute(socket::close)),
+                tlsContext != null);
         unauthenticated.addConnection(socket, socket::isAwaitingLogon, loop.nanoTime());
     }
 }

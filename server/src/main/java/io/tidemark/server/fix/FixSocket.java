@@ -1,6 +1,8 @@
 package io.tidemark.server.fix;
 
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Transport;
+import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.SocketHandler;
 import java.io.EOFException;
@@ -8,6 +10,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** Moves bytes between one socket and its {@link FixConnection}. */
 final class FixSocket implements SocketHandler, Poller, AutoCloseable {
@@ -21,6 +25,7 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     private final ByteBuffer output = ByteBuffer.allocate(BUFFER_LENGTH);
     private final Transport transport;
     private final FixConnection connection;
+    private InputBudget.@Nullable Reservation reservation;
     private boolean isReading = true;
     private boolean isWriteBlocked;
     private long closeTimeNs = NO_DEADLINE;
@@ -34,6 +39,19 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     FixSocket(Transport transport, Function<ByteBuffer, FixConnection> connectionFactory) {
         this.transport = transport;
         connection = connectionFactory.apply(output);
+    }
+
+    /** Charges the socket to {@code newReservation}, or closes it. */
+    void reserveMemory(InputBudget.Reservation newReservation, boolean hasTls) {
+        reservation = newReservation;
+        // The third buffer is the connection's command and header.
+        if (!newReservation.tryResize(3L * BUFFER_LENGTH + (hasTls ? InputBudget.TLS_BYTES : 0))) {
+            close();
+        }
+    }
+
+    void releaseReservation() {
+        CloseHelper.close(reservation);
     }
 
     boolean isAwaitingLogon() {
@@ -82,6 +100,7 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        releaseReservation();
         transport.close();
         connection.close();
     }
@@ -96,6 +115,10 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
         }
         int start = input.position();
         isReading = connection.readMessages(input, nowNs);
+        Principal user = connection.findUser();
+        if (user != null && reservation != null && !reservation.tryAssignUser(user)) {
+            connection.onRefused(InputBudget.EXHAUSTION_MESSAGE);
+        }
         return input.position() > start;
     }
 

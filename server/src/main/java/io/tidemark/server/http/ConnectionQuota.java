@@ -48,8 +48,4 @@ final class ConnectionQuota {
             });
         }
     }
-
-    synchronized void closeConnections() {
-        CloseHelper.quietCloseAll(ownersByConnection.keySet());
-    }
 }

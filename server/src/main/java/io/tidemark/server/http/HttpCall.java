@@ -8,6 +8,7 @@ import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.UserRole;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** An HTTP request that has matched a route and passed its access check. */
 public final class HttpCall {
     public static final int MAX_BODY_LENGTH = AdminCodec.MAX_REQUEST_LENGTH;
+
+    /** Only operators send lists of rows. */
+    private static final int MAX_NON_OPERATOR_BODY_LENGTH = 60_000;
 
     private static final String BEARER_PREFIX = "Bearer ";
 
@@ -69,13 +73,14 @@ public final class HttpCall {
         return findHeader(message, name);
     }
 
-    /** Reads the body, or ends the request with status 413 if it is longer than {@link #MAX_BODY_LENGTH}. */
+    /** Reads the body, or ends the request with status 413 if it exceeds the limit of the user's role. */
     public byte[] readBody() throws IOException {
+        int maxLength = getPrincipal().role() == UserRole.OPERATOR ? MAX_BODY_LENGTH : MAX_NON_OPERATOR_BODY_LENGTH;
         HttpEntity entity = message.getEntity();
-        byte[] body = entity == null ? new byte[0] : entity.getContent().readNBytes(MAX_BODY_LENGTH + 1);
-        if (body.length > MAX_BODY_LENGTH) {
+        byte[] body = entity == null ? new byte[0] : entity.getContent().readNBytes(maxLength + 1);
+        if (body.length > maxLength) {
             throw new HttpException(
-                    HTTP_ENTITY_TOO_LARGE, "the request body exceeds the limit of " + MAX_BODY_LENGTH + " bytes");
+                    HTTP_ENTITY_TOO_LARGE, "the request body exceeds the limit of " + maxLength + " bytes");
         }
         return body;
     }

@@ -7,12 +7,12 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpServerConnection;
 import org.apache.hc.core5.http.impl.io.HttpService;
+import org.apache.hc.core5.http.impl.io.SocketHolder;
 import org.apache.hc.core5.http.io.HttpServerRequestHandler.ResponseTrigger;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.InputStreamEntity;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param authenticationListener is told the user of each request that has a valid token
  */
-record HttpConnection(Socket socket, Router router, Consumer<Principal> authenticationListener) {
+record HttpConnection(Socket socket, Router router, RequestMeter meter, Consumer<Principal> authenticationListener) {
     private static final int READ_TIMEOUT_MS = 30_000;
     private static final Http1Config LIMITS =
             Http1Config.custom().setMaxLineLength(8_192).setMaxHeaderCount(64).build();
@@ -44,18 +44,20 @@ record HttpConnection(Socket socket, Router router, Consumer<Principal> authenti
         var service = new HttpService(
                 new DefaultHttpProcessor(new ResponseDate(), new ResponseContent(), new ResponseConnControl()),
                 new BasicHttpServerExpectationDecorator((request, trigger, context) -> serveRequest(request, trigger)));
-        try (var connection = new DefaultBHttpServerConnection(tlsContext == null ? "http" : "https", LIMITS)) {
+        try (var connection = new MeteredConnection(tlsContext == null ? "http" : "https")) {
+            meter.beginRequest();
             socket.setTcpNoDelay(true);
             socket.setSoTimeout(READ_TIMEOUT_MS);
-            if (tlsContext == null) {
-                connection.bind(socket);
-            } else {
-                Socket tlsSocket =
-                        tlsContext.getSocketFactory().createSocket(socket, /* consumed= */ null, /* autoClose= */ true);
-                connection.bind((SSLSocket) tlsSocket, socket);
-            }
+            connection.bindMetered(
+                    tlsContext == null
+                            ? socket
+                            : tlsContext
+                                    .getSocketFactory()
+                                    .createSocket(socket, /* consumed= */ null, /* autoClose= */ true),
+                    meter);
             while (connection.isOpen()) {
                 service.handleRequest(connection, HttpCoreContext.create());
+                meter.beginRequest();
             }
         } catch (IOException | org.apache.hc.core5.http.HttpException | RuntimeException error) {
             // Any remote party can cause these, and an uncaught exception would halt the node.
@@ -65,28 +67,55 @@ record HttpConnection(Socket socket, Router router, Consumer<Principal> authenti
 
     private void serveRequest(ClassicHttpRequest request, ResponseTrigger trigger)
             throws IOException, org.apache.hc.core5.http.HttpException {
+        meter.endHead();
         HttpEntity body = request.getEntity();
         if (body != null) {
-            request.setEntity(new InputStreamEntity(new BoundedDrain(body.getContent()), /* contentType= */ null));
+            request.setEntity(
+                    new InputStreamEntity(new BoundedDrain(body.getContent(), meter), /* contentType= */ null));
         }
-        Response response = router.createResponse(request, authenticationListener);
+        Response response = router.createResponse(request, authenticationListener.andThen(meter::assignUser));
+        meter.releaseBody(response.body().length);
         var message = new BasicClassicHttpResponse(response.status());
         response.headers().forEach(message::setHeader);
         message.setEntity(new ByteArrayEntity(response.body(), /* contentType= */ null));
         trigger.submitResponse(message);
     }
 
+    private static final class MeteredConnection extends DefaultBHttpServerConnection {
+        MeteredConnection(String scheme) {
+            super(scheme, LIMITS);
+        }
+
+        void bindMetered(Socket stream, RequestMeter meter) throws IOException {
+            bind(new SocketHolder(stream) {
+                @Override
+                protected InputStream getInputStream(Socket source) throws IOException {
+                    return meter.wrapInput(source.getInputStream());
+                }
+            });
+        }
+    }
+
     /** A request body. The service closes it after the response, which would otherwise read it to its end. */
     private static final class BoundedDrain extends FilterInputStream {
-        BoundedDrain(InputStream body) {
+        private static final int CHUNK_LENGTH = 4_096;
+
+        private final RequestMeter meter;
+
+        BoundedDrain(InputStream body, RequestMeter meter) {
             super(body);
+            this.meter = meter;
         }
 
         @Override
         public void close() throws IOException {
-            if (skip(MAX_DRAINED_LENGTH) == MAX_DRAINED_LENGTH || read() >= 0) {
-                throw new IOException("the unread request body exceeds " + MAX_DRAINED_LENGTH + " bytes");
+            for (long drainedLength = 0; drainedLength < MAX_DRAINED_LENGTH; drainedLength += CHUNK_LENGTH) {
+                if (skip(CHUNK_LENGTH) < CHUNK_LENGTH) {
+                    return;
+                }
+                meter.releaseBody(0);
             }
+            throw new IOException("the unread request body exceeds " + MAX_DRAINED_LENGTH + " bytes");
         }
     }
 }

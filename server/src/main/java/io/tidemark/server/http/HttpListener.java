@@ -7,6 +7,8 @@ import io.tidemark.server.loop.Worker;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -31,15 +33,17 @@ public final class HttpListener implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 1_024;
     private static final long ACCEPT_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final ConnectionQuota unauthenticated = new ConnectionQuota(MAX_UNAUTHENTICATED_COUNT);
-    private final ConnectionQuota authenticated = new ConnectionQuota(MAX_AUTHENTICATED_COUNT);
+    private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newCachedThreadPool(Worker.createThreadFactory("http"));
     private final ServerSocket serverSocket = new ServerSocket();
     private final @Nullable SSLContext tlsContext;
     private final Router router;
+    private final HttpQuotas quotas;
 
     /** Binds {@code address} and starts to serve {@code router}. */
-    public HttpListener(Endpoint address, @Nullable SSLContext tlsContext, Router router) throws IOException {
+    public HttpListener(Endpoint address, @Nullable SSLContext tlsContext, Router router, HttpQuotas quotas)
+            throws IOException {
+        this.quotas = quotas;
         this.tlsContext = tlsContext;
         this.router = router;
         try {
@@ -55,8 +59,7 @@ public final class HttpListener implements AutoCloseable {
     public void close() {
         CloseHelper.quietClose(serverSocket);
         threads.shutdown();
-        unauthenticated.closeConnections();
-        authenticated.closeConnections();
+        CloseHelper.quietCloseAll(sockets);
     }
 
     private void acceptConnections() {
@@ -73,28 +76,39 @@ public final class HttpListener implements AutoCloseable {
         }
     }
 
-    private void startConnection(Socket socket) throws IOException {
-        unauthenticated.addConnection(socket, socket.getInetAddress());
+    private void startConnection(Socket socket) {
+        sockets.add(socket);
+        quotas.unauthenticated.addConnection(socket, socket.getInetAddress());
         try {
             threads.execute(() -> serveConnection(socket));
         } catch (RejectedExecutionException listenerClosed) {
-            socket.close();
+            closeConnection(socket);
         }
     }
 
     private void serveConnection(Socket socket) {
-        try {
-            new HttpConnection(socket, router, principal -> onAuthenticated(socket, principal))
+        try (var reservation =
+                quotas.inputBudget.createReservation(socket.getInetAddress(), () -> CloseHelper.quietClose(socket))) {
+            new HttpConnection(
+                            socket,
+                            router,
+                            new RequestMeter(reservation, tlsContext != null),
+                            principal -> onAuthenticated(socket, principal))
                     .serveRequests(tlsContext);
         } finally {
-            CloseHelper.quietClose(socket);
-            unauthenticated.removeConnection(socket);
-            authenticated.removeConnection(socket);
+            closeConnection(socket);
         }
     }
 
+    private void closeConnection(Socket socket) {
+        CloseHelper.quietClose(socket);
+        sockets.remove(socket);
+        quotas.unauthenticated.removeConnection(socket);
+        quotas.authenticated.removeConnection(socket);
+    }
+
     private void onAuthenticated(Socket socket, Principal principal) {
-        unauthenticated.removeConnection(socket);
-        authenticated.addConnection(socket, principal);
+        quotas.unauthenticated.removeConnection(socket);
+        quotas.authenticated.addConnection(socket, principal);
     }
 }

@@ -20,6 +20,7 @@ public final class ClientOutput implements FrameSink {
     private final Queue<byte[]> queuedReplies = new ArrayDeque<>();
     private final UnsafeBuffer messageBuffer = new UnsafeBuffer(new byte[MAX_FIXED_MESSAGE_LENGTH]);
     private long sentFrameCount;
+    private long queuedByteCount;
 
     public ClientOutput(FrameSink sink) {
         this.sink = sink;
@@ -49,6 +50,7 @@ public final class ClientOutput implements FrameSink {
             byte[] frame = new byte[length];
             buffer.getBytes(offset, frame);
             queuedReplies.add(frame);
+            queuedByteCount += length;
         }
     }
 
@@ -65,8 +67,13 @@ public final class ClientOutput implements FrameSink {
     public void sendQueuedReplies() {
         while (!queuedReplies.isEmpty() && sink.canSend()) {
             byte[] frame = queuedReplies.remove();
+            queuedByteCount -= frame.length;
             forwardFrame(new UnsafeBuffer(frame), 0, frame.length);
         }
+    }
+
+    public long getQueuedByteCount() {
+        return queuedByteCount;
     }
 
     public long getSentFrameCount() {

@@ -7,6 +7,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.TestPorts;
+import io.tidemark.server.loop.InputBudget;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -60,7 +61,7 @@ class RouterTest {
         router.addRoute("POST", "/api/v1/marks", Access.OPERATOR, request -> {
             throw new InvalidInputException("body length " + request.readBody().length);
         });
-        listener = new HttpListener(ADDRESS, null, router);
+        listener = new HttpListener(ADDRESS, null, router, new HttpQuotas(new InputBudget(1L << 30, 10_000)));
         // Loads the JSON library, as a node does before it listens.
         assertThat(sendRequest("GET", "/metrics", null, 0).statusCode()).isEqualTo(401);
     }
