@@ -6,6 +6,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.server.FileDescriptorBudget;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
@@ -54,6 +55,7 @@ final class NodeCommand implements Callable<Integer> {
         Topology topology = Topology.read(topologyFile);
         ProcessConfig config = topology.getProcess(nodeName);
         Map<Integer, Integer> lostReplicas = findLostReplicas(topology, config);
+        FileDescriptorBudget.checkLimit(topology, config, FileDescriptorBudget.readLimit());
         WarmUp.warmUpProcess(topology, config);
         CompletableFuture<Boolean> isClosed = new CompletableFuture<>();
         try (Node node = new Node(topology, config, group -> lostReplicas.getOrDefault(group, LogConfig.NO_REPLICA))) {

@@ -8,6 +8,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Writes whole pages of a file with {@code O_DIRECT}, in small requests. The page cache would pass them to the device in one
@@ -16,8 +18,9 @@ import java.nio.file.StandardOpenOption;
 final class DirectWriter implements Closeable {
     private static final int PAGE_LENGTH = 4_096;
     private static final int MAX_REQUEST_LENGTH = 128 << 10;
-    private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = ThreadLocal.withInitial(
-            () -> ByteBuffer.allocateDirect(MAX_REQUEST_LENGTH + PAGE_LENGTH).alignedSlice(PAGE_LENGTH));
+
+    /** Not one for each thread: threads end when idle, and only a full collection would free their buffers. */
+    private static final Queue<ByteBuffer> FREE_BUFFERS = new ConcurrentLinkedQueue<>();
 
     private final FileChannel cachedChannel;
     private final FileChannel directChannel;
@@ -38,8 +41,9 @@ final class DirectWriter implements Closeable {
             length = cachedChannel.write(source.slice(source.position(), headLength), position);
         } else {
             int requestLength = Math.min(MAX_REQUEST_LENGTH, source.remaining() & -PAGE_LENGTH);
-            ByteBuffer request = ALIGNED_BUFFER.get().clear().limit(requestLength);
+            ByteBuffer request = takeAlignedBuffer().clear().limit(requestLength);
             length = directChannel.write(request.put(0, source, source.position(), requestLength), position);
+            FREE_BUFFERS.add(request);
         }
         source.position(source.position() + length);
         return length;
@@ -48,6 +52,13 @@ final class DirectWriter implements Closeable {
     @Override
     public void close() throws IOException {
         directChannel.close();
+    }
+
+    private static ByteBuffer takeAlignedBuffer() {
+        ByteBuffer buffer = FREE_BUFFERS.poll();
+        return buffer != null
+                ? buffer
+                : ByteBuffer.allocateDirect(MAX_REQUEST_LENGTH + PAGE_LENGTH).alignedSlice(PAGE_LENGTH);
     }
 
     /** Returns {@code cachedChannel} on a file system that cannot write single pages directly. */

@@ -54,6 +54,8 @@ public final class SimulatedDisk implements Disk {
     private long busyUntilNs;
     private boolean wasDamaged;
     private long syncCount;
+    private int openFileCount;
+    private int maxOpenFileCount;
     private @Nullable IOException failure;
 
     public SimulatedDisk(Scheduler scheduler, RandomGenerator random) {
@@ -100,6 +102,11 @@ public final class SimulatedDisk implements Disk {
         isNextSyncFailing = false;
     }
 
+    /** Returns the largest number of files that were open at once since the last crash. */
+    public int getMaxOpenFileCount() {
+        return maxOpenFileCount;
+    }
+
     public long getSyncCount() {
         return syncCount;
     }
@@ -137,6 +144,8 @@ public final class SimulatedDisk implements Disk {
         finishedTasks.clear();
         failure = null;
         crashCount++;
+        openFileCount = 0;
+        maxOpenFileCount = 0;
     }
 
     /** Ends the process, and discards none, some or all of the unsynced sectors and directory changes. */
@@ -366,6 +375,7 @@ public final class SimulatedDisk implements Disk {
 
         OpenFile(SimulatedFile file) {
             this.file = file;
+            maxOpenFileCount = Math.max(maxOpenFileCount, ++openFileCount);
         }
 
         @Override
@@ -415,6 +425,7 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public void close() {
+            openFileCount -= isClosed ? 0 : 1;
             isClosed = true;
         }
 

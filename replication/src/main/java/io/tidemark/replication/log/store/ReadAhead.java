@@ -44,22 +44,22 @@ public final class ReadAhead {
         }
         if (!isLoading) {
             isLoading = true;
-            DiskFile file = segment.getFile();
             long offset = segment.toFileOffset(position);
             long length = Math.min(WINDOW_BYTES + MAX_READ_BYTES, segment.getEndPosition() - position);
-            disk.submitTask(Disk.Queue.MAINTENANCE, Disk.Task.of(() -> loadRange(file, offset, length), () -> {
-                isLoading = false;
-                loadedSegment = segment;
-                loadedPosition = position;
-            }));
+            disk.submitTask(
+                    Disk.Queue.MAINTENANCE, Disk.Task.of(() -> loadRange(segment.getName(), offset, length), () -> {
+                        isLoading = false;
+                        loadedSegment = segment;
+                        loadedPosition = position;
+                    }));
         }
         return false;
     }
 
     /** The segment may have been trimmed meanwhile. If it has not, the reader meets the same error and stops the replica. */
-    private static void loadRange(DiskFile file, long offset, long length) {
+    private void loadRange(String fileName, long offset, long length) {
         ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
-        try {
+        try (DiskFile file = disk.openReadOnlyFile(fileName)) {
             for (long loadedLength = 0; loadedLength < length; loadedLength += CHUNK_BYTES) {
                 file.read(offset + loadedLength, chunk.clear());
             }

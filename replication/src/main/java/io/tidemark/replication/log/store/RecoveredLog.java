@@ -15,7 +15,7 @@ import java.util.List;
 record RecoveredLog(
         long firstIndex, long lastIndex, long lastTerm, long commitIndex, long observedCommitIndex, long endPosition) {
 
-    /** Reads, opens and indexes the segments from the one that continues {@code snapshot} to the first gap. */
+    /** Reads and indexes the segments from the one that continues {@code snapshot} to the first gap. */
     static RecoveredLog recover(Disk disk, SegmentScanner scanner, Snapshot snapshot) throws IOException {
         long firstIndex = 0;
         long lastIndex = 0;
@@ -33,7 +33,6 @@ record RecoveredLog(
             } else {
                 isContiguous &= scanner.isContinuedBy(segment);
             }
-            segment.setFile(disk.openFile(segment.getName()));
             segment.setStartPosition(position);
             scanner.openSegment(segment);
             while (scanner.nextRecord()) {
@@ -52,7 +51,7 @@ record RecoveredLog(
         }
         if (!segments.isEmpty()) {
             // Every other segment was durable before its successor received a record.
-            segments.get(segments.size() - 1).rewriteRecords(record);
+            segments.get(segments.size() - 1).rewriteRecords(disk, record);
         }
         return continuesSnapshot
                 ? new RecoveredLog(firstIndex, lastIndex, lastTerm, commitIndex, observedCommitIndex, position)

@@ -78,10 +78,13 @@ final class Segment {
      * Makes the added records durable, given the result of {@link #readContent}. An earlier process may have left them in
      * the page cache only. A sync alone is not enough, because Linux marks the pages of a failed sync clean.
      */
-    void rewriteRecords(RecordBatch content) throws IOException {
+    void rewriteRecords(Disk disk, RecordBatch content) throws IOException {
         int length = Math.toIntExact(getEndPosition() - startPosition);
-        getFile().write(FileHeader.LENGTH, ByteBuffer.wrap(content.getBuffer().byteArray(), 0, length));
-        getFile().sync();
+        try (DiskFile rewrittenFile = disk.openFile(getName())) {
+            rewrittenFile.write(
+                    FileHeader.LENGTH, ByteBuffer.wrap(content.getBuffer().byteArray(), 0, length));
+            rewrittenFile.sync();
+        }
     }
 
     void setFirstRecord(RecordBatch record) {
@@ -140,7 +143,7 @@ final class Segment {
         return previousTerm;
     }
 
-    /** Returns false while the file is being prepared. */
+    /** Returns false while the file is being prepared, and after {@link #detachFile}. */
     boolean isWritable() {
         return file != null;
     }
@@ -153,9 +156,10 @@ final class Segment {
         this.file = file;
     }
 
-    void closeFile() throws IOException {
-        if (file != null) {
-            file.close();
-        }
+    /** Ends the writes to this segment, and returns the file, which the caller closes. */
+    DiskFile detachFile() {
+        DiskFile detachedFile = getFile();
+        file = null;
+        return detachedFile;
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The list of segments within the retention budget. One spare segment is always prepared in the background, from the
- * oldest segment once the budget is used up, and before that as a sparse file.
+ * oldest segment once the budget is used up, and before that as a sparse file. Only the spare and the latest segments are open.
  */
 final class SegmentFiles {
 
@@ -63,7 +63,13 @@ final class SegmentFiles {
      * @param unsyncedSegmentCount how many segments at the end of the list are still being written
      */
     Segment startSegment(RecordBatch firstRecord, int unsyncedSegmentCount) {
-        Segment recycledSegment = trimSegments(segments.size() - unsyncedSegmentCount);
+        int syncedSegmentCount = segments.size() - unsyncedSegmentCount;
+        for (Segment syncedSegment : segments.subList(0, syncedSegmentCount)) {
+            if (syncedSegment.isWritable()) {
+                disk.submitTask(Disk.Queue.MAINTENANCE, syncedSegment.detachFile()::close);
+            }
+        }
+        Segment recycledSegment = trimSegments(syncedSegmentCount);
         Segment segment = spareSegment;
         segment.setFirstRecord(firstRecord);
         segments.add(segment);
@@ -102,7 +108,6 @@ final class SegmentFiles {
 
     private void deleteSegments(List<Segment> removedSegments) throws IOException {
         for (Segment segment : removedSegments) {
-            segment.closeFile();
             disk.deleteFile(segment.getName());
         }
     }
@@ -124,9 +129,6 @@ final class SegmentFiles {
 
             @Override
             public void run() throws IOException {
-                if (recycledSegment != null) {
-                    recycledSegment.closeFile();
-                }
                 file = segment.prepareFile(disk, reusedName);
             }
 

@@ -2,6 +2,7 @@ package io.tidemark.replication.log.store;
 
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.wal.WalWriter;
@@ -21,6 +22,8 @@ public final class SegmentStore {
     private final SegmentWriter writer;
     private final RecordBatch scratchRecord = new RecordBatch();
     private @Nullable Segment activeSegment;
+    private @Nullable Segment readSegment;
+    private @Nullable DiskFile readSegmentFile;
     private long firstIndex;
     private long lastIndex;
     private long lastTerm;
@@ -212,7 +215,7 @@ public final class SegmentStore {
     private void readFile(Segment segment, long fromIndex, long endIndex, RecordBatch target) {
         long position = segment.getPosition(fromIndex);
         try {
-            target.readFrom(segment.getFile(), segment.toFileOffset(position), (int)
+            target.readFrom(getOrOpenReadFile(segment), segment.toFileOffset(position), (int)
                     (segment.getPosition(endIndex) - position));
             for (long index = fromIndex; index < endIndex; index++) {
                 if (!target.nextRecord() || target.getIndex() != index) {
@@ -223,6 +226,18 @@ public final class SegmentStore {
         } catch (IOException e) {
             throw new StorageException(disk, e);
         }
+    }
+
+    /** Keeps one file open, because reads are sequential. */
+    private DiskFile getOrOpenReadFile(Segment segment) throws IOException {
+        if (readSegmentFile == null || readSegment != segment) {
+            if (readSegmentFile != null) {
+                readSegmentFile.close();
+            }
+            readSegmentFile = disk.openReadOnlyFile(segment.getName());
+            readSegment = segment;
+        }
+        return readSegmentFile;
     }
 
     private long getEndPosition(long index) {

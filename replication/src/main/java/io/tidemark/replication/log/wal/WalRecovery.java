@@ -10,10 +10,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.CloseHelper;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the frames of a {@link WriteAheadLog} to their segment files. All methods block.
@@ -25,12 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class WalRecovery {
     private static final int WINDOW_LENGTH = 4 * WriteAheadLog.MAX_BATCH_LENGTH;
 
-    private record SegmentKey(int replicaId, long sequence) {}
+    private record OpenSegment(long sequence, DiskFile file) {}
 
     private final Map<Integer, Disk> replicaDisks;
     private final boolean requiresAllReplicas;
-    private final Map<Integer, List<String>> fileNames = new HashMap<>();
-    private final Map<SegmentKey, @Nullable DiskFile> segments = new LinkedHashMap<>();
+    private final Map<Integer, Set<String>> fileNames = new HashMap<>();
+
+    /** One for each replica id, because a replica's consecutive frames mostly belong to one segment. */
+    private final Map<Integer, OpenSegment> openSegments = new LinkedHashMap<>();
 
     private WalRecovery(Map<Integer, Disk> replicaDisks, boolean requiresAllReplicas) {
         this.replicaDisks = replicaDisks;
@@ -94,13 +95,12 @@ public final class WalRecovery {
                 int overlap = start + length < size ? WriteAheadLog.MAX_BATCH_LENGTH : WalFrame.HEADER_LENGTH;
                 start += copyWindow(window.flip(), length - overlap, generation);
             }
-            for (DiskFile segment : segments.values()) {
-                if (segment != null) {
-                    segment.sync();
-                }
+            for (OpenSegment segment : openSegments.values()) {
+                segment.file().sync();
             }
         } finally {
-            CloseHelper.closeAll(segments.values());
+            CloseHelper.closeAll(
+                    openSegments.values().stream().map(OpenSegment::file).toList());
         }
     }
 
@@ -111,10 +111,7 @@ public final class WalRecovery {
             if (WalFrame.isIntactAt(window, offset, generation)) {
                 WalFrame frame = WalFrame.readAt(window, offset);
                 offset += WalFrame.computeLength(frame.content().remaining());
-                DiskFile segment = findSegment(new SegmentKey(frame.replicaId(), frame.segmentSequence()));
-                if (segment != null) {
-                    segment.write(frame.fileOffset(), frame.content());
-                }
+                copyFrame(frame);
             } else {
                 offset += WalFrame.ALIGNMENT;
             }
@@ -122,22 +119,34 @@ public final class WalRecovery {
         return offset;
     }
 
-    /** Returns null for a segment that has been trimmed or lost, and for one of another replica. */
-    private @Nullable DiskFile findSegment(SegmentKey key) throws IOException {
-        Disk disk = replicaDisks.get(key.replicaId());
-        if (disk == null && requiresAllReplicas) {
-            throw new IOException("the write-ahead log has entries of the replica with id " + key.replicaId()
-                    + ", which this process no longer runs; start and stop the process with its former topology first");
-        }
-        if (disk != null && !segments.containsKey(key)) {
-            if (!fileNames.containsKey(key.replicaId())) {
-                fileNames.put(key.replicaId(), disk.listFiles());
+    /** Skips a frame of another replica, and one whose segment has been trimmed or lost. */
+    private void copyFrame(WalFrame frame) throws IOException {
+        int replicaId = frame.replicaId();
+        Disk disk = replicaDisks.get(replicaId);
+        if (disk == null) {
+            if (requiresAllReplicas) {
+                throw new IOException(
+                        "the write-ahead log has entries of the replica with id " + replicaId
+                                + ", which this process no longer runs; start and stop the process with its former topology first");
             }
-            String name = SegmentStore.formatSegmentName(key.sequence());
-            segments.put(
-                    key,
-                    fileNames.getOrDefault(key.replicaId(), List.of()).contains(name) ? disk.openFile(name) : null);
+            return;
         }
-        return segments.get(key);
+        OpenSegment segment = openSegments.get(replicaId);
+        if (segment == null || segment.sequence() != frame.segmentSequence()) {
+            if (!fileNames.containsKey(replicaId)) {
+                fileNames.put(replicaId, Set.copyOf(disk.listFiles()));
+            }
+            String name = SegmentStore.formatSegmentName(frame.segmentSequence());
+            if (!fileNames.getOrDefault(replicaId, Set.of()).contains(name)) {
+                return;
+            }
+            if (segment != null) {
+                segment.file().sync();
+                segment.file().close();
+            }
+            segment = new OpenSegment(frame.segmentSequence(), disk.openFile(name));
+            openSegments.put(replicaId, segment);
+        }
+        segment.file().write(frame.fileOffset(), frame.content());
     }
 }

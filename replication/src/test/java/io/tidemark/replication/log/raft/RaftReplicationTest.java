@@ -81,6 +81,19 @@ class RaftReplicationTest {
                 .isPositive();
     }
 
+    /** The write-ahead log holds entries of all retained segments. */
+    @Test
+    void restartOpensFewFilesAtOnce() {
+        var node = group.getNode(2);
+        group.runLoad(2000, 2000);
+
+        node.crashProcess();
+        node.startProcess();
+        group.waitForConvergence();
+
+        assertThat(node.getDisk().getMaxOpenFileCount()).isLessThanOrEqualTo(8);
+    }
+
     @Test
     void wipedReplicaCatchesUpFromSnapshotUnderLoad() {
         var node = group.getNode(2);

@@ -45,6 +45,22 @@ class SegmentStoreTest {
     }
 
     @Test
+    void openFilesDoNotGrowWithTheSegments() {
+        for (int count = 0; count < 200; count++) {
+            appendEntries(1, 1, 5001);
+            syncStore();
+        }
+        assertPayloads(200, 5001);
+        assertThat(disk.listFiles()).hasSizeGreaterThan(60);
+        assertThat(disk.getMaxOpenFileCount()).isLessThanOrEqualTo(4);
+
+        disk.crashProcess();
+        store = openStore();
+        assertPayloads(200, 5001);
+        assertThat(disk.getMaxOpenFileCount()).isLessThanOrEqualTo(4);
+    }
+
+    @Test
     void replacedSuffixIsUnsyncedAtFirstAndNeverReturns() {
         appendEntries(10, 1, 100);
         syncStore();
