@@ -56,9 +56,6 @@ public final class RecoveryModel {
     /** The replica that has lost its disk and has not recovered since. */
     private final Variable damagedReplica = model.createVariable(NO_REPLICA);
 
-    /** A bit for each replica that was declared lost while it held an active exclusion of a survivor. */
-    private final Variable obsoleteDiskMask = model.createVariable(0);
-
     private final Cell<Boolean> hasLostDisk = model.createCell(false);
     private final Cell<Backup> backup = model.createCell(new Backup(NO_REPLICA, Storage.EMPTY));
     private final Cell<Commit> commit = model.createCell(new Commit(FIRST_TERM, List.of(FIRST_TERM)));
@@ -98,6 +95,8 @@ public final class RecoveryModel {
         List<Check> checks = new ArrayList<>();
         checks.add(createCheck("recovery/rejoin", true, REJOIN_BOUNDS, null));
         checks.add(createCheck("recovery/lost-node", true, LOST_NODE_BOUNDS, null));
+        checks.add(
+                createCheck("recovery/lost-node-before-exclusion", true, new Bounds(2, 0, 0, 0, 1, Scope.FULL), null));
         checks.add(createCheck("recovery/rejoin-large", false, new Bounds(2, 1, 4, 0, 0, Scope.RESTRICTED), null));
         checks.add(createCheck("recovery/restarts-large", false, new Bounds(1, 1, 4, 2, 0, Scope.RESTRICTED), null));
         checks.add(createCheck("recovery/any-backup-large", false, new Bounds(1, 1, 4, 0, 0, Scope.FULL), null));
@@ -108,7 +107,7 @@ public final class RecoveryModel {
         for (RecoveryRule rule : RecoveryRule.values()) {
             Bounds bounds = switch (rule) {
                 case REFUSE_VOTE -> new Bounds(2, 1, 4, 0, 0, Scope.RESTRICTED);
-                case CONFIRM_ACTIVE_RECORD, RECORD_DECLARATION, ONE_OBSOLETE_DISK -> LOST_NODE_BOUNDS;
+                case REFUSE_DECLARATION -> LOST_NODE_BOUNDS;
                 default -> REJOIN_BOUNDS;
             };
             checks.add(createCheck(Check.formatName("recovery/without-", rule), true, bounds, rule));
@@ -140,7 +139,7 @@ public final class RecoveryModel {
                 replica.id + " restarts from its backup, or empty without one",
                 () -> !hasLostDisk.get()
                         && (backup.get().replica == replica.id || backup.get().replica == NO_REPLICA)
-                        && isWithinFaultModel(replica, backup.get().storage),
+                        && !isAssertedIntact(replica),
                 () -> {
                     damagedReplica.set(remainingDeclarations.get() > 0 ? replica.id : NO_REPLICA);
                     replica.storage.set(backup.get().storage);
@@ -150,7 +149,7 @@ public final class RecoveryModel {
                 });
     }
 
-    /** The option asserts that {@code lost} is not running, and that the other two disks are intact. */
+    /** The option asserts that the other two disks are intact. The lost replica has stopped, and may start again at any time. */
     private void addDeclaration(ReplicaModel replica, ReplicaModel lost) {
         model.addAction(
                 lost.id + " stops, and " + replica.id + " restarts with --lost-node " + lost.id,
@@ -162,28 +161,15 @@ public final class RecoveryModel {
                     lost.restartProcess();
                     replica.restartProcess();
                     replica.lostPeer.set(lost.id);
-                    if (lost.getExclusion().isActiveFor(getExcludedPeer(lost))) {
-                        obsoleteDiskMask.set(obsoleteDiskMask.get() | 1 << lost.id);
-                    }
                 });
     }
 
-    /** The assertions of {@code --lost-node} hold until the replica that was given it has recovered. */
-    private boolean isAssertedLost(ReplicaModel replica) {
-        return replicas.stream().anyMatch(peer -> peer.lostPeer.get() == replica.id && !peer.isRecovered.get());
-    }
-
-    private boolean isWithinFaultModel(ReplicaModel replica, Storage restored) {
-        for (ReplicaModel peer : replicas) {
-            boolean trustsDisk = !peer.isRecovered.get() && peer.lostPeer.get() == getThirdReplica(replica.id, peer.id);
-            boolean sharesObsoleteRecord = (obsoleteDiskMask.get() & 1 << peer.id) != 0
-                    && peer.getExclusion().equals(restored.exclusion())
-                    && hasRule(RecoveryRule.ONE_OBSOLETE_DISK);
-            if (peer.id != replica.id && (trustsDisk || sharesObsoleteRecord)) {
-                return false;
-            }
-        }
-        return true;
+    /** The assertion of {@code --lost-node} holds until the replica that was given it has recovered. */
+    private boolean isAssertedIntact(ReplicaModel replica) {
+        return replicas.stream()
+                .anyMatch(peer -> peer.id != replica.id
+                        && !peer.isRecovered.get()
+                        && peer.lostPeer.get() == getThirdReplica(replica.id, peer.id));
     }
 
     private void markRecovered(ReplicaModel replica) {
@@ -234,7 +220,7 @@ public final class RecoveryModel {
     private void addRequests(ReplicaModel replica, ReplicaModel peer) {
         model.addAction(
                 replica.id + " learns the term of " + peer.id,
-                () -> replica.hasRole(Role.STARTING) && !isAssertedLost(replica) && !isAssertedLost(peer),
+                () -> replica.hasRole(Role.STARTING),
                 () -> learnTerm(replica, peer));
         model.addAction(
                 replica.id + " requests the vote of " + peer.id,
@@ -276,18 +262,24 @@ public final class RecoveryModel {
             replica.reportedExclusion.set(peer.getExclusion());
         }
         int third = getThirdReplica(replica.id, peer.id);
-        boolean isDeclaredLost = replica.lostPeer.get() == third;
+        boolean isDeclaredLost = replica.lostPeer.get() == third && !refusesDeclaration(replica);
         if (agreeOnExclusion(replica, peer) || isDeclaredLost || (replica.responseMask.get() & 1 << third) != 0) {
             replica.adoptExclusion(replica.reportedExclusion.get());
             Exclusion latest = replica.getExclusion();
-            if (isDeclaredLost
-                    && latest.phase() != Phase.NONE
-                    && latest.replica() != third
-                    && hasRule(RecoveryRule.RECORD_DECLARATION)) {
+            if (isDeclaredLost && latest.excludesOtherThan(third)) {
+                // Without the refusal, a later record ends the exclusion, or the survivors could commit nothing.
                 replica.adoptExclusion(new Exclusion(latest.term(), latest.step() + 3, Phase.NONE, NO_REPLICA, 0));
             }
             replica.changeRole(Role.FOLLOWER);
         }
+    }
+
+    private boolean refusesDeclaration(ReplicaModel replica) {
+        Exclusion latest = replica.storage
+                .get()
+                .withLaterExclusion(replica.reportedExclusion.get())
+                .exclusion();
+        return latest.excludesOtherThan(replica.lostPeer.get()) && hasRule(RecoveryRule.REFUSE_DECLARATION);
     }
 
     private boolean supersedesRecord(ReplicaModel peer, ReplicaModel replica) {
@@ -299,9 +291,8 @@ public final class RecoveryModel {
     /** Returns whether the response of {@code peer} lets the starting {@code replica} skip the third. */
     private boolean agreeOnExclusion(ReplicaModel replica, ReplicaModel peer) {
         Exclusion latest = (supersedesRecord(peer, replica) ? peer : replica).getExclusion();
-        boolean isConfirmed = !peer.hasRole(Role.STARTING)
-                || peer.getExclusion().equals(replica.getExclusion())
-                || !hasRule(RecoveryRule.CONFIRM_ACTIVE_RECORD);
+        boolean isConfirmed =
+                !peer.hasRole(Role.STARTING) || peer.getExclusion().equals(replica.getExclusion());
         return latest.isActiveFor(getThirdReplica(replica.id, peer.id))
                 && isConfirmed
                 && hasRule(RecoveryRule.SKIP_EXCLUDED_REPLICA);
@@ -341,21 +332,19 @@ public final class RecoveryModel {
         }
     }
 
-    private int getExcludedPeer(ReplicaModel replica) {
+    private static int getExcludedPeer(ReplicaModel replica) {
         int excluded = replica.getExclusion().replica();
-        boolean isOverridden = !hasRule(RecoveryRule.RECORD_DECLARATION)
-                && replica.lostPeer.get() == getThirdReplica(replica.id, excluded);
-        return excluded == replica.id || isOverridden ? NO_REPLICA : excluded;
+        return excluded == replica.id ? NO_REPLICA : excluded;
     }
 
-    private void countVote(ReplicaModel candidate, ReplicaModel voter) {
+    private static void countVote(ReplicaModel candidate, ReplicaModel voter) {
         candidate.responseMask.set(candidate.responseMask.get() | 1 << voter.id);
         if (isRecoveredVote(voter, candidate)) {
             candidate.recoveredVoteMask.set(candidate.recoveredVoteMask.get() | 1 << voter.id);
         }
     }
 
-    private boolean isRecoveredVote(ReplicaModel voter, ReplicaModel candidate) {
+    private static boolean isRecoveredVote(ReplicaModel voter, ReplicaModel candidate) {
         return voter.isRecovered.get() && voter.id != getExcludedPeer(candidate);
     }
 

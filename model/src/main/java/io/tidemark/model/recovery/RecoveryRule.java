@@ -16,15 +16,8 @@ enum RecoveryRule {
     SYNC_BEFORE_REJOIN(Property.COMMITTED_ENTRY_SURVIVES),
     /** A restart uses the later of its own record and its peer's. */
     USE_LATER_RECORD(Property.COMMITTED_ENTRY_SURVIVES),
-    /** Two starting replicas skip the third only if both disks hold the same active record. */
-    CONFIRM_ACTIVE_RECORD(Property.COMMITTED_ENTRY_SURVIVES),
-    /** {@code --lost-node} ends the exclusion of a survivor with a record, which the next election syncs on both disks. */
-    RECORD_DECLARATION(Property.COMMITTED_ENTRY_SURVIVES),
-    /**
-     * A limit of the fault model: no survivor is restored to an active record that the replica which was declared lost still holds.
-     * Those two disks equal an earlier state of the group, from which it must resume.
-     */
-    ONE_OBSOLETE_DISK(Property.COMMITTED_ENTRY_SURVIVES),
+    /** {@code --lost-node} has no effect while the latest record of the two survivors excludes one of them. */
+    REFUSE_DECLARATION(Property.COMMITTED_ENTRY_SURVIVES),
     /** A pending record does not apply to a candidate whose log is ahead of it. */
     IGNORE_OBSOLETE_RECORD(Property.GROUP_RESUMES),
     /** A restart does not wait for a replica whose exclusion is active. */

@@ -22,6 +22,10 @@ record Storage(int term, List<Integer> log, Exclusion exclusion) {
             return term != other.term ? term > other.term : step > other.step;
         }
 
+        boolean excludesOtherThan(int otherReplica) {
+            return phase != Phase.NONE && replica != otherReplica;
+        }
+
         boolean isActiveFor(int candidate) {
             return phase == Phase.ACTIVE && replica == candidate;
         }

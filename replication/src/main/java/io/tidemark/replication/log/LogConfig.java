@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  * @param preferredLeader the replica that campaigns first when the whole group starts, and to which the leadership returns
  * @param successorOffset 1 or 2. The replica at this offset from the preferred leader leads while that one cannot
  * @param lostReplica the replica that an operator has declared lost, or {@link #NO_REPLICA}. Recovery does not wait for
- *     it. The declaration asserts that the other two disks are intact
+ *     it, unless one of the other two is excluded. The declaration asserts that the other two disks are intact
  */
 public record LogConfig(
         String name,

@@ -24,6 +24,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Between the steps its vote counts in a unanimous election only; see {@link Election}. Neither step needs a replica whose
  * exclusion is active (see {@link Membership}), or that an operator has declared lost.
+ *
+ * <p>The declaration has no effect while a survivor is excluded. The lost disk would keep that exclusion, and could resume from it
+ * together with one old copy of its partner's disk, without the entries that the survivors have committed since.
  */
 final class Recovery {
     private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
@@ -42,6 +45,7 @@ final class Recovery {
     private long nextWarningNs;
     private boolean isTermKnown;
     private boolean isComplete;
+    private boolean hasReportedRefusal;
 
     Recovery(RaftContext context, long nowNs) {
         this.context = context;
@@ -127,16 +131,18 @@ final class Recovery {
         hasResponded[peer] = true;
         Exclusion peerRecord = ExclusionCodec.decodeExclusion(response.exclusion());
         latestRecord = peerRecord.isLaterThan(latestRecord) ? peerRecord : latestRecord;
-        // The other two may have ended an exclusion while its holder was declared lost, so one stopped disk proves
-        // none.
+        // Up to release 0.3.0 the other two could end an exclusion without its holder, so one stopped disk proves none.
         boolean isConfirmed = response.flags().termKnown() || peerRecord.equals(context.terms.getExclusion());
         int third = context.getThirdReplica(peer);
         if (!isAwaited(third) || (isConfirmed && latestRecord.isActiveFor(third))) {
             isTermKnown = true;
-            boolean excludesSurvivor = third == lostReplica
-                    && latestRecord.phase() != Exclusion.Phase.NONE
-                    && latestRecord.replica() != third;
-            context.terms.adoptExclusion(excludesSurvivor ? latestRecord.createRevocation() : latestRecord);
+            context.terms.adoptExclusion(latestRecord);
+        } else if (third == lostReplica && !hasReportedRefusal) {
+            hasReportedRefusal = true;
+            context.logger.error(
+                    "Cannot recover without replica {}, because its disk may hold the exclusion of replica {}: start it, if necessary on another host and with an empty disk",
+                    third,
+                    latestRecord.replica());
         }
     }
 
@@ -147,6 +153,6 @@ final class Recovery {
     }
 
     private boolean isAwaited(int peer) {
-        return !hasResponded[peer] && peer != lostReplica;
+        return !hasResponded[peer] && (peer != lostReplica || latestRecord.excludesOtherThan(peer));
     }
 }

@@ -15,9 +15,6 @@ import java.util.stream.Stream;
 public record Exclusion(long term, long step, Phase phase, int replica, long index) {
     public static final Exclusion INITIAL = new Exclusion(0, 0, Phase.NONE, LogConfig.NO_REPLICA, 0);
 
-    /** A leader writes at most two records beyond the latest that another replica has synced. */
-    private static final int MAX_UNREPLICATED_STEP_COUNT = 2;
-
     public enum Phase {
         NONE(0),
         /** The holder forms no majority with the replica, but a restart still waits for it. Precedes and follows ACTIVE. */
@@ -44,9 +41,8 @@ public record Exclusion(long term, long step, Phase phase, int replica, long ind
         return phase == Phase.ACTIVE && replica == excludedReplica;
     }
 
-    /** Returns a record that excludes no replica. If this one is the latest of two disks, it also supersedes that of the third. */
-    public Exclusion createRevocation() {
-        return new Exclusion(term, step + MAX_UNREPLICATED_STEP_COUNT + 1, Phase.NONE, LogConfig.NO_REPLICA, 0);
+    public boolean excludesOtherThan(int otherReplica) {
+        return phase != Phase.NONE && replica != otherReplica;
     }
 
     public boolean isLaterThan(Exclusion other) {

@@ -3,6 +3,8 @@ package io.tidemark.replication.log.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.store.Exclusion;
+import io.tidemark.replication.log.store.TermStore;
 import io.tidemark.replication.simulated.SimulatedDisk;
 import io.tidemark.replication.simulated.SimulatedNetwork;
 import io.tidemark.replication.simulated.SimulatedNode;
@@ -133,7 +135,7 @@ class RaftExclusionTest {
     }
 
     @Test
-    void operatorCanDeclarePartnerLost() {
+    void partnerOfAnExclusionIsReplacedInsteadOfDeclaredLost() {
         network.isolateNode(third.getId());
         group.runLoad(OUTAGE_MS, 100);
         group.cluster.getNodes().forEach(SimulatedNode::losePower);
@@ -142,6 +144,30 @@ class RaftExclusionTest {
 
         second.startProcess();
         third.startProcess();
+        assertNoLeaderEmerges();
+
+        first.getDisk().wipe();
+        group.config.setLostReplica(LogConfig.NO_REPLICA);
+        first.startProcess();
+
+        group.waitForConvergence();
+    }
+
+    /** The second and the third replica resume from their exclusion of the first, so nothing may have committed in between. */
+    @Test
+    void lostDiskAndCopyOfASurvivorLoseNoEntry() {
+        first.crashProcess();
+        group.runLoad(OUTAGE_MS, 100);
+        List.of(second, third).forEach(SimulatedNode::crashProcess);
+        SimulatedDisk.Backup backup = second.getDisk().createBackup();
+        group.config.setLostReplica(third.getId());
+        List.of(first, second).forEach(SimulatedNode::startProcess);
+        group.runLoad(OUTAGE_MS, 100);
+
+        group.config.setLostReplica(LogConfig.NO_REPLICA);
+        List.of(first, second).forEach(SimulatedNode::losePower);
+        second.getDisk().restoreBackup(backup);
+        List.of(second, third).forEach(SimulatedNode::startProcess);
 
         group.waitForConvergence();
     }
@@ -154,9 +180,7 @@ class RaftExclusionTest {
         first.crashProcess();
         group.runLoad(OUTAGE_MS, 100);
         List.of(second, third).forEach(SimulatedNode::crashProcess);
-        group.config.setLostReplica(third.getId());
-        List.of(first, second).forEach(SimulatedNode::startProcess);
-        group.commitCommand();
+        declareThirdReplicaLostAsEarlierReleasesDid();
         group.runLoad(loadDurationMs, 100);
         group.config.setLostReplica(LogConfig.NO_REPLICA);
         List.of(first, second).forEach(SimulatedNode::losePower);
@@ -183,9 +207,7 @@ class RaftExclusionTest {
         group.runLoad(OUTAGE_MS, 100);
         List.of(second, third).forEach(SimulatedNode::crashProcess);
         SimulatedDisk.Backup backup = second.getDisk().createBackup();
-        group.config.setLostReplica(third.getId());
-        List.of(first, second).forEach(SimulatedNode::startProcess);
-        group.commitCommand();
+        declareThirdReplicaLostAsEarlierReleasesDid();
         group.config.setLostReplica(LogConfig.NO_REPLICA);
         List.of(first, second).forEach(SimulatedNode::losePower);
         second.getDisk().restoreBackup(backup);
@@ -255,6 +277,19 @@ class RaftExclusionTest {
         assertThat(group.cluster.getNodes()).allMatch(node -> node.getReplica().canGroupCommit());
         group.runForMs(OUTAGE_MS);
         assertThat(group.cluster.getNodes()).allMatch(node -> node.getReplica().canGroupCommit());
+    }
+
+    /** Release 0.3.0 ended a survivor's exclusion with a record, which the lost disk lacks. */
+    private void declareThirdReplicaLostAsEarlierReleasesDid() {
+        var terms = new TermStore(second.getDisk());
+        Exclusion active = terms.getExclusion();
+        terms.adoptExclusion(
+                new Exclusion(active.term(), active.step() + 3, Exclusion.Phase.NONE, LogConfig.NO_REPLICA, 0));
+        group.runForMs(10);
+        second.crashProcess();
+        group.config.setLostReplica(third.getId());
+        List.of(first, second).forEach(SimulatedNode::startProcess);
+        group.commitCommand();
     }
 
     /** Only the first and the third replica have the latest entries. */
