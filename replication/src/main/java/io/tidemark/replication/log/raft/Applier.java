@@ -68,6 +68,14 @@ final class Applier {
         this.isSnapshotDue = isSnapshotDue;
     }
 
+    /** Returns whether no peer's snapshot has arrived in time, and one of the applied state would restore the budget. */
+    boolean isOwnSnapshotDue() {
+        return context.snapshotDeadline.isExpired()
+                && appliedIndex > context.getSnapshotIndex()
+                && context.log.countBytesAfter(appliedIndex) - context.log.countBytesAfter(context.getCommitIndex())
+                        <= context.config.retentionBytes();
+    }
+
     /** Returns whether the last poll found all committed entries applied, apart from those that committed during the last batch. */
     boolean isCaughtUp() {
         return appliedIndex == context.getCommitIndex() || hasEndedBacklog;
@@ -108,6 +116,11 @@ final class Applier {
             restoreState(snapshot);
             return false;
         }
+        // The host of a leader reads its state while the log continues.
+        if (!isLeader && isOwnSnapshotDue()) {
+            saveSnapshot();
+            return false;
+        }
         if (canApplyEntry() && !isPaused) {
             if (!readAhead.prepareRead(appliedIndex + 1)) {
                 return false;
@@ -125,10 +138,14 @@ final class Applier {
             onRecordsDelivered();
         }
         if (isSnapshotDue && isCaughtUp() && appliedIndex > snapshot.index()) {
-            isSavingSnapshot = true;
-            context.snapshots.saveSnapshot(appliedIndex, appliedTerm, host::saveSnapshot, this::onSnapshotSaved);
+            saveSnapshot();
         }
         return canApplyEntry();
+    }
+
+    private void saveSnapshot() {
+        isSavingSnapshot = true;
+        context.snapshots.saveSnapshot(appliedIndex, appliedTerm, host::saveSnapshot, this::onSnapshotSaved);
     }
 
     private void restoreState(Snapshot snapshot) {

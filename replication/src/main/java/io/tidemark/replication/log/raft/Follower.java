@@ -76,7 +76,9 @@ final class Follower {
         context.raiseCommitIndex(Math.min(append.commitIndex(), matchIndex));
 
         applier.setSnapshotDue(append.flags().snapshotDue() && context.getSnapshotIndex() <= append.snapshotIndex());
-        if (append.snapshotIndex() <= applier.getAppliedIndex()) {
+        // A replica that lags trims its log up to a snapshot ahead of its state, and then skips to that snapshot.
+        long maxSnapshotIndex = context.applyLag.isLagging() ? context.getCommitIndex() : applier.getAppliedIndex();
+        if (append.snapshotIndex() <= maxSnapshotIndex) {
             snapshotTransfer.fetchSnapshot(leader, append.snapshotIndex(), nowNs);
         }
     }

@@ -26,8 +26,7 @@ final class Leader {
     private final LeaderPlacement placement;
     private final FailoverPlacement failoverPlacement;
     private final long previousTermStartNs;
-    private final long snapshotIntervalBytes;
-    private int snapshotFollower = LogConfig.NO_REPLICA;
+    private final SnapshotAssignment snapshotAssignment;
     private long nextHeartbeatNs;
     private long nextStandbyBatchNs;
     private long commitRecordIndex;
@@ -55,9 +54,7 @@ final class Leader {
         failoverPlacement = new FailoverPlacement(context, pipeline, monitor, survivor, nowNs);
         previousTermStartNs = context.termClock.startOwnTerm(nowNs);
         nextStandbyBatchNs = nowNs + STANDBY_BATCH_INTERVAL_NS;
-        // Groups with equal load must not all write their snapshots at the same time.
-        long meanIntervalBytes = context.config.getSnapshotIntervalBytes();
-        snapshotIntervalBytes = meanIntervalBytes / 2 + context.random.nextLong(meanIntervalBytes);
+        snapshotAssignment = new SnapshotAssignment(context, pipeline);
         nextHeartbeatNs = nowNs;
     }
 
@@ -123,6 +120,14 @@ final class Leader {
         return nowNs >= resignationNs;
     }
 
+    /** Returns whether this replica must save a snapshot, for which it stops leading, and a follower can elect it again. */
+    boolean needsOwnSnapshot(long nowNs) {
+        return applier.isOwnSnapshotDue()
+                && applier.getAppliedIndex() >= pipeline.getFirstIndex()
+                && (pipeline.getPrimary().isHealthy(nowNs)
+                        || pipeline.getStandby().isHealthy(nowNs));
+    }
+
     boolean isCommitStalled() {
         return stallDetector.isStalled();
     }
@@ -135,11 +140,11 @@ final class Leader {
         pipeline.advanceCommitIndex(nowNs);
         if (nowNs >= nextHeartbeatNs) {
             runHeartbeat(nowNs);
-        } else if (snapshotFollower != LogConfig.NO_REPLICA) {
+        } else if (snapshotAssignment.getFollower() != LogConfig.NO_REPLICA) {
             // Ends the assignment as soon as the snapshot has arrived, or the follower would save another.
-            assignSnapshot(nowNs);
+            snapshotAssignment.updateAssignment(nowNs);
         }
-        long sendNs = pipeline.replicateEntries(snapshotFollower, nowNs);
+        long sendNs = pipeline.replicateEntries(snapshotAssignment.getFollower(), nowNs);
         return Math.min(sendNs, Math.min(nextHeartbeatNs, quorumDetector.poll(nowNs)));
     }
 
@@ -202,7 +207,7 @@ final class Leader {
         }
         membership.runHeartbeat(nowNs);
         stallDetector.runHeartbeat(nowNs);
-        assignSnapshot(nowNs);
+        snapshotAssignment.updateAssignment(nowNs);
         pipeline.getPrimary().requestHeartbeatIfIdle(nowNs);
         ReplicationStream standby = pipeline.getStandby();
         if (nowNs >= nextStandbyBatchNs || !standby.isHealthy(nowNs) || nowNs < handoverDeadlineNs) {
@@ -234,26 +239,5 @@ final class Leader {
         return (applier.getAppliedIndex() < pipeline.getFirstIndex() && applier.isDelayed())
                 || context.applyLag.isLagging()
                 || (pipeline.isEmpty() && !context.log.hasCapacity(ReplicatedLog.MAX_ENTRY_LENGTH));
-    }
-
-    /**
-     * A new snapshot allows the log to trim what a follower that is catching up still needs. Under load that follower would
-     * restart its transfer for ever, so the snapshot waits for it, up to the retention budget.
-     */
-    private long getSnapshotThresholdBytes(long nowNs) {
-        boolean isDeferred = pipeline.getPrimary().isCatchingUp(nowNs)
-                || pipeline.getStandby().isCatchingUp(nowNs);
-        return isDeferred ? context.config.retentionBytes() : snapshotIntervalBytes;
-    }
-
-    /** Chooses one follower to save the next snapshot, so that the other stays ready for a failover. */
-    private void assignSnapshot(long nowNs) {
-        if (context.log.countBytesAfter(context.getSnapshotIndex()) < getSnapshotThresholdBytes(nowNs)) {
-            snapshotFollower = LogConfig.NO_REPLICA;
-        } else if (snapshotFollower == LogConfig.NO_REPLICA
-                || !pipeline.getStream(snapshotFollower).isHealthy(nowNs)) {
-            ReplicationStream standby = pipeline.getStandby();
-            snapshotFollower = (standby.isHealthy(nowNs) ? standby : pipeline.getPrimary()).getFollower();
-        }
     }
 }

@@ -32,6 +32,7 @@ final class RaftContext {
     final DelayHistory delays;
     final LeadershipHistory history = new LeadershipHistory();
     final ApplyLag applyLag = new ApplyLag();
+    final SnapshotDeadline snapshotDeadline = new SnapshotDeadline(this);
     final TermClock termClock = new TermClock(this);
     final RandomGenerator random;
     final RaftSender sender;

@@ -279,6 +279,7 @@ public final class RaftLog implements ReplicatedLog {
         localDelays.recordSyncProgress(nowNs);
         if (nowNs >= peerMonitor.getNextRoundNs()) {
             context.applyLag.endRound();
+            context.snapshotDeadline.endRound();
             peerMonitor.runRound(leader != null && leader.isCommitStalled(), nowNs);
             if (leader != null) {
                 leader.reviewPlacement(nowNs);
@@ -369,6 +370,10 @@ public final class RaftLog implements ReplicatedLog {
             // This replica has the longest log, and would win again if it campaigned at once.
             election.awaitCandidate(context.self, nowNs);
             return true;
+        } else if (currentLeader.needsOwnSnapshot(nowNs)) {
+            context.logger.warn(
+                    "Ending term {} to save a snapshot, because no follower has delivered one", context.getTerm());
+            successor = context.self;
         } else {
             return false;
         }

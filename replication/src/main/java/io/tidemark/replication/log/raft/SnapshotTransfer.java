@@ -18,6 +18,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class SnapshotTransfer {
     private static final int CHUNK_LENGTH = 64 << 10;
 
+    /** After this many response timeouts without a chunk, another peer may replace the source. */
+    private static final int SOURCE_TIMEOUT_FACTOR = 3;
+
     private final RaftContext context;
     private final NanoClock clock;
     private final SnapshotRequestEncoder requestEncoder = new SnapshotRequestEncoder();
@@ -29,7 +32,8 @@ final class SnapshotTransfer {
     private int source;
     private long fetchedIndex;
     private long fetchedLength;
-    private long retryTimeNs = Long.MIN_VALUE;
+    private long retryTimeNs;
+    private long progressTimeNs;
     private boolean isWriting;
 
     SnapshotTransfer(RaftContext context, NanoClock clock) {
@@ -45,21 +49,24 @@ final class SnapshotTransfer {
      * snapshot in every heartbeat and response, so retries need no timer.
      */
     void fetchSnapshot(int peer, long snapshotIndex, long nowNs) {
-        if (snapshotIndex > context.getSnapshotIndex() && !isWriting && nowNs >= retryTimeNs) {
-            if (peer != source || snapshotIndex != fetchedIndex) {
-                source = peer;
-                fetchedIndex = snapshotIndex;
-                fetchedLength = 0;
-            }
+        if (snapshotIndex <= context.getSnapshotIndex() || isWriting) {
+            return;
+        }
+        if (shouldRestartTransfer(peer, snapshotIndex, nowNs)) {
+            source = peer;
+            fetchedIndex = snapshotIndex;
+            fetchedLength = 0;
+            requestNextChunk();
+        } else if (peer == source && nowNs >= retryTimeNs) {
             requestChunk();
         }
     }
 
     void onSnapshotRequest(int peer, SnapshotRequestDecoder request) {
         Snapshot snapshot = context.snapshots.findSnapshot(request.snapshotIndex());
-        if (request.fileOffset() > 0) {
+        if (request.fileOffset() > 0 || snapshot == null) {
             sendChunk(peer, request.snapshotIndex(), request.fileOffset());
-        } else if (snapshot != null && !isVerifying) {
+        } else if (!isVerifying) {
             // Without this check the receiver would fetch and discard a damaged file for ever.
             isVerifying = true;
             context.snapshots.verifySnapshot(snapshot, () -> {
@@ -80,14 +87,31 @@ final class SnapshotTransfer {
         fetchedLength += length;
         chunk.buffer().getBytes(chunk.limit(), receivedChunk, 0, length);
         Runnable nextStep = length == CHUNK_LENGTH
-                ? this::requestChunk
+                ? this::requestNextChunk
                 : () -> context.snapshots.publishReceivedFile(this::completeTransfer);
         context.snapshots.receiveChunk(chunk.fileOffset(), ByteBuffer.wrap(receivedChunk, 0, length), nextStep);
     }
 
+    /** A slow transfer continues when its source has a newer snapshot, or it might never finish. */
+    private boolean shouldRestartTransfer(int peer, long snapshotIndex, long nowNs) {
+        if (fetchedIndex <= context.getSnapshotIndex()) {
+            return true;
+        }
+        return peer != source
+                && (snapshotIndex > fetchedIndex
+                        || nowNs - progressTimeNs >= SOURCE_TIMEOUT_FACTOR * context.responseTimeoutNs);
+    }
+
+    /** An empty chunk ends the transfer of a deleted snapshot, which the receiver then discards as incomplete. */
     private void sendChunk(int peer, long snapshotIndex, long offset) {
         Snapshot snapshot = context.snapshots.findSnapshot(snapshotIndex);
-        if (snapshot != null && !isReading[peer]) {
+        if (snapshot == null) {
+            context.sender
+                    .beginMessage(chunkEncoder)
+                    .snapshotIndex(snapshotIndex)
+                    .fileOffset(offset);
+            context.sender.sendMessage(peer);
+        } else if (!isReading[peer]) {
             isReading[peer] = true;
             ByteBuffer chunk = sentChunks[peer].clear();
             context.snapshots.readChunk(snapshot, offset, chunk, () -> {
@@ -101,8 +125,13 @@ final class SnapshotTransfer {
         }
     }
 
-    private void requestChunk() {
+    private void requestNextChunk() {
         isWriting = false;
+        progressTimeNs = clock.nanoTime();
+        requestChunk();
+    }
+
+    private void requestChunk() {
         retryTimeNs = clock.nanoTime() + context.responseTimeoutNs;
         context.sender.beginMessage(requestEncoder).snapshotIndex(fetchedIndex).fileOffset(fetchedLength);
         context.sender.sendMessage(source);
@@ -111,7 +140,6 @@ final class SnapshotTransfer {
     private void completeTransfer() {
         isWriting = false;
         fetchedIndex = 0;
-        retryTimeNs = Long.MIN_VALUE;
         Snapshot snapshot = context.snapshots.getLatest();
         if (!context.containsEntry(snapshot.index(), snapshot.term())) {
             // Entries up to the snapshot are covered by it, and later ones conflict with a committed entry.

@@ -6,6 +6,7 @@ import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +138,23 @@ class RaftReplicationTest {
         distantGroup.runLoad(5000, 2000);
 
         assertThat(node.getReplica().isRecovering()).isFalse();
+    }
+
+    /** The third replica applies nothing, so it saves no snapshot. Its transfer outlasts several snapshots of the leader. */
+    @Test
+    void interruptedTransferContinuesWhenItsSourceHasANewerSnapshot() {
+        RaftGroup distantGroup = startDistantGroup(
+                LogConfig.builder().setRetentionBytes(8 << 20).setBatchesFollowerApplies(true), 1_500_000);
+        var node = distantGroup.getNode(2);
+        node.getDisk().setApplyLatency(TimeUnit.HOURS.toNanos(1));
+        distantGroup.cluster.getNetwork().setSendDelay(2, TimeUnit.MILLISECONDS.toNanos(100));
+
+        for (int round = 0; round < 15; round++) {
+            distantGroup.runLoad(1500, 600);
+            distantGroup.cluster.getNetwork().breakConnection(0, 2);
+        }
+
+        assertThat(node.getDisk().listFiles()).anyMatch(name -> name.startsWith("snapshot-"));
     }
 
     @Test

@@ -41,6 +41,16 @@ class RaftSimulationTest {
         runSeeds(30, seed -> new Run(seed, seed % 3 == 0, /* sharesProcesses= */ true));
     }
 
+    /** Followers skip to snapshots, and leaders that get none save their own. */
+    @Test
+    void committedEntriesSurviveAllFaultsWithSlowApplies() {
+        runSeeds(20, seed -> {
+            var run = new Run(seed, /* isMembershipVolatile= */ false, /* sharesProcesses= */ seed % 2 == 0);
+            run.slowDownApplies();
+            return run;
+        });
+    }
+
     private static void runSeeds(int defaultSeedCount, boolean isMembershipVolatile) {
         runSeeds(defaultSeedCount, seed -> new Run(seed, isMembershipVolatile, /* sharesProcesses= */ false));
     }
@@ -94,6 +104,13 @@ class RaftSimulationTest {
             checkProgressDespiteOneFaultyReplica();
         }
 
+        void slowDownApplies() {
+            group.config.setBatchesFollowerApplies(true);
+            for (var node : group.cluster.getNodes()) {
+                node.getDisk().setApplyLatency(random.nextLong(MILLISECONDS.toNanos(1L << random.nextInt(8, 14))));
+            }
+        }
+
         private void runFaults() {
             var injector = new FaultInjector(group.cluster, random.split(), description -> {});
             List<SimulatedFault> faults = random.ints(random.nextInt(2, 12), 0, SimulatedFault.values().length)
@@ -115,6 +132,7 @@ class RaftSimulationTest {
             }
             slowDownHost(LogConfig.NO_REPLICA);
             injector.healFaults();
+            group.cluster.getNodes().forEach(node -> node.getDisk().resetApplyLatency());
         }
 
         /** Restores the speed of all other hosts. */
