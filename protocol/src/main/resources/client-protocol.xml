@@ -294,7 +294,7 @@
     <field name="connectionId" id="1" type="int64" description="Random and positive"/>
     <field name="member" id="2" type="int32"/>
     <field name="isLogon" id="3" type="Flag" description="The first message of the connection"/>
-    <data name="fields" id="4" type="Bytes" description="The message up to CheckSum, or its start if it is unusable, with passwords overwritten. Empty for an orderly close after a Logout"/>
+    <data name="fields" id="4" type="Bytes" description="The message up to CheckSum, or its start if it is unusable, with passwords overwritten"/>
   </sbe:message>
 
   <!-- In a gateway's log only: a FIX connection has closed. -->

@@ -329,7 +329,7 @@ class FixOrderEntryTest extends GatewayFixture {
         busy.sendMessages(2, "H", index -> "11=" + longId + index * 64_999 + "|55=MINI|54=1|");
         trader.sendOrder("a", 1, "100");
 
-        busy.expectMessages("35=B|148=resend_gap", "35=j|372=H", "150=I|37=ACCOUNT:-65001");
+        busy.expectMessages("35=B|148=resend_gap", "35=1", "35=j|372=H", "150=I|37=ACCOUNT:-65001");
         trader.expectMessages("58=invalid_quantity", "58=duplicate_order_id");
     }
 

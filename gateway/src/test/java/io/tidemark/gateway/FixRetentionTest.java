@@ -3,6 +3,8 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.wire.CloseDayEncoder;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FixRetentionTest extends GatewayFixture {
@@ -68,6 +70,44 @@ class FixRetentionTest extends GatewayFixture {
 
         sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(2));
         connectSession("NEW").logOn("");
+    }
+
+    @Test
+    void confirmedMessagesAreEvictedBeforeTheUnreadOnesOfALargerSession() {
+        List<FixTestConnection> others = connectOtherSessions();
+        for (FixTestConnection other : others) {
+            sendStatusRequests(other, 3_500);
+            other.completeLogout();
+        }
+
+        sendStatusRequests(trader, 10_000);
+
+        assertThat(trader.answerTestRequests()).hasSize(10_000);
+    }
+
+    @Test
+    void clientsWithALongHeartbeatIntervalConfirmBeforeTheirMessagesDisplaceOthers() {
+        List<FixTestConnection> others = connectOtherSessions();
+        for (FixTestConnection other : others) {
+            sendStatusRequests(other, 3_500);
+        }
+        others.forEach(FixTestConnection::answerTestRequests);
+
+        sendStatusRequests(trader, 10_000);
+
+        assertThat(trader.answerTestRequests()).hasSize(10_000);
+    }
+
+    private List<FixTestConnection> connectOtherSessions() {
+        return IntStream.range(0, 14)
+                .mapToObj(index -> new FixTestConnection(this, OTHER_MEMBER, "S" + index).logOn(""))
+                .toList();
+    }
+
+    /** Each response takes about 340 bytes. */
+    private static void sendStatusRequests(FixTestConnection connection, int count) {
+        String body = "11=%1$s|55=%1$s|790=%1$s|54=1|".formatted("x".repeat(64));
+        connection.sendMessages(count, "H", index -> body);
     }
 
     /** Their reports exceed the limit of the recent messages. */

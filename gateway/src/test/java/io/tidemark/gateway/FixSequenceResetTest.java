@@ -60,7 +60,7 @@ class FixSequenceResetTest extends GatewayFixture {
     @Test
     void numberOneResetsWithoutTheFlagOnlyOnANewDay() {
         trader.completeLogout();
-        logOnFromOne("").expectMessages("35=5|58=MsgSeqNum too low, expecting 4 but received 1");
+        logOnFromOne("").expectMessages("35=5|58=MsgSeqNum too low, expecting 5 but received 1");
         fillOrder(-1, 1, 100);
 
         sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
@@ -98,7 +98,7 @@ class FixSequenceResetTest extends GatewayFixture {
         next.sendMessage("2", "7=1|16=0|");
         next.sendMessage("2", "7=1|16=0|");
 
-        assertThat(next.resendRanges).containsExactly("5-6", "1-6");
+        assertThat(next.resendRanges).containsExactly("5-7", "1-8");
     }
 
     @Test

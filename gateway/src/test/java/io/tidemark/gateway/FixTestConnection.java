@@ -26,6 +26,7 @@ final class FixTestConnection implements ConnectionListener {
     long nextSeqNum = 1;
     String refusal;
     boolean isDetached;
+    long clockOffsetSeconds;
 
     private final GatewayFixture fixture;
     private final int member;
@@ -88,14 +89,52 @@ final class FixTestConnection implements ConnectionListener {
                 .format(Instant.ofEpochSecond(offsetSeconds, fixture.nowNs));
     }
 
-    /** Logs out, reads the response and closes. */
+    /** Logs out, and reads all messages up to the response. */
     void completeLogout() {
         sendMessage("5", "");
-        sendFields("");
+        answerTestRequests();
+    }
+
+    /** Reads the new messages, responds to their TestRequests, and returns the other ones. */
+    List<String> answerTestRequests() {
+        List<String> otherMessages = new ArrayList<>();
+        for (String message : readMessages()) {
+            if (message.startsWith("35=1|")) {
+                sendMessage("0", message.substring(message.indexOf("112=")));
+            } else {
+                otherMessages.add(message);
+            }
+        }
+        return otherMessages;
+    }
+
+    /** Sends an order for one lot again under {@code seqNum}, which leaves {@link #nextSeqNum} as it is. */
+    void resendOrder(long seqNum, String clOrdId, String origSendingTime) {
+        resendMessage(seqNum, "D", origSendingTime, "11=" + clOrdId + "|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|");
+    }
+
+    void sendGapFill(long seqNum, long newSeqNum) {
+        resendMessage(seqNum, "4", formatTime(0), "123=Y|36=" + newSeqNum + "|");
+    }
+
+    private void resendMessage(long seqNum, String type, String origSendingTime, String body) {
+        long previousSeqNum = nextSeqNum;
+        nextSeqNum = seqNum;
+        sendMessage(type, "43=Y|122=" + origSendingTime + "|" + body);
+        nextSeqNum = previousSeqNum;
     }
 
     void disconnect() {
         fixture.applyCommand(Messages.encode(new FixDisconnectEncoder(), command -> command.connectionId(id)));
+    }
+
+    /** Creates an idle session of {@code MEMBER} within the current entry of {@code replica}. */
+    static void applyLogonAndDisconnect(GatewayFixture fixture, Gateway replica, int sessionIndex) {
+        var connection = new FixTestConnection(fixture, GatewayFixture.MEMBER, "IDLE" + sessionIndex);
+        byte[] logon = connection.encodeInput(connection.formatMessage("A", "98=0|108=30|"), Flag.TRUE);
+        byte[] disconnect = Messages.encode(new FixDisconnectEncoder(), command -> command.connectionId(connection.id));
+        replica.onCommand(new UnsafeBuffer(logon), 0, logon.length);
+        replica.onCommand(new UnsafeBuffer(disconnect), 0, disconnect.length);
     }
 
     /** Returns the messages since the previous call. */
@@ -145,8 +184,8 @@ final class FixTestConnection implements ConnectionListener {
     }
 
     private String formatMessage(String type, String body) {
-        return "35=" + type + "|49=" + senderCompId + "|56=TIDEMARK|34=" + nextSeqNum++ + "|52=" + formatTime(0) + "|"
-                + body;
+        return "35=" + type + "|49=" + senderCompId + "|56=TIDEMARK|34=" + nextSeqNum++ + "|52="
+                + formatTime(clockOffsetSeconds) + "|" + body;
     }
 
     private byte[] encodeInput(String fields, Flag isLogon) {

@@ -1,12 +1,13 @@
 package io.tidemark.gateway.fix;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 
 /**
  * How far a session's messages have reached its client, which decides what a sequence reset sends again. FIX has no
- * acknowledgement. The evidence is the response to a TestRequest, and a Logout exchange that the client completes.
+ * acknowledgement. The only evidence is the response to a TestRequest.
  */
 final class Delivery {
     /** The client has every message up to this one. */
@@ -29,8 +30,23 @@ final class Delivery {
     /** Whether the client has neither confirmed a message nor requested a resend since its Logon. */
     boolean isNewConnection;
 
-    /** The connection whose orderly close confirms {@link #lastSentSeqNum}. */
+    /** The connection that has ended with a Logout of the client, and may still respond to a TestRequest. */
     long logoutConnectionId = FixSession.NO_CONNECTION;
+
+    /** The first message that no connection has sent and that the client has not requested, or 0. */
+    long firstUnsentSeqNum;
+
+    /** Whether the client has sent nothing behind its Logon. */
+    boolean isAwaitingFirstMessage;
+
+    /**
+     * Whether the client may expect a higher number than that of an unconfirmed report, and would never request it. The
+     * next Logon then moves those reports behind itself.
+     */
+    boolean needsRenumbering;
+
+    /** The number that the client expects, if it has refused a lower one. */
+    long minLogonSeqNum;
 
     boolean hasUnconfirmedReports() {
         return lastReportSeqNum > confirmedSeqNum;
@@ -42,19 +58,29 @@ final class Delivery {
         isNewConnection = false;
     }
 
-    void onLogon(long nowNs) {
+    /** {@code nextSeqNum} is that of the first message that the new connection sends. */
+    void onLogon(long nowNs, long nextSeqNum) {
         testRequestSeqNum = confirmedSeqNum;
         testRequestTimeNs = nowNs;
         isNewConnection = true;
+        isAwaitingFirstMessage = true;
         mayHaveGap = hasUnconfirmedReports();
         logoutConnectionId = FixSession.NO_CONNECTION;
+        if (firstUnsentSeqNum == 0 && lastSentSeqNum + 1 < nextSeqNum) {
+            firstUnsentSeqNum = lastSentSeqNum + 1;
+        }
     }
 
-    void reset() {
-        confirmedSeqNum = 0;
-        lastReportSeqNum = 0;
-        lastFillSeqNum = 0;
-        lastSentSeqNum = 0;
+    /** The unconfirmed reports now follow {@code logonSeqNum}, up to {@code lastSeqNum}. */
+    void onRenumbered(long logonSeqNum, long lastSeqNum) {
+        lastReportSeqNum = lastSeqNum > logonSeqNum ? lastSeqNum : 0;
+        lastFillSeqNum = lastFillSeqNum > confirmedSeqNum ? lastReportSeqNum : 0;
+        confirmedSeqNum = logonSeqNum - 1;
+        testRequestSeqNum = confirmedSeqNum;
+        lastSentSeqNum = confirmedSeqNum;
+        firstUnsentSeqNum = 0;
+        minLogonSeqNum = 0;
+        mayHaveGap = false;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -67,6 +93,10 @@ final class Delivery {
         output.writeLong(logoutConnectionId);
         output.writeLong(lastFillSeqNum);
         output.writeBoolean(isNewConnection);
+        output.writeLong(firstUnsentSeqNum);
+        output.writeBoolean(isAwaitingFirstMessage);
+        output.writeBoolean(needsRenumbering);
+        output.writeLong(minLogonSeqNum);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -79,5 +109,11 @@ final class Delivery {
         logoutConnectionId = input.readLong();
         lastFillSeqNum = input.readLong();
         isNewConnection = input.readBoolean();
+        if (Snapshots.getVersion(input) >= 4) {
+            firstUnsentSeqNum = input.readLong();
+            isAwaitingFirstMessage = input.readBoolean();
+            needsRenumbering = input.readBoolean();
+            minLogonSeqNum = input.readLong();
+        }
     }
 }

@@ -22,22 +22,34 @@ final class Dictionary {
         return MESSAGE_TYPE.matcher(type).matches();
     }
 
-    /** Returns whether a message of {@code type} tells the client about an order. */
+    /** Returns whether a message of {@code type} tells the client about an order, a request or a loss of reports. */
     static boolean isReport(char type) {
         return type == FIX44MsgTypes.ExecutionReport
                 || type == FIX44MsgTypes.OrderCancelReject
-                || type == FIX44MsgTypes.OrderMassCancelReport;
+                || type == FIX44MsgTypes.OrderMassCancelReport
+                || type == FIX44MsgTypes.News
+                || isReject(type);
+    }
+
+    static boolean isReject(char type) {
+        return type == FIX44MsgTypes.Reject || type == FIX44MsgTypes.BusinessMessageReject;
     }
 
     static boolean isFill(char type, ByteBuffer body) {
+        int index = type == FIX44MsgTypes.ExecutionReport ? findValueIndex(body, EXEC_TYPE_PREFIX) : -1;
+        return index >= 0 && body.get(index) == ExecTypeValues.Trade;
+    }
+
+    /** Returns the index behind the first {@code prefix}, which is a separator, a tag and '=', or -1. */
+    static int findValueIndex(ByteBuffer body, String prefix) {
         int matchedCount = 0;
-        for (int index = 0; index < body.limit() && type == FIX44MsgTypes.ExecutionReport; index++) {
-            if (matchedCount == EXEC_TYPE_PREFIX.length()) {
-                return body.get(index) == ExecTypeValues.Trade;
+        for (int index = 0; index < body.limit(); index++) {
+            if (matchedCount == prefix.length()) {
+                return index;
             }
-            matchedCount = body.get(index) == EXEC_TYPE_PREFIX.charAt(matchedCount) ? matchedCount + 1 : 0;
+            matchedCount = body.get(index) == prefix.charAt(matchedCount) ? matchedCount + 1 : 0;
         }
-        return false;
+        return -1;
     }
 
     static boolean isHeaderField(int tag) {

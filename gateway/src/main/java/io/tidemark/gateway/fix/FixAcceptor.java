@@ -50,8 +50,10 @@ public final class FixAcceptor {
         var rejects = new Rejects(sender);
         orderRequests = new OrderRequests(gateway, lookup, accountNames, reports, rejects, sessions.archive, actions);
         eventRouter = new EventRouter(lookup, accountNames, reports);
-        lifecycle = new SessionLifecycle(sessions, sender, actions, connections);
-        protocol = new FixSessionProtocol(sessions, lifecycle, sender, rejects, orderRequests, connections);
+        var resets = new SequenceResets(sender, sessions.archive);
+        var resends = new Resends(resets, sender, connections);
+        lifecycle = new SessionLifecycle(sessions, resets, resends, sender, actions, connections);
+        protocol = new FixSessionProtocol(sessions, lifecycle, sender, rejects, orderRequests, resends);
     }
 
     public void beginEntry(long logTimeNs, long wallTimeUs) {
@@ -62,13 +64,9 @@ public final class FixAcceptor {
         lifecycle.onLeaderChange();
     }
 
-    /** Applies a {@code FixInput}. One without fields is the orderly end of the stream after a Logout. Otherwise, what a connection sent after its logout or its refused logon is ignored. */
+    /** Applies a {@code FixInput}. Of what a connection sent after its logout or its refused logon, only a Heartbeat counts. */
     public void onInput(DirectBuffer buffer, int offset) {
         long connectionId = Messages.wrapDecoder(input, buffer, offset).connectionId();
-        if (input.fieldsLength() == 0) {
-            onLogoutCompleted(connectionId);
-            return;
-        }
         connections.apply(connectionId).onInputApplied();
         input.wrapFields(inputFields);
         message.parse(inputFields);
@@ -77,6 +75,8 @@ public final class FixAcceptor {
             session = lifecycle.logOn(connectionId, input.member(), message);
         } else if (session != null && message.getType() == FIX44MsgTypes.Logon) {
             lifecycle.onRepeatedLogon(session, message);
+        } else if (session == null && message.getType() == FIX44MsgTypes.Heartbeat) {
+            onHeartbeatAfterLogout(input.member(), connectionId);
         }
         if (session != null && session.connectionId == connectionId) {
             inputSession = session;
@@ -102,11 +102,10 @@ public final class FixAcceptor {
         orderRequests.onMassCancelResult(Objects.requireNonNull(inputSession), reason);
     }
 
-    /** The client has read the response to its Logout, and with that every earlier message. */
-    private void onLogoutCompleted(long connectionId) {
-        for (FixSession session : sessions.getSessions()) {
+    private void onHeartbeatAfterLogout(int member, long connectionId) {
+        for (FixSession session : sessions.getSessions(member)) {
             if (session.delivery.logoutConnectionId == connectionId) {
-                session.delivery.confirmMessages(session.delivery.lastSentSeqNum);
+                protocol.onHeartbeatAfterLogout(session, message);
             }
         }
     }
@@ -131,11 +130,13 @@ public final class FixAcceptor {
 
     public void onDayClosed() {
         sessions.startNextDay();
+        orderRequests.onDayClosed(sender.getWallTimeMs());
     }
 
     public void endEntry() {
         lifecycle.runTimers();
         if (sender.hasSentInEntry()) {
+            sessions.requestConfirmations(sender);
             sessions.enforceRetention();
         }
     }

@@ -19,12 +19,16 @@ public final class FixLimits {
     static final long MAX_SEQ_NUM = Long.MAX_VALUE / 2;
     static final int MAX_SESSIONS_PER_MEMBER = 16;
 
+    /** The highest number at which a client can make the gateway continue its own sequence. */
+    static final int MAX_EXPECTED_SEQ_NUM = 99_999_999;
+
     static final int MAX_REPLACED_SESSIONS_PER_MEMBER = 128;
     static final int MAX_LIVE_ORDERS_PER_SESSION = 1 << 16;
     static final int MAX_UNANSWERED_REQUESTS_PER_SESSION = 1 << 17;
 
     // Of all sessions of a gateway together.
     static final int MAX_SESSION_COUNT = 1 << 10;
+    static final int MAX_REPLACED_SESSION_COUNT = 1 << 10;
     static final int MAX_RECENT_BYTES = 16 << 20;
     static final int MAX_CONFIRMED_FILL_BYTES = 16 << 20;
     static final int MAX_FILL_BYTES = 64 << 20;

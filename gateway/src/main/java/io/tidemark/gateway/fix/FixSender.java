@@ -3,6 +3,7 @@ package io.tidemark.gateway.fix;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers and stores the messages of all sessions, at the time of the current log entry. */
 final class FixSender {
@@ -50,19 +51,55 @@ final class FixSender {
         hasSentInEntry = true;
     }
 
-    /** Tells the client of evicted messages, which it could not tell from skipped administrative ones. */
-    void sendGapNotice(FixSession session, MessageStore store, long firstSeqNum, long lastSeqNum) {
-        long lastEvictedSeqNum = Math.min(lastSeqNum, store.getFirstRecentSeqNum() - 1);
+    /** The response shows that the client is alive, and confirms every earlier message. */
+    void sendTestRequest(FixSession session) {
+        long seqNum = session.store.getNextSeqNum();
+        session.delivery.testRequestSeqNum = seqNum;
+        session.delivery.testRequestTimeNs = logTimeNs;
+        send(session, FIX44MsgTypes.TestRequest, beginBody().addInteger(FIX44Tags.TestReqID, seqNum));
+    }
+
+    /**
+     * Sends {@code logon} with {@code logonSeqNum}, and behind it the unconfirmed reports under new numbers. Returns how
+     * many of those there are.
+     */
+    long sendLogonAndReports(FixSession session, long logonSeqNum, FieldWriter logon) {
+        MessageStore store = session.store;
+        Delivery delivery = session.delivery;
+        long firstSeqNum = delivery.confirmedSeqNum + 1;
+        store.setLogon(logonSeqNum, wallTimeMs, logon.encode());
+        FieldWriter notice = createGapNotice(store, firstSeqNum, delivery.lastReportSeqNum);
+        store.renumberReports(firstSeqNum, delivery.lastSentSeqNum, logonSeqNum + (notice == null ? 1 : 2));
+        if (notice != null) {
+            store.prependNotice(wallTimeMs, notice.encode());
+        }
+        long lastSeqNum = store.getNextSeqNum() - 1;
+        delivery.onRenumbered(logonSeqNum, lastSeqNum);
+        session.lastSendTimeNs = logTimeNs;
+        hasSentInEntry = true;
+        return lastSeqNum - logonSeqNum;
+    }
+
+    /** Tells the client of evicted reports, which it could not tell from skipped administrative messages. */
+    void sendGapNotice(FixSession session, long firstSeqNum, long lastSeqNum) {
+        FieldWriter notice = createGapNotice(session.store, firstSeqNum, lastSeqNum);
+        if (notice != null) {
+            send(session, FIX44MsgTypes.News, notice);
+        }
+    }
+
+    /** Returns null if every report of the range is retained. */
+    private @Nullable FieldWriter createGapNotice(MessageStore store, long firstSeqNum, long lastSeqNum) {
+        long lastEvictedSeqNum = Math.min(lastSeqNum, store.getLastEvictedReportSeqNum());
         if (firstSeqNum > lastEvictedSeqNum) {
-            return;
+            return null;
         }
         String exception = firstSeqNum > store.getLastEvictedFillSeqNum() ? ", except all of their fills" : "";
-        FieldWriter notice = beginBody()
+        return beginBody()
                 .addText(FIX44Tags.Headline, "resend_gap")
                 .addInteger(FIX44Tags.NoLinesOfText, 1)
                 .addText(
                         FIX44Tags.Text,
                         "messages " + firstSeqNum + " to " + lastEvictedSeqNum + " are no longer retained" + exception);
-        send(session, FIX44MsgTypes.News, notice);
     }
 }

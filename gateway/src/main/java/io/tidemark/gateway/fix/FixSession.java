@@ -1,12 +1,15 @@
 package io.tidemark.gateway.fix;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 
 /** The replicated state of one FIX session. It outlives connections and leaders. */
 final class FixSession {
     static final long NO_CONNECTION = 0;
+    static final long NO_TIME = Long.MIN_VALUE;
 
     final long clientId;
     final int member;
@@ -18,7 +21,9 @@ final class FixSession {
     final InboundSequence inbound = new InboundSequence();
     final Delivery delivery = new Delivery();
     final MessageStore store;
-    final SessionOrders orders;
+
+    /** Replaced by an empty one when the session is, which releases its tables. */
+    SessionOrders orders;
 
     long connectionId = NO_CONNECTION;
     boolean isDropCopy;
@@ -28,11 +33,12 @@ final class FixSession {
     boolean hasSentTestRequest;
     int lastReceiveTradingDay;
 
-    /** The latest {@code SendingTime} of the client, in seconds. */
-    long lastSendingSecond;
+    // On the client's clock.
+    long lastSendingTimeUs = NO_TIME;
+    long lastRequestTimeUs = NO_TIME;
 
-    /** A request with no later {@code OrigSendingTime} belongs to the sequence before the latest reset. */
-    long previousSequenceEndSecond = Long.MIN_VALUE;
+    /** A resent request with no later {@code OrigSendingTime} may have been applied before, and is not applied. */
+    long resendCutoffTimeUs = NO_TIME;
 
     // When the sequence numbers last started at 1.
     int sequenceTradingDay = -1;
@@ -66,6 +72,26 @@ final class FixSession {
         return connectionId != NO_CONNECTION;
     }
 
+    void raiseResendCutoff(long timeUs) {
+        resendCutoffTimeUs = Math.max(resendCutoffTimeUs, timeUs);
+    }
+
+    /** The next Logon below the expected number counts as a restart of the client's sequence. */
+    void clearSequenceStart() {
+        sequenceTradingDay = -1;
+    }
+
+    /**
+     * The client has received messages under numbers that this session has not sent, or has sent with another content. After
+     * a restore, for example, its requests so far may have been applied in a history that is lost.
+     */
+    void recordSequenceMismatch(long clientExpectedSeqNum) {
+        raiseResendCutoff(lastSendingTimeUs);
+        clearSequenceStart();
+        delivery.needsRenumbering = true;
+        delivery.minLogonSeqNum = clientExpectedSeqNum;
+    }
+
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(clientId);
         output.writeInt(member);
@@ -86,9 +112,10 @@ final class FixSession {
         output.writeLong(resetChargeEndNs);
         output.writeBoolean(hasUnknownHistory);
         output.writeInt(lastReceiveTradingDay);
-        output.writeLong(lastSendingSecond);
-        output.writeLong(previousSequenceEndSecond);
+        output.writeLong(lastSendingTimeUs);
+        output.writeLong(resendCutoffTimeUs);
         history.writeSnapshot(output);
+        output.writeLong(lastRequestTimeUs);
     }
 
     static FixSession readSnapshot(DataInput input, SessionPools pools) throws IOException {
@@ -108,9 +135,21 @@ final class FixSession {
         session.resetChargeEndNs = input.readLong();
         session.hasUnknownHistory = input.readBoolean();
         session.lastReceiveTradingDay = input.readInt();
-        session.lastSendingSecond = input.readLong();
-        session.previousSequenceEndSecond = input.readLong();
+        session.lastSendingTimeUs = input.readLong();
+        session.resendCutoffTimeUs = input.readLong();
         session.history.readSnapshot(input);
+        if (Snapshots.getVersion(input) >= 4) {
+            session.lastRequestTimeUs = input.readLong();
+        } else {
+            // Version 3 has whole seconds.
+            session.lastRequestTimeUs = getEndOfSecondUs(session.lastSendingTimeUs);
+            session.lastSendingTimeUs = TimeUnit.SECONDS.toMicros(session.lastSendingTimeUs);
+            session.resendCutoffTimeUs = getEndOfSecondUs(session.resendCutoffTimeUs);
+        }
         return session;
+    }
+
+    private static long getEndOfSecondUs(long epochSecond) {
+        return epochSecond == NO_TIME ? NO_TIME : TimeUnit.SECONDS.toMicros(epochSecond + 1) - 1;
     }
 }

@@ -4,17 +4,26 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReas
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.function.LongFunction;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Puts a session's messages in sequence, applies each once, and answers the administrative ones. */
 final class FixSessionProtocol {
+    /** The text of the Logout with which an engine refuses a low number, as in the FIX session test cases. */
+    private static final Pattern LOW_SEQ_NUM_TEXT =
+            Pattern.compile("(?i)seq.{0,24}too low(?:\\D{0,24}expect\\D{0,24}(\\d{1,8})(?!\\d))?");
+
+    /** Two {@code SendingTime}s that are further apart are in the order of their messages, however the client's clock was set. */
+    private static final long MAX_CLOCK_STEP_US = TimeUnit.SECONDS.toMicros(2L * FixLimits.MAX_CLOCK_SKEW_SECONDS + 1);
+
     private final SessionTable sessions;
     private final SessionLifecycle lifecycle;
     private final FixSender sender;
     private final Rejects rejects;
     private final OrderRequests orderRequests;
-    private final LongFunction<ConnectionListener> connections;
+    private final Resends resends;
 
     FixSessionProtocol(
             SessionTable sessions,
@@ -22,13 +31,13 @@ final class FixSessionProtocol {
             FixSender sender,
             Rejects rejects,
             OrderRequests orderRequests,
-            LongFunction<ConnectionListener> connections) {
+            Resends resends) {
         this.sessions = sessions;
         this.rejects = rejects;
         this.lifecycle = lifecycle;
         this.sender = sender;
         this.orderRequests = orderRequests;
-        this.connections = connections;
+        this.resends = resends;
     }
 
     /** Applies a message as it arrives, an accepted Logon included. */
@@ -41,6 +50,15 @@ final class FixSessionProtocol {
         }
     }
 
+    /** Applies a Heartbeat that follows the Logout exchange. Without it, the client's next Logon has a gap of one number. */
+    void onHeartbeatAfterLogout(FixSession session, InboundMessage heartbeat) {
+        long expectedSeqNum = session.inbound.getExpectedSeqNum();
+        if (heartbeat.hasValue(FIX44Tags.MsgSeqNum, Long.toString(expectedSeqNum))) {
+            session.inbound.advanceTo(expectedSeqNum + 1);
+        }
+        confirmDelivery(session, heartbeat);
+    }
+
     /** Applies the expected message if it waited behind a gap. Otherwise requests the resend of a new gap, and returns false. */
     boolean tryApplyWaitingMessage(FixSession session, InboundMessage message) {
         InboundSequence inbound = session.inbound;
@@ -50,7 +68,8 @@ final class FixSessionProtocol {
             applyInSequence(session, message);
             return true;
         }
-        if (inbound.detectNewGap()) {
+        if (inbound.detectNewGap(
+                sender.getLogTimeNs(), SessionLifecycle.TIMEOUT_INTERVAL_COUNT * session.heartbeatIntervalNs)) {
             sender.send(
                     session,
                     FIX44MsgTypes.ResendRequest,
@@ -71,7 +90,7 @@ final class FixSessionProtocol {
         boolean isReset =
                 message.getType() == FIX44MsgTypes.SequenceReset && !message.hasValue(FIX44Tags.GapFillFlag, "Y");
         try {
-            session.lastSendingSecond = MessageChecks.checkOrigin(session, message, sender.getWallTimeMs());
+            session.lastSendingTimeUs = MessageChecks.checkOrigin(session, message, sender.getWallTimeMs());
         } catch (InvalidFieldException error) {
             rejectHeader(session, message, error, seqNum == expectedSeqNum && !isReset);
             return;
@@ -90,6 +109,33 @@ final class FixSessionProtocol {
             if (isAppliedOnArrival(message)) {
                 applyMessage(session, message);
             }
+        }
+        if (message.getType() != FIX44MsgTypes.Logon && session.isConnected()) {
+            onLogonAccepted(session, message, seqNum);
+        }
+    }
+
+    /** An engine that has a gap requests it first, and one that refuses the gateway's Logon sends only a Logout. */
+    private static void onLogonAccepted(FixSession session, InboundMessage message, long seqNum) {
+        Delivery delivery = session.delivery;
+        if (delivery.isAwaitingFirstMessage) {
+            delivery.isAwaitingFirstMessage = false;
+            delivery.needsRenumbering = false;
+            delivery.mayHaveGap &= delivery.firstUnsentSeqNum != 0;
+            if (message.getType() == FIX44MsgTypes.ResendRequest && seqNum > session.inbound.getExpectedSeqNum()) {
+                // The request may have rewound the inbound sequence, and then ends its gap.
+                session.inbound.addWaitingMessage(seqNum, message.copyFields());
+            }
+        }
+    }
+
+    private static void detectRefusedLogon(FixSession session, InboundMessage logout) {
+        CharSequence text = logout.fields.findValue(FIX44Tags.Text);
+        Matcher matcher = LOW_SEQ_NUM_TEXT.matcher(text == null ? "" : text.toString());
+        if (matcher.find()) {
+            session.recordSequenceMismatch(matcher.group(1) == null ? 0 : Long.parseLong(matcher.group(1)));
+        } else if (session.delivery.isAwaitingFirstMessage && session.inbound.hasGap()) {
+            session.recordSequenceMismatch(0);
         }
     }
 
@@ -141,13 +187,14 @@ final class FixSessionProtocol {
             return;
         }
         if (type == FIX44MsgTypes.Logout) {
+            detectRefusedLogon(session, message);
             lifecycle.confirmLogout(session);
             return;
         }
         try {
             MessageChecks.checkStructure(message);
             switch (type) {
-                case FIX44MsgTypes.Heartbeat -> confirmDelivery(session.delivery, message);
+                case FIX44MsgTypes.Heartbeat -> confirmDelivery(session, message);
                 case FIX44MsgTypes.TestRequest ->
                     sender.send(
                             session,
@@ -164,13 +211,26 @@ final class FixSessionProtocol {
         }
     }
 
-    private static void confirmDelivery(Delivery delivery, InboundMessage heartbeat) {
+    private void confirmDelivery(FixSession session, InboundMessage heartbeat) {
+        Delivery delivery = session.delivery;
         int index = heartbeat.fields.findIndex(FIX44Tags.TestReqID, 0);
-        if (index >= 0) {
-            int seqNum = heartbeat.fields.parseNumber(index);
-            if (seqNum > delivery.confirmedSeqNum && seqNum <= delivery.testRequestSeqNum) {
-                delivery.confirmMessages(seqNum);
-            }
+        int seqNum = index < 0 ? 0 : heartbeat.fields.parseNumber(index);
+        if (seqNum <= delivery.confirmedSeqNum || seqNum > delivery.testRequestSeqNum) {
+            return;
+        }
+        if (delivery.firstUnsentSeqNum == 0) {
+            delivery.confirmMessages(seqNum);
+        } else {
+            onUnsentMessageSkipped(session);
+        }
+    }
+
+    private void onUnsentMessageSkipped(FixSession session) {
+        session.recordSequenceMismatch(0);
+        if (session.isConnected()) {
+            lifecycle.closeWithoutLogout(
+                    session,
+                    "the client has skipped message " + session.delivery.firstUnsentSeqNum + ", which was never sent");
         }
     }
 
@@ -183,13 +243,7 @@ final class FixSessionProtocol {
                     "a drop-copy session may send no request");
             return;
         }
-        if (message.hasField(FIX44Tags.OrigSendingTime)
-                && message.getEpochSecond(FIX44Tags.OrigSendingTime) <= session.previousSequenceEndSecond) {
-            rejectType(
-                    session,
-                    message,
-                    BusinessRejectReasonValues.Other,
-                    "OrigSendingTime precedes the restart of the sequence numbers");
+        if (!admitRequest(session, message)) {
             return;
         }
         switch (message.getType()) {
@@ -207,6 +261,29 @@ final class FixSessionProtocol {
         }
     }
 
+    /** Returns false for a resent request that may have been applied before, under another number or in a lost history. */
+    private boolean admitRequest(FixSession session, InboundMessage request) throws InvalidFieldException {
+        boolean isResent = request.hasField(FIX44Tags.OrigSendingTime)
+                || (session.resendCutoffTimeUs != FixSession.NO_TIME && request.hasValue(FIX44Tags.PossDupFlag, "Y"));
+        long timeUs = request.getEpochTimeUs(isResent ? FIX44Tags.OrigSendingTime : FIX44Tags.SendingTime);
+        // A client that resends before it has requested its own gap has other messages under those numbers.
+        if (!isResent || (timeUs > session.resendCutoffTimeUs && session.delivery.firstUnsentSeqNum == 0)) {
+            session.lastRequestTimeUs = Math.max(session.lastRequestTimeUs, timeUs);
+            return true;
+        }
+        boolean wasApplied = timeUs <= session.lastRequestTimeUs
+                && (session.lastRequestTimeUs - timeUs > MAX_CLOCK_STEP_US
+                        || orderRequests.isKnownRequest(session, request));
+        if (!wasApplied) {
+            rejectType(
+                    session,
+                    request,
+                    BusinessRejectReasonValues.Other,
+                    "OrigSendingTime precedes a restart or mismatch of the sequence numbers, so the request may have been applied before");
+        }
+        return false;
+    }
+
     private void rejectType(FixSession session, InboundMessage message, int reason, String text)
             throws InvalidFieldException {
         if (!Dictionary.isMessageType(message.getId(FIX44Tags.MsgType))) {
@@ -216,7 +293,6 @@ final class FixSessionProtocol {
         rejects.sendBusinessReject(session, message, reason, text);
     }
 
-    /** The connection skips evicted messages with a gap fill. A client cannot see that, so a News message says it. */
     private void requestResend(FixSession session, InboundMessage request) throws InvalidFieldException {
         long lastSentSeqNum = session.store.getNextSeqNum() - 1;
         long firstSeqNum = request.getInteger(FIX44Tags.BeginSeqNo, 1, lastSentSeqNum);
@@ -224,12 +300,12 @@ final class FixSessionProtocol {
                 ? lastSentSeqNum
                 : Math.min(lastSentSeqNum, request.getInteger(FIX44Tags.EndSeqNo, firstSeqNum, FixLimits.MAX_SEQ_NUM));
         Delivery delivery = session.delivery;
-        // An engine that restarted at 1 and got past the expected number would take confirmed reports for new ones.
-        boolean hasRestarted = firstSeqNum == 1 && delivery.isNewConnection && lifecycle.hasDayChanged(session);
-        long firstResentSeqNum = hasRestarted ? delivery.confirmedSeqNum + 1 : firstSeqNum;
-        connections.apply(session.connectionId).onResendRequested(firstSeqNum, firstResentSeqNum, lastSeqNum);
-        delivery.mayHaveGap = false;
-        delivery.isNewConnection = false;
-        sender.sendGapNotice(session, session.store, firstResentSeqNum, lastSeqNum);
+        if (delivery.isAwaitingFirstMessage
+                && delivery.firstUnsentSeqNum != 0
+                && firstSeqNum > delivery.firstUnsentSeqNum) {
+            onUnsentMessageSkipped(session);
+        } else {
+            resends.serveResendRequest(session, firstSeqNum, lastSeqNum);
+        }
     }
 }

@@ -21,6 +21,9 @@ final class InboundMessage {
 
     private static final Pattern TIMESTAMP = Pattern.compile("\\d{8}-\\d\\d:\\d\\d:([0-5]\\d|60)(\\.\\d{1,12})?");
 
+    private static final int FRACTION_INDEX = "YYYYMMDD-HH:MM:SS.".length();
+    private static final int MICROSECOND_DIGIT_COUNT = 6;
+
     final MessageFields fields = new MessageFields();
     private final Matcher timestampMatcher = TIMESTAMP.matcher("");
 
@@ -124,6 +127,16 @@ final class InboundMessage {
         } catch (DateTimeException error) {
             throw createFormatError(tag, "must be a valid date and time");
         }
+    }
+
+    /** Returns a UTC timestamp as Unix time in microseconds. */
+    long getEpochTimeUs(int tag) throws InvalidFieldException {
+        long timeUs = getEpochSecond(tag);
+        CharSequence value = getValue(tag);
+        for (int index = FRACTION_INDEX; index < FRACTION_INDEX + MICROSECOND_DIGIT_COUNT; index++) {
+            timeUs = 10 * timeUs + (index < value.length() ? value.charAt(index) - '0' : 0);
+        }
+        return timeUs;
     }
 
     static InvalidFieldException createValueError(int tag, String problem) {

@@ -18,6 +18,10 @@ final class InboundSequence {
     /** The message that caused the latest resend request. The request is open until this one is reached. */
     private long gapEndSeqNum;
 
+    // The expected number when the open resend request last made progress, and the log time of that.
+    private long progressSeqNum;
+    private long progressTimeNs;
+
     long getExpectedSeqNum() {
         return expectedSeqNum;
     }
@@ -55,13 +59,34 @@ final class InboundSequence {
         return null;
     }
 
-    /** Returns true, once for each gap, if the caller must send a resend request. */
-    boolean detectNewGap() {
-        if (waitingMessages.isEmpty() || expectedSeqNum <= gapEndSeqNum) {
+    /**
+     * Returns true if the caller must send a resend request: once for each gap, and again after {@code timeoutNs} without
+     * progress.
+     */
+    boolean detectNewGap(long nowNs, long timeoutNs) {
+        if (!hasGap()) {
             return false;
         }
-        gapEndSeqNum = waitingMessages.firstKey();
-        return true;
+        boolean isDue = expectedSeqNum > gapEndSeqNum
+                || (expectedSeqNum == progressSeqNum && nowNs - progressTimeNs >= timeoutNs);
+        if (isDue || expectedSeqNum != progressSeqNum) {
+            progressSeqNum = expectedSeqNum;
+            progressTimeNs = nowNs;
+        }
+        if (isDue) {
+            gapEndSeqNum = waitingMessages.firstKey();
+        }
+        return isDue;
+    }
+
+    boolean hasGap() {
+        return !waitingMessages.isEmpty();
+    }
+
+    /** Requests all numbers again. The waiting messages stay. */
+    void rewindToFirstSeqNum() {
+        expectedSeqNum = 1;
+        gapEndSeqNum = 0;
     }
 
     /** Forgets the gap, which the next logon detects again. */
@@ -74,6 +99,8 @@ final class InboundSequence {
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(expectedSeqNum);
         output.writeLong(gapEndSeqNum);
+        output.writeLong(progressSeqNum);
+        output.writeLong(progressTimeNs);
         output.writeInt(waitingMessages.size());
         for (Map.Entry<Long, byte[]> entry : waitingMessages.entrySet()) {
             output.writeLong(entry.getKey());
@@ -85,6 +112,10 @@ final class InboundSequence {
     void readSnapshot(DataInput input) throws IOException {
         expectedSeqNum = input.readLong();
         gapEndSeqNum = input.readLong();
+        if (Snapshots.getVersion(input) >= 4) {
+            progressSeqNum = input.readLong();
+            progressTimeNs = input.readLong();
+        }
         Snapshots.readEach(input, () -> {
             long seqNum = input.readLong();
             byte[] fields = new byte[input.readInt()];

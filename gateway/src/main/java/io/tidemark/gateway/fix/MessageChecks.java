@@ -8,26 +8,26 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 final class MessageChecks {
     private MessageChecks() {}
 
-    /** Checks the header fields whose wrong value ends the session, and returns {@code SendingTime} in seconds. */
+    /** Checks the header fields whose wrong value ends the session, and returns {@code SendingTime} in microseconds. */
     static long checkOrigin(FixSession session, InboundMessage message, long wallTimeMs) throws InvalidFieldException {
         checkCompId(message, FIX44Tags.SenderCompID, session.senderCompId);
         checkCompId(message, FIX44Tags.TargetCompID, session.targetCompId);
-        long sendingSecond = checkSendingTime(message, wallTimeMs);
+        long sendingTimeUs = checkSendingTime(message, wallTimeMs);
         if (message.hasValue(FIX44Tags.PossDupFlag, "Y")
                 && message.hasField(FIX44Tags.OrigSendingTime)
-                && message.getEpochSecond(FIX44Tags.OrigSendingTime) > sendingSecond) {
+                && message.getEpochSecond(FIX44Tags.OrigSendingTime) > Math.floorDiv(sendingTimeUs, 1_000_000)) {
             throw new InvalidFieldException(
                     FIX44Tags.OrigSendingTime,
                     SessionRejectReasonValues.SendingTimeAccuracyProblem,
                     "is later than SendingTime");
         }
-        return sendingSecond;
+        return sendingTimeUs;
     }
 
-    /** Returns {@code SendingTime} in seconds. */
+    /** Returns {@code SendingTime} in microseconds. */
     static long checkSendingTime(InboundMessage message, long wallTimeMs) throws InvalidFieldException {
-        long sendingSecond = message.getEpochSecond(FIX44Tags.SendingTime);
-        long skewSeconds = Math.abs(sendingSecond - wallTimeMs / 1_000);
+        long sendingTimeUs = message.getEpochTimeUs(FIX44Tags.SendingTime);
+        long skewSeconds = Math.abs(Math.floorDiv(sendingTimeUs, 1_000_000) - wallTimeMs / 1_000);
         if (skewSeconds > FixLimits.MAX_CLOCK_SKEW_SECONDS) {
             throw new InvalidFieldException(
                     FIX44Tags.SendingTime,
@@ -35,7 +35,7 @@ final class MessageChecks {
                     "differs from the gateway's clock by " + skewSeconds + " s, and the limit is "
                             + FixLimits.MAX_CLOCK_SKEW_SECONDS + " s");
         }
-        return sendingSecond;
+        return sendingTimeUs;
     }
 
     static void checkLength(InboundMessage message) throws InvalidFieldException {

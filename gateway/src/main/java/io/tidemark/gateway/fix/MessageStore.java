@@ -1,5 +1,7 @@
 package io.tidemark.gateway.fix;
 
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -9,17 +11,18 @@ import java.nio.ByteBuffer;
 public final class MessageStore {
     static final int MAX_BODY_LENGTH = 2_048;
 
-    /** A reset sends a Logon and a gap notice first. They are kept like fills, or the reports behind them could evict them. */
-    private static final long LAST_PREAMBLE_SEQ_NUM = 2;
-
-    private final ObjectPool<MessageQueue.Chunk> chunkPool;
     private final MessageQueue olderFills;
     private final MessageQueue recentMessages;
     private long nextSeqNum = 1;
     private long lastEvictedFillSeqNum;
+    private long lastEvictedReportSeqNum;
+
+    // The Logon that precedes the renumbered reports. It is never evicted.
+    private long logonSeqNum;
+    private long logonTimeMs;
+    private byte[] logonBody = {};
 
     MessageStore(ObjectPool<MessageQueue.Chunk> chunkPool) {
-        this.chunkPool = chunkPool;
         olderFills = new MessageQueue(chunkPool);
         recentMessages = new MessageQueue(chunkPool);
     }
@@ -38,6 +41,12 @@ public final class MessageStore {
      * {@link #getNextSeqNum} if there is none.
      */
     public long readNext(long minSeqNum, StoredMessage message) {
+        if (minSeqNum <= logonSeqNum) {
+            message.type = FIX44MsgTypes.Logon;
+            message.sendingTimeMs = logonTimeMs;
+            message.body.clear().put(logonBody).flip();
+            return logonSeqNum;
+        }
         long seqNum = olderFills.readNext(minSeqNum, message);
         return seqNum != MessageQueue.NO_SEQ_NUM
                 ? seqNum
@@ -45,8 +54,13 @@ public final class MessageStore {
     }
 
     /** Every fill with a higher number is retained. */
-    long getLastEvictedFillSeqNum() {
+    public long getLastEvictedFillSeqNum() {
         return lastEvictedFillSeqNum;
+    }
+
+    /** Every report with a higher number is retained. */
+    public long getLastEvictedReportSeqNum() {
+        return lastEvictedReportSeqNum;
     }
 
     void append(char type, long sendingTimeMs, ByteBuffer body) {
@@ -55,6 +69,10 @@ public final class MessageStore {
 
     int getRecentByteCount() {
         return recentMessages.getByteCount();
+    }
+
+    int countRecentBytes(long lastSeqNum) {
+        return recentMessages.countBytesBefore(lastSeqNum + 1);
     }
 
     int countOlderFillBytes(long lastSeqNum) {
@@ -66,9 +84,10 @@ public final class MessageStore {
         long lastSeqNum = recentMessages.getLastSeqNumWithin(byteCount);
         for (long seqNum = getFirstRecentSeqNum(); seqNum <= lastSeqNum; seqNum++) {
             recentMessages.readNext(seqNum, message);
-            boolean isPreamble = seqNum <= LAST_PREAMBLE_SEQ_NUM && !Dictionary.isReport(message.type);
-            if (isPreamble || Dictionary.isFill(message.type, message.body)) {
+            if (Dictionary.isFill(message.type, message.body)) {
                 olderFills.append(seqNum, message.type, message.sendingTimeMs, message.body);
+            } else if (Dictionary.isReport(message.type)) {
+                lastEvictedReportSeqNum = seqNum;
             }
         }
         recentMessages.removeBytes(byteCount);
@@ -76,25 +95,40 @@ public final class MessageStore {
 
     void evictOlderFillBytes(int byteCount) {
         lastEvictedFillSeqNum = olderFills.getLastSeqNumWithin(byteCount);
+        lastEvictedReportSeqNum = Math.max(lastEvictedReportSeqNum, lastEvictedFillSeqNum);
         olderFills.removeBytes(byteCount);
     }
 
-    /** Returns a store with all messages of this one, which starts again at number 1. */
-    MessageStore takeMessages() {
-        var previous = new MessageStore(chunkPool);
-        olderFills.moveTo(previous.olderFills);
-        recentMessages.moveTo(previous.recentMessages);
-        previous.nextSeqNum = nextSeqNum;
-        previous.lastEvictedFillSeqNum = lastEvictedFillSeqNum;
-        reset();
-        return previous;
+    /**
+     * Keeps only the reports from {@code minSeqNum} on, and numbers them from {@code newSeqNum} on. The caller supplies
+     * the messages before them with {@link #setLogon} and {@link #prependNotice}.
+     */
+    void renumberReports(long minSeqNum, long lastSentSeqNum, long newSeqNum) {
+        nextSeqNum = olderFills.renumberReports(minSeqNum, lastSentSeqNum, newSeqNum);
+        nextSeqNum = recentMessages.renumberReports(minSeqNum, lastSentSeqNum, nextSeqNum);
+        lastEvictedFillSeqNum = 0;
+        lastEvictedReportSeqNum = 0;
     }
 
-    void reset() {
+    void setLogon(long seqNum, long sendingTimeMs, ByteBuffer body) {
+        logonSeqNum = seqNum;
+        logonTimeMs = sendingTimeMs;
+        logonBody = new byte[body.remaining()];
+        body.get(logonBody);
+    }
+
+    /** Puts a News message behind the Logon. It is kept like a fill, or the reports behind it could evict it. */
+    void prependNotice(long sendingTimeMs, ByteBuffer body) {
+        olderFills.prepend(logonSeqNum + 1, FIX44MsgTypes.News, sendingTimeMs, body);
+    }
+
+    /** Evicts all messages, and consumes {@code skippedCount} numbers for reports that are never stored. */
+    void evictAllMessages(long skippedCount) {
         olderFills.removeBytes(olderFills.getByteCount());
         recentMessages.removeBytes(recentMessages.getByteCount());
-        nextSeqNum = 1;
-        lastEvictedFillSeqNum = 0;
+        nextSeqNum += skippedCount;
+        lastEvictedFillSeqNum = nextSeqNum - 1;
+        lastEvictedReportSeqNum = nextSeqNum - 1;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -102,6 +136,11 @@ public final class MessageStore {
         recentMessages.writeSnapshot(output);
         output.writeLong(lastEvictedFillSeqNum);
         olderFills.writeSnapshot(output);
+        output.writeLong(lastEvictedReportSeqNum);
+        output.writeLong(logonSeqNum);
+        output.writeLong(logonTimeMs);
+        output.writeInt(logonBody.length);
+        output.write(logonBody);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -109,5 +148,13 @@ public final class MessageStore {
         recentMessages.readSnapshot(input);
         lastEvictedFillSeqNum = input.readLong();
         olderFills.readSnapshot(input);
+        if (Snapshots.getVersion(input) >= 4) {
+            lastEvictedReportSeqNum = input.readLong();
+            logonSeqNum = input.readLong();
+            logonTimeMs = input.readLong();
+            logonBody = Snapshots.readBytes(input);
+        } else {
+            lastEvictedReportSeqNum = getFirstRecentSeqNum() - 1;
+        }
     }
 }

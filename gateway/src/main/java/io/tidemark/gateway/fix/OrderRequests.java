@@ -12,6 +12,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderEncoder;
@@ -23,6 +24,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Translates application messages to the gateway's requests. Each method reads all fields before it changes anything, so
@@ -57,6 +59,9 @@ final class OrderRequests {
     /** Counts down from 0. The id of an order is that of the request that entered it. */
     private long lastRequestId;
 
+    /** The wall time of the latest settlement. */
+    private long dayStartTimeUs = FixSession.NO_TIME;
+
     OrderRequests(
             int gateway,
             GatewayLookup lookup,
@@ -88,10 +93,22 @@ final class OrderRequests {
         int unsupportedTag = UnsupportedFields.findTag(message);
 
         FixOrder earlierOrder = session.orders.findByClOrdId(clOrdId);
-        if (earlierOrder != null && message.getFlag(FIX44Tags.PossResend)) {
-            reports.sendStatus(session, earlierOrder, null);
-        } else if (earlierOrder != null && isDuplicate(session, clOrdId)) {
-            reports.sendDuplicateReject(session, earlierOrder, clOrdId);
+        boolean isPossResend = message.getFlag(FIX44Tags.PossResend);
+        boolean isDuplicate = earlierOrder != null && isDuplicate(session, clOrdId);
+        boolean mayBeSameOrder = earlierOrder != null
+                && (earlierOrder.tradingDay == archive.getTradingDay() || hasSameInstrument(earlierOrder, order));
+        if (earlierOrder != null && isDuplicate) {
+            if (isPossResend && mayBeSameOrder) {
+                reports.sendStatus(session, earlierOrder, null);
+            } else {
+                reports.sendDuplicateReject(session, earlierOrder, clOrdId);
+            }
+        } else if (isPossResend && (mayBeSameOrder || precedesTradingDay(message))) {
+            rejects.sendBusinessReject(
+                    session,
+                    message,
+                    BusinessRejectReasonValues.Other,
+                    "PossResend may repeat an order of an earlier trading day, so the order is not entered");
         } else if (mayRepeatEvictedRequest(session, message)) {
             rejectEvictedId(session, message, FIX44Tags.ClOrdID);
         } else if (unsupportedTag != UnsupportedFields.NO_TAG) {
@@ -212,12 +229,26 @@ final class OrderRequests {
         }
     }
 
+    /** Returns whether the session is known to have used the {@code ClOrdID} of {@code request}. */
+    boolean isKnownRequest(FixSession session, InboundMessage request) throws InvalidFieldException {
+        clOrdId.setText(request.getId(FIX44Tags.ClOrdID));
+        return session.orders.findByClOrdId(clOrdId) != null || archive.containsId(session, clOrdId);
+    }
+
+    void onDayClosed(long wallTimeMs) {
+        dayStartTimeUs = TimeUnit.MILLISECONDS.toMicros(wallTimeMs);
+    }
+
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(lastRequestId);
+        output.writeLong(dayStartTimeUs);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         lastRequestId = input.readLong();
+        if (Snapshots.getVersion(input) >= 4) {
+            dayStartTimeUs = input.readLong();
+        }
     }
 
     private void submitRequest(FixSession session, long requestId) {
@@ -240,6 +271,16 @@ final class OrderRequests {
     private boolean mayRepeatEvictedRequest(FixSession session, InboundMessage message) throws InvalidFieldException {
         return (message.getFlag(FIX44Tags.PossResend) && session.hasUnknownHistory)
                 || archive.mayContainId(session, clOrdId);
+    }
+
+    private static boolean hasSameInstrument(FixOrder first, FixOrder second) {
+        return first.account.equals(second.account) && first.symbol.equals(second.symbol) && first.side == second.side;
+    }
+
+    /** The ids of earlier days may have been evicted. */
+    private boolean precedesTradingDay(InboundMessage message) throws InvalidFieldException {
+        return message.hasField(FIX44Tags.TransactTime)
+                && message.getEpochTimeUs(FIX44Tags.TransactTime) < dayStartTimeUs;
     }
 
     /** Any report would have to state an {@code OrdStatus}, which is not known. */

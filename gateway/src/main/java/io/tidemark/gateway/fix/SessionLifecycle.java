@@ -17,10 +17,11 @@ final class SessionLifecycle {
     static final int DROP_COPY_TAG = 9406;
 
     /** A connection that is silent for this many heartbeat intervals counts as lost, for the gateway and for clients. */
-    private static final int TIMEOUT_INTERVAL_COUNT = 3;
+    static final int TIMEOUT_INTERVAL_COUNT = 3;
 
     private final SessionTable sessions;
     private final SequenceResets resets;
+    private final Resends resends;
     private final FixSender sender;
     private final Queue<FixAction> actions;
     private final LongFunction<ConnectionListener> connections;
@@ -30,11 +31,14 @@ final class SessionLifecycle {
 
     SessionLifecycle(
             SessionTable sessions,
+            SequenceResets resets,
+            Resends resends,
             FixSender sender,
             Queue<FixAction> actions,
             LongFunction<ConnectionListener> connections) {
         this.sessions = sessions;
-        resets = new SequenceResets(sender, sessions.archive);
+        this.resets = resets;
+        this.resends = resends;
         this.sender = sender;
         this.actions = actions;
         this.connections = connections;
@@ -77,16 +81,32 @@ final class SessionLifecycle {
         }
     }
 
+    /** The client's response to the TestRequest arrives after the session has ended, and still confirms its reports. */
     void confirmLogout(FixSession session) {
-        if (!session.delivery.mayHaveGap) {
-            session.delivery.logoutConnectionId = session.connectionId;
+        Delivery delivery = session.delivery;
+        if (delivery.hasUnconfirmedReports() && !delivery.mayHaveGap && !delivery.needsRenumbering) {
+            delivery.logoutConnectionId = session.connectionId;
+            sender.sendTestRequest(session);
         }
-        logOut(session, "logout confirmed");
+        sendLogout(session, "logout confirmed");
     }
 
+    /**
+     * QuickFIX C++ counts any Logout as the message that it expects next, whatever its number, and never requests that
+     * message. So a client that may have a gap gets none.
+     */
     void logOut(FixSession session, String text) {
-        sender.send(session, FIX44MsgTypes.Logout, sender.beginBody().addText(FIX44Tags.Text, text));
-        connections.apply(session.connectionId).onDetached();
+        if (session.delivery.mayHaveGap) {
+            closeWithoutLogout(session, text);
+        } else {
+            sendLogout(session, text);
+        }
+    }
+
+    void closeWithoutLogout(FixSession session, String cause) {
+        ConnectionListener connection = connections.apply(session.connectionId);
+        connection.onDetached();
+        connection.onRefused(cause);
         onDisconnected(session);
     }
 
@@ -102,10 +122,6 @@ final class SessionLifecycle {
     /** The connections are gone, but no order is cancelled yet: the gateway allows each client time to return. */
     void onLeaderChange() {
         sessions.getSessions().forEach(this::detachConnection);
-    }
-
-    boolean hasDayChanged(FixSession session) {
-        return resets.hasDayChanged(session);
     }
 
     void recordReceipt(FixSession session) {
@@ -142,33 +158,56 @@ final class SessionLifecycle {
         char encryptMethod = logon.getChoice(FIX44Tags.EncryptMethod, "0");
         boolean isDropCopy = logon.getFlag(DROP_COPY_TAG);
         boolean cancelsOnDisconnect = logon.getFlag(CANCEL_ON_DISCONNECT_TAG);
+        long clientExpectedSeqNum = getNextExpectedSeqNum(logon);
+        long sendingTimeUs = logon.getEpochTimeUs(FIX44Tags.SendingTime);
+        Delivery delivery = session.delivery;
         boolean isLow = seqNum < session.inbound.getExpectedSeqNum();
-        boolean isReset = hasResetFlag || (isLow && resets.hasDayChanged(session));
-        if (isReset && !resets.isResetAllowed(session)) {
+        boolean isReset = hasResetFlag || (isLow && clientExpectedSeqNum <= 1 && resets.hasDayChanged(session));
+        if (isReset && sendingTimeUs < session.lastSendingTimeUs) {
+            throw InboundMessage.createValueError(
+                    FIX44Tags.SendingTime, "precedes the session's last message, so this Logon may not restart at 1");
+        }
+        boolean movesReports = isReset || delivery.needsRenumbering;
+        if (movesReports && !resets.isResetAllowed(session)) {
             throw InboundMessage.createValueError(FIX44Tags.MsgSeqNum, "restarts at 1 too soon after the last reset");
         }
         if (isLow && !isReset) {
             refuseLogon(session, connectionId, describeLowSeqNum(session, seqNum));
             return;
         }
+        session.lastSendingTimeUs = Math.max(session.lastSendingTimeUs, sendingTimeUs);
+        long responseSeqNum = isReset ? 1 : Math.max(session.store.getNextSeqNum(), delivery.minLogonSeqNum);
+        if (clientExpectedSeqNum > responseSeqNum) {
+            session.recordSequenceMismatch(clientExpectedSeqNum);
+            throw InboundMessage.createValueError(
+                    FIX44Tags.NextExpectedMsgSeqNum, "exceeds the gateway's next number " + responseSeqNum);
+        }
         session.isDropCopy = isDropCopy;
         session.heartbeatIntervalNs = TimeUnit.SECONDS.toNanos(heartbeatSeconds);
         recordReceipt(session);
-        attachConnection(session, connectionId, isReset ? 1 : session.store.getNextSeqNum());
+        attachConnection(session, connectionId, responseSeqNum);
+        delivery.onLogon(sender.getLogTimeNs(), session.store.getNextSeqNum());
+        if (isReset) {
+            resets.resetInboundSequence(session, seqNum);
+            delivery.needsRenumbering = false;
+        } else if (session.inbound.getExpectedSeqNum() == 1 && !delivery.needsRenumbering) {
+            resets.recordSequenceStart(session);
+        }
+        // Until the client accepts the response, it may be continuing a sequence that the gateway does not have.
+        delivery.needsRenumbering |= session.inbound.getExpectedSeqNum() == 1 && seqNum > 1;
         FieldWriter response = sender.beginBody()
                 .addChar(FIX44Tags.EncryptMethod, encryptMethod)
                 .addInteger(FIX44Tags.HeartBtInt, heartbeatSeconds);
-        if (isReset) {
-            // The gateway will request the numbers before this Logon. A client that has not restarted has old orders
-            // there.
-            session.previousSequenceEndSecond = seqNum == 1 ? Long.MIN_VALUE : session.lastSendingSecond;
-            resets.resetSequences(session, hasResetFlag ? response.addChar(FIX44Tags.ResetSeqNumFlag, 'Y') : response);
+        if (hasResetFlag) {
+            response.addChar(FIX44Tags.ResetSeqNumFlag, 'Y');
+        }
+        if (movesReports) {
+            resets.moveReports(session, responseSeqNum, response);
         } else {
-            if (session.inbound.getExpectedSeqNum() == 1) {
-                resets.recordSequenceStart(session);
-            }
-            session.delivery.onLogon(sender.getLogTimeNs());
             sender.send(session, FIX44MsgTypes.Logon, response);
+        }
+        if (clientExpectedSeqNum > 0 && clientExpectedSeqNum < responseSeqNum) {
+            resends.serveResendRequest(session, clientExpectedSeqNum, responseSeqNum);
         }
         runSessionTimers(session);
         if (cancelsOnDisconnect) {
@@ -180,17 +219,27 @@ final class SessionLifecycle {
         }
     }
 
-    /**
-     * QuickFIX C++ counts any Logout as the message that it expects next, whatever its number, and never requests that
-     * message. So the cause is sent only to a client that has all of its reports.
-     */
+    /** Returns 0 if {@code logon} has no {@code NextExpectedMsgSeqNum}, or restarts the sequences. */
+    private static long getNextExpectedSeqNum(InboundMessage logon) throws InvalidFieldException {
+        return logon.hasField(FIX44Tags.NextExpectedMsgSeqNum) && !logon.getFlag(FIX44Tags.ResetSeqNumFlag)
+                ? logon.getInteger(FIX44Tags.NextExpectedMsgSeqNum, 1, FixLimits.MAX_EXPECTED_SEQ_NUM)
+                : 0;
+    }
+
+    /** As in {@link #logOut}, the cause is sent only to a client that has all of its reports. */
     private void refuseLogon(FixSession session, long connectionId, String cause) {
         if (session.delivery.hasUnconfirmedReports()) {
             connections.apply(connectionId).onRefused(cause);
         } else {
             attachConnection(session, connectionId, session.store.getNextSeqNum());
-            logOut(session, cause);
+            sendLogout(session, cause);
         }
+    }
+
+    private void sendLogout(FixSession session, String text) {
+        sender.send(session, FIX44MsgTypes.Logout, sender.beginBody().addText(FIX44Tags.Text, text));
+        connections.apply(session.connectionId).onDetached();
+        onDisconnected(session);
     }
 
     private static String describeLowSeqNum(FixSession session, long seqNum) {
@@ -231,27 +280,19 @@ final class SessionLifecycle {
                 logOut(session, "no response to a TestRequest");
                 return;
             }
-            sendTestRequest(session);
+            sender.sendTestRequest(session);
             session.hasSentTestRequest = true;
         }
         Delivery delivery = session.delivery;
         if (delivery.lastReportSeqNum > delivery.testRequestSeqNum
                 && nowNs >= delivery.testRequestTimeNs + session.heartbeatIntervalNs) {
-            sendTestRequest(session);
+            sender.sendTestRequest(session);
         }
         if (nowNs >= session.lastSendTimeNs + session.heartbeatIntervalNs) {
             sender.send(session, FIX44MsgTypes.Heartbeat, sender.beginBody());
         }
         long heartbeatDeadlineNs = session.lastSendTimeNs + session.heartbeatIntervalNs;
         nextDeadlineNs = Math.min(nextDeadlineNs, Math.min(heartbeatDeadlineNs, getSilenceDeadlineNs(session)));
-    }
-
-    /** The response shows that the client is alive, and confirms every earlier message. */
-    private void sendTestRequest(FixSession session) {
-        long seqNum = session.store.getNextSeqNum();
-        session.delivery.testRequestSeqNum = seqNum;
-        session.delivery.testRequestTimeNs = sender.getLogTimeNs();
-        sender.send(session, FIX44MsgTypes.TestRequest, sender.beginBody().addInteger(FIX44Tags.TestReqID, seqNum));
     }
 
     /** A silent client gets a TestRequest after 1.5 heartbeat intervals, and a Logout after 3. */

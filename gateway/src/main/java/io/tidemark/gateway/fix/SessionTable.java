@@ -7,9 +7,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +23,11 @@ final class SessionTable {
     /** One eviction takes this fraction of what a session retains. */
     private static final int EVICTION_DIVISOR = 256;
 
+    // Beyond the first limit on a gateway, a client whose unconfirmed messages exceed the second gets a TestRequest at
+    // once.
+    private static final int CONFIRMATION_THRESHOLD_BYTES = FixLimits.MAX_RECENT_BYTES / 4;
+    private static final int SESSION_CONFIRMATION_THRESHOLD_BYTES = 2 * MessageQueue.CHUNK_LENGTH;
+
     final ClOrdIdArchive archive = new ClOrdIdArchive();
 
     private final SessionPools pools = new SessionPools();
@@ -26,8 +35,11 @@ final class SessionTable {
     private final Int2ObjectHashMap<List<FixSession>> sessionsByMember = new Int2ObjectHashMap<>();
     private final Long2ObjectHashMap<FixSession> sessionsByConnection = new Long2ObjectHashMap<>();
 
-    /** The sessions, and those that were replaced today, of which only the {@link ClOrdIdHistory} remains. */
+    /** The sessions, and replaced ones, of which only the sequence numbers and the {@link ClOrdIdHistory} remain. */
     private final List<FixSession> historyOwners = new ArrayList<>();
+
+    /** For each member, the latest request time of its replaced sessions that have been removed for good. */
+    private final NavigableMap<Integer, Long> resendCutoffTimesUs = new TreeMap<>();
 
     private final StoredMessage evictedMessage = new StoredMessage();
     private final ObjIntConsumer<FixSession> recentEviction = this::evictRecentBytes;
@@ -71,16 +83,15 @@ final class SessionTable {
         if (isAtLimit && !removeIdleSession(member)) {
             return null;
         }
-        FixSession replaced = historyOwners.stream()
+        FixSession session = historyOwners.stream()
                 .filter(owner -> owner.hasName(member, senderCompId, targetCompId))
                 .findAny()
                 .orElse(null);
-        long clientId = replaced == null ? --lastClientId : replaced.clientId;
-        var session = new FixSession(clientId, member, senderCompId, targetCompId, pools);
-        if (replaced != null) {
-            session.history = replaced.history;
-            session.hasUnknownHistory = replaced.hasUnknownHistory;
-            historyOwners.remove(replaced);
+        if (session == null) {
+            session = new FixSession(--lastClientId, member, senderCompId, targetCompId, pools);
+            session.raiseResendCutoff(resendCutoffTimesUs.getOrDefault(member, FixSession.NO_TIME));
+        } else {
+            historyOwners.remove(session);
         }
         addSession(session);
         return session;
@@ -94,20 +105,43 @@ final class SessionTable {
         }
     }
 
-    /** Evicts from the sessions that retain the most, so that a busy one cannot displace the history of a quiet one. */
+    /** Keeps what live clients have read but not confirmed small, or it would displace messages that are not yet sent. */
+    void requestConfirmations(FixSender sender) {
+        if (sumUsage(sessions, session -> session.store.getRecentByteCount()) <= CONFIRMATION_THRESHOLD_BYTES
+                || sumUsage(sessions, SessionTable::countUnconfirmedRecentBytes) <= CONFIRMATION_THRESHOLD_BYTES) {
+            return;
+        }
+        for (int index = 0; index < sessions.size(); index++) {
+            FixSession session = sessions.get(index);
+            if (session.isConnected()
+                    && session.delivery.testRequestSeqNum <= session.delivery.confirmedSeqNum
+                    && !session.delivery.isAwaitingFirstMessage
+                    && countUnconfirmedRecentBytes(session) > SESSION_CONFIRMATION_THRESHOLD_BYTES) {
+                sender.sendTestRequest(session);
+            }
+        }
+    }
+
+    /**
+     * Evicts confirmed messages first. Then evicts from the sessions that retain the most, so that a busy one cannot
+     * displace the history of a quiet one.
+     */
     void enforceRetention() {
-        evictExcess(
-                sessions, FixLimits.MAX_RECENT_BYTES, session -> session.store.getRecentByteCount(), recentEviction);
+        evictConfirmedFirst(
+                FixLimits.MAX_RECENT_BYTES,
+                session -> session.store.getRecentByteCount(),
+                SessionTable::countConfirmedRecentBytes,
+                recentEviction);
         evictExcess(
                 sessions,
                 FixLimits.MAX_CONFIRMED_FILL_BYTES,
-                session -> session.store.countOlderFillBytes(session.delivery.confirmedSeqNum),
-                (session, count) -> session.store.evictOlderFillBytes(count));
-        evictExcess(
-                sessions,
+                SessionTable::countConfirmedFillBytes,
+                SessionTable::evictOlderFillBytes);
+        evictConfirmedFirst(
                 FixLimits.MAX_FILL_BYTES,
                 session -> session.store.countOlderFillBytes(session.store.getNextSeqNum()),
-                (session, count) -> session.store.evictOlderFillBytes(count));
+                SessionTable::countConfirmedFillBytes,
+                SessionTable::evictOlderFillBytes);
         evictExcess(
                 sessions,
                 FixLimits.MAX_RETIRED_ID_COUNT,
@@ -127,8 +161,8 @@ final class SessionTable {
 
     void startNextDay() {
         sessions.forEach(session -> evictFilledIds(session, session.orders.getFilledIdCount()));
-        historyOwners.retainAll(sessions);
-        archive.startNextDay(sessions);
+        archive.startNextDay(historyOwners);
+        removeOldestReplacedSessions();
     }
 
     void enforceOutOfOrderLimit() {
@@ -143,7 +177,11 @@ final class SessionTable {
         output.writeLong(lastClientId);
         Snapshots.writeEach(output, historyOwners, session -> {
             session.writeSnapshot(output);
-            output.writeBoolean(getSessions(session.member).contains(session));
+            output.writeBoolean(!isReplaced(session));
+        });
+        Snapshots.writeEach(output, resendCutoffTimesUs.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeLong(entry.getValue());
         });
     }
 
@@ -155,8 +193,17 @@ final class SessionTable {
                 addSession(session);
             } else {
                 historyOwners.add(session);
+                if (Snapshots.getVersion(input) < 4) {
+                    // Version 3 restarted the numbers of a replaced session's store.
+                    session.store.evictAllMessages(
+                            Math.max(session.delivery.lastSentSeqNum, session.delivery.lastReportSeqNum));
+                    session.clearSequenceStart();
+                }
             }
         });
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readEach(input, () -> resendCutoffTimesUs.put(input.readInt(), input.readLong()));
+        }
     }
 
     private void evictRecentBytes(FixSession session, int byteCount) {
@@ -185,8 +232,10 @@ final class SessionTable {
     }
 
     private boolean removeIdleSession(int member) {
-        if (historyOwners.stream().filter(owner -> owner.member == member).count()
-                >= getSessions(member).size() + FixLimits.MAX_REPLACED_SESSIONS_PER_MEMBER) {
+        long replacedCount = historyOwners.stream()
+                .filter(owner -> owner.member == member && isReplaced(owner) && hasHistory(owner))
+                .count();
+        if (replacedCount >= FixLimits.MAX_REPLACED_SESSIONS_PER_MEMBER) {
             return false;
         }
         Optional<FixSession> idleSession = getSessions(member).stream()
@@ -195,16 +244,47 @@ final class SessionTable {
         idleSession.ifPresent(session -> {
             evictRetiredIds(session, session.orders.getRetiredIdCount());
             evictFilledIds(session, session.orders.getFilledIdCount());
-            if (session.history.hasAllFingerprints()
-                    && session.history.getEntryCount() == 0
-                    && !session.hasUnknownHistory) {
-                historyOwners.remove(session);
+            session.orders = new SessionOrders(pools);
+            // One number stands for the reports that a drop copy will miss, so that it gets a gap notice.
+            if (session.isDropCopy) {
+                session.delivery.lastReportSeqNum = session.store.getNextSeqNum();
             }
-            session.store.reset();
+            session.store.evictAllMessages(session.isDropCopy ? 1 : 0);
+            session.clearSequenceStart();
             sessions.remove(session);
             getSessions(member).remove(session);
+            historyOwners.remove(session);
+            historyOwners.add(session);
+            removeOldestReplacedSessions();
         });
         return idleSession.isPresent();
+    }
+
+    /** A client that continues a removed session is then a new one, and none of its old requests may be applied again. */
+    private void removeOldestReplacedSessions() {
+        int excessCount = historyOwners.size() - sessions.size() - FixLimits.MAX_REPLACED_SESSION_COUNT;
+        if (excessCount <= 0) {
+            return;
+        }
+        Set<FixSession> removedSessions = historyOwners.stream()
+                .filter(owner -> !hasHistory(owner) && isReplaced(owner))
+                .limit(excessCount)
+                .collect(Collectors.toSet());
+        for (FixSession session : removedSessions) {
+            resendCutoffTimesUs.merge(
+                    session.member, Math.max(session.lastRequestTimeUs, session.resendCutoffTimeUs), Math::max);
+        }
+        historyOwners.removeAll(removedSessions);
+    }
+
+    private boolean isReplaced(FixSession session) {
+        return !getSessions(session.member).contains(session);
+    }
+
+    private static boolean hasHistory(FixSession session) {
+        return !session.history.hasAllFingerprints()
+                || session.history.getEntryCount() > 0
+                || session.hasUnknownHistory;
     }
 
     /** A session that has or may get undelivered fills stays until it has been absent for a whole trading day. */
@@ -215,15 +295,51 @@ final class SessionTable {
                 && (!awaitsFills || session.lastReceiveTradingDay + 1 < archive.getTradingDay());
     }
 
-    private static void evictExcess(
-            List<FixSession> sessions,
+    private static int countConfirmedRecentBytes(FixSession session) {
+        return session.store.countRecentBytes(session.delivery.confirmedSeqNum);
+    }
+
+    private static int countUnconfirmedRecentBytes(FixSession session) {
+        return session.store.getRecentByteCount() - countConfirmedRecentBytes(session);
+    }
+
+    private static int countConfirmedFillBytes(FixSession session) {
+        return session.store.countOlderFillBytes(session.delivery.confirmedSeqNum);
+    }
+
+    private static void evictOlderFillBytes(FixSession session, int byteCount) {
+        session.store.evictOlderFillBytes(byteCount);
+    }
+
+    private void evictConfirmedFirst(
             int limit,
             ToIntFunction<FixSession> usage,
+            ToIntFunction<FixSession> confirmedUsage,
             ObjIntConsumer<FixSession> eviction) {
+        long excess = sumUsage(sessions, usage) - limit;
+        if (excess > 0) {
+            long confirmedLimit = sumUsage(sessions, confirmedUsage) - excess;
+            evictExcess(sessions, Math.max(0, confirmedLimit), confirmedUsage, eviction);
+            if (confirmedLimit < 0) {
+                evictExcess(sessions, limit, usage, eviction);
+            }
+        }
+    }
+
+    private static long sumUsage(List<FixSession> sessions, ToIntFunction<FixSession> usage) {
         long totalUsage = 0;
         for (int index = 0; index < sessions.size(); index++) {
             totalUsage += usage.applyAsInt(sessions.get(index));
         }
+        return totalUsage;
+    }
+
+    private static void evictExcess(
+            List<FixSession> sessions,
+            long limit,
+            ToIntFunction<FixSession> usage,
+            ObjIntConsumer<FixSession> eviction) {
+        long totalUsage = sumUsage(sessions, usage);
         while (totalUsage > limit) {
             FixSession largest = findLargest(sessions, usage);
             int previousUsage = usage.applyAsInt(largest);

@@ -35,6 +35,9 @@ public final class FixConnection implements ConnectionListener {
     /** A FIX message takes a replica about as long as this many binary requests, and is charged as much. */
     private static final int REQUESTS_PER_MESSAGE = 8;
 
+    /** The responses to the TestRequest before the Logout response, and to an earlier one. */
+    private static final int MAX_FINAL_HEARTBEAT_COUNT = 2;
+
     private final long id;
     private final GatewayService service;
     private final Authenticator authenticator;
@@ -57,7 +60,7 @@ public final class FixConnection implements ConnectionListener {
     private long nextTokenCheckNs;
     private long remainderLength;
     private boolean isClosing;
-    private boolean hasWrittenLogout;
+    private int remainingHeartbeatCount;
     private String senderCompId = "";
 
     private record User(int member, Principal principal, String token, CommandGate gate) {
@@ -101,7 +104,7 @@ public final class FixConnection implements ConnectionListener {
     /** Consumes the complete messages of {@code input}. Returns false if one has to wait, which is back pressure. */
     public boolean readMessages(ByteBuffer input, long nowNs) {
         try {
-            while (!isClosing) {
+            while (!isClosing || remainingHeartbeatCount > 0) {
                 int discardedCount = (int) Math.min(remainderLength, input.remaining());
                 remainderLength -= discardedCount;
                 int start = input.position(input.position() + discardedCount).position();
@@ -109,7 +112,10 @@ public final class FixConnection implements ConnectionListener {
                 if (result == MessageParser.Result.INCOMPLETE) {
                     return true;
                 }
-                if (result == MessageParser.Result.MESSAGE) {
+                if (result == MessageParser.Result.MESSAGE && isClosing) {
+                    submitFinalHeartbeat();
+                    remainderLength = parser.getRemainderLength();
+                } else if (result == MessageParser.Result.MESSAGE) {
                     user = user != null ? user : authenticateLogon(parser.getFields());
                     if (!trySubmitMessage(user, nowNs)) {
                         input.position(start);
@@ -138,11 +144,11 @@ public final class FixConnection implements ConnectionListener {
         if (sessionOutput == null) {
             return false;
         }
+        sessionOutput.writeMessages(output, service.getWallTimeMs());
         if (sessionOutput.hasFallenBehind()) {
-            close();
+            onRefused("messages were evicted before the client had read them");
             return false;
         }
-        sessionOutput.writeMessages(output, service.getWallTimeMs());
         return sessionOutput.hasMessage();
     }
 
@@ -189,19 +195,22 @@ public final class FixConnection implements ConnectionListener {
 
     @Override
     public void onDetached() {
-        SessionOutput lastOutput = requireNonNull(sessionOutput);
-        lastOutput.writeMessages(output, service.getWallTimeMs());
-        hasWrittenLogout = lastOutput.hasWrittenAll();
+        requireNonNull(sessionOutput).writeMessages(output, service.getWallTimeMs());
+        remainingHeartbeatCount = MAX_FINAL_HEARTBEAT_COUNT;
         close();
     }
 
     /**
-     * The client has closed its end after the whole output was written, and without the reset that unread data causes. If
-     * the log has no room for this, a later sequence reset sends some reports again as {@code PossResend}.
+     * Logs a response to a TestRequest that arrives after the session has ended. If the log has no room for it, a later
+     * sequence reset sends some reports again as {@code PossResend}.
      */
-    public void onOrderlyClose() {
-        if (hasWrittenLogout) {
-            service.getReplica().submit(command, 0, encodeInput(requireNonNull(user), 0));
+    private void submitFinalHeartbeat() {
+        MessageFields fields = parser.getFields();
+        if (fields.hasValue(FIX44Tags.MsgType, String.valueOf(FIX44MsgTypes.Heartbeat))
+                && fields.findValue(FIX44Tags.TestReqID) != null) {
+            remainingHeartbeatCount--;
+            fields.maskSecrets();
+            service.getReplica().submit(command, 0, encodeInput(requireNonNull(user), fields.getLength()));
         }
     }
 

@@ -5,7 +5,6 @@ import io.tidemark.protocol.net.Transport;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.SocketHandler;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
@@ -29,9 +28,6 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     private boolean isReading = true;
     private boolean isWriteBlocked;
     private long closeTimeNs = NO_DEADLINE;
-
-    /** Whether the socket has taken the last byte of a closing connection. */
-    private boolean isOutputComplete;
 
     private boolean isSelected;
     private boolean isClosed;
@@ -85,12 +81,6 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
             }
             boolean hasWork = hasConsumedInput || hasMoreOutput || (isReading && transport.hasBufferedInput());
             return hasWork ? nowNs : Math.min(closeTimeNs, connection.getDeadlineNs(nowNs));
-        } catch (EOFException endOfStream) {
-            if (isOutputComplete) {
-                connection.onOrderlyClose();
-            }
-            close();
-            return nowNs;
         } catch (IOException connectionLost) {
             close();
             return nowNs;
@@ -129,7 +119,6 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
             isWriteBlocked = output.hasRemaining();
             output.compact();
         }
-        isOutputComplete = connection.isClosing() && output.position() == 0;
         return hasMoreMessages && !isWriteBlocked;
     }
 }

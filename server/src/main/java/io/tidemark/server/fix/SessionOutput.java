@@ -17,6 +17,9 @@ final class SessionOutput {
     /** Bounds the retained messages that are read for one gap fill, and with that the work of one loop iteration. */
     private static final int MAX_SKIPPED_COUNT = 32;
 
+    /** An older message gets the current {@code SendingTime}, because a client rejects one that is far from its clock. */
+    private static final long MAX_SENDING_DELAY_MS = 10_000;
+
     private final MessageStore store;
     private final MessageFramer framer;
     private final FieldWriter gapFill = new FieldWriter();
@@ -30,6 +33,7 @@ final class SessionOutput {
      */
     private long backlogEndSeqNum;
 
+    /** Whether the client has yet to request a skipped part of the backlog. */
     private boolean hasSkippedBacklog;
 
     // The range to resend, exclusive at its end.
@@ -38,6 +42,12 @@ final class SessionOutput {
 
     /** A resend replaces the earlier messages with a gap fill. */
     private long minResentSeqNum = Long.MAX_VALUE;
+
+    // The evictions that the gap notice of the current resend covers.
+    private long announcedReportSeqNum;
+    private long announcedFillSeqNum;
+
+    private boolean hasUnannouncedLoss;
 
     SessionOutput(MessageStore store, MessageFramer framer, long firstSeqNum) {
         this.store = store;
@@ -49,19 +59,27 @@ final class SessionOutput {
     void addResend(long firstSeqNum, long firstResentSeqNum, long lastSeqNum) {
         minResentSeqNum = Math.min(minResentSeqNum, firstResentSeqNum);
         boolean isResending = resendSeqNum < resendEndSeqNum;
+        if (!isResending) {
+            announcedReportSeqNum = store.getLastEvictedReportSeqNum();
+            // A notice whose range has an evicted fill promises none of the fills.
+            announcedFillSeqNum = firstResentSeqNum > store.getLastEvictedFillSeqNum()
+                    ? store.getLastEvictedFillSeqNum()
+                    : announcedReportSeqNum;
+        }
+        hasSkippedBacklog &= lastSeqNum < nextSeqNum - 1;
         resendSeqNum = isResending ? Math.min(resendSeqNum, firstSeqNum) : firstSeqNum;
         resendEndSeqNum = isResending ? Math.max(resendEndSeqNum, lastSeqNum + 1) : lastSeqNum + 1;
     }
 
-    /** Returns whether a message was evicted before this connection sent it for the first time. */
+    /**
+     * Returns whether a message was evicted before this connection sent it for the first time, or between the request and
+     * its resend. The connection then closes, and the client's next request gets a gap notice.
+     */
     boolean hasFallenBehind() {
-        return nextSeqNum >= backlogEndSeqNum
-                && nextSeqNum < store.getFirstRecentSeqNum()
-                && store.readNext(nextSeqNum, message) > nextSeqNum;
-    }
-
-    boolean hasWrittenAll() {
-        return !hasSkippedBacklog && !hasFallenBehind() && !hasMessage();
+        return hasUnannouncedLoss
+                || (nextSeqNum >= backlogEndSeqNum
+                        && nextSeqNum < store.getFirstRecentSeqNum()
+                        && store.readNext(nextSeqNum, message) > nextSeqNum);
     }
 
     boolean hasMessage() {
@@ -82,7 +100,12 @@ final class SessionOutput {
                 }
                 nextSeqNum = seqNum + 1;
                 backlogEndSeqNum = hasSentLogon ? backlogEndSeqNum : store.getNextSeqNum();
-                framer.beginHeader(message.getType(), seqNum, message.getSendingTimeMs());
+                if (hasSkippedBacklog && message.getType() == FIX44MsgTypes.Logout) {
+                    // QuickFIX C++ would count the Logout in place of the first skipped report.
+                    continue;
+                }
+                boolean isLate = wallTimeMs - message.getSendingTimeMs() > MAX_SENDING_DELAY_MS;
+                framer.beginHeader(message.getType(), seqNum, isLate ? wallTimeMs : message.getSendingTimeMs());
                 framer.writeMessage(message.getBody(), output);
                 hasSentLogon = true;
             }
@@ -92,7 +115,9 @@ final class SessionOutput {
     private void writeResend(ByteBuffer output, long wallTimeMs) {
         long seqNum = resendSeqNum;
         long gapEndSeqNum = findGapEnd();
-        if (gapEndSeqNum > seqNum) {
+        if (skipsUnannouncedEviction(Math.max(seqNum, minResentSeqNum), gapEndSeqNum)) {
+            hasUnannouncedLoss = true;
+        } else if (gapEndSeqNum > seqNum) {
             beginDuplicate(FIX44MsgTypes.SequenceReset, seqNum, wallTimeMs, wallTimeMs);
             framer.writeMessage(
                     gapFill.begin()
@@ -106,6 +131,14 @@ final class SessionOutput {
             beginDuplicate(message.getType(), seqNum, message.getSendingTimeMs(), wallTimeMs);
             framer.writeMessage(message.getBody(), output);
         }
+    }
+
+    /** The range is exclusive at its end. */
+    private boolean skipsUnannouncedEviction(long firstSeqNum, long endSeqNum) {
+        return Math.max(firstSeqNum, announcedReportSeqNum + 1)
+                        < Math.min(endSeqNum, store.getLastEvictedReportSeqNum() + 1)
+                || Math.max(firstSeqNum, announcedFillSeqNum + 1)
+                        < Math.min(endSeqNum, store.getLastEvictedFillSeqNum() + 1);
     }
 
     /** Returns the number behind the evicted and administrative messages with which the range starts. */

@@ -248,7 +248,11 @@ class FixConnectionTest {
 
         servers.resumeNodes();
 
-        assertThat(client.exchangeText("")).hasSize(2).last().asString().contains("|35=5|");
+        assertThat(client.exchangeText(""))
+                .satisfiesExactly(
+                        report -> assertThat(report).contains("|35=8|"),
+                        testRequest -> assertThat(testRequest).contains("|35=1|"),
+                        logout -> assertThat(logout).contains("|35=5|"));
     }
 
     @ParameterizedTest
@@ -313,15 +317,7 @@ class FixConnectionTest {
     void fillsOutlastTheEvictionOfTheMessagesAroundThem(boolean resets) {
         Client client = logOn();
         client.exchangeText(formatOrder(2) + formatMessage("D", 3, "11=3|" + ORDER_TERMS.replace("54=1", "54=2")));
-        int seqNum = 4;
-        while (seqNum < 55_000) {
-            var requests = new StringBuilder();
-            for (int index = 0; index < 2_000; index++) {
-                requests.append(
-                        formatMessage("H", seqNum++, "11=%1$s|55=%1$s|790=%1$s|54=1|".formatted("x".repeat(64))));
-            }
-            client.exchangeText(requests.toString());
-        }
+        int seqNum = exchangeStatusRequests(client, 4, 55_000);
         client.connection.close();
 
         Client next = new Client();
@@ -334,6 +330,54 @@ class FixConnectionTest {
         assertThat(messages).filteredOn(message -> message.contains("|150=F|")).hasSize(2);
         assertThat(messages).anyMatch(message -> message.contains("except all of their fills"));
         assertThat(next.connection.isClosing()).isFalse();
+    }
+
+    @Test
+    void evictionDuringAResendClosesTheConnectionAndTheNextRequestGetsANotice() {
+        Client client = logOn();
+        int seqNum = exchangeStatusRequests(client, 2, 44_000);
+        client.sendText(formatMessage("2", seqNum++, "7=2|16=0|"));
+        for (int count = 0; count < 4; count++, seqNum += 2_000) {
+            client.sendText(formatStatusRequests(seqNum));
+            servers.runUntil(() -> client.sendText(""));
+        }
+
+        assertThat(client.exchangeText("")).noneMatch(message -> message.contains("|123=Y|"));
+        assertThat(client.connection.isClosing()).isTrue();
+        assertThat(new Client().exchangeText(formatLogon(seqNum) + formatMessage("2", seqNum + 1, "7=2|16=9|")))
+                .anyMatch(message -> message.contains("|148=resend_gap|"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logoutConfirmsReportsOnlyWithTheResponseToItsTestRequest(boolean responds) {
+        Client client = logOn();
+        assertThat(client.exchangeText(formatOrder(2) + formatMessage("5", 3, "")))
+                .anyMatch(message -> message.contains("|112=3|"));
+
+        client.exchangeText(responds ? formatMessage("0", 4, "112=3|") : "");
+        client.connection.close();
+
+        assertThat(new Client()
+                        .exchangeText(
+                                formatMessage("A", 1, "98=0|108=30|141=Y|554=" + servers.getToken("ALPHA") + "|")))
+                .hasSize(responds ? 1 : 2);
+    }
+
+    @Test
+    void reportOfAnAbsentClientGetsACurrentSendingTimeBehindAReset() {
+        Client client = logOn();
+        String report = client.exchangeText(formatOrder(2)).get(0);
+        client.connection.close();
+        servers.runFor(Duration.ofSeconds(11));
+
+        assertThat(new Client()
+                        .exchangeText(
+                                formatMessage("A", 1, "98=0|108=30|141=Y|554=" + servers.getToken("ALPHA") + "|")))
+                .last()
+                .asString()
+                .contains("|150=0|")
+                .doesNotContain(report.substring(report.indexOf("|52="), report.indexOf("|37=")));
     }
 
     @Test
@@ -368,6 +412,22 @@ class FixConnectionTest {
                     .isNotEmpty();
             client.connection.close();
         }
+    }
+
+    /** Returns the next number, which is at least {@code endSeqNum}. Each response takes about 340 bytes in the store. */
+    private int exchangeStatusRequests(Client client, int firstSeqNum, int endSeqNum) {
+        int seqNum = firstSeqNum;
+        for (; seqNum < endSeqNum; seqNum += 2_000) {
+            client.exchangeText(formatStatusRequests(seqNum));
+        }
+        return seqNum;
+    }
+
+    private String formatStatusRequests(int firstSeqNum) {
+        return IntStream.range(firstSeqNum, firstSeqNum + 2_000)
+                .mapToObj(seqNum ->
+                        formatMessage("H", seqNum, "11=%1$s|55=%1$s|790=%1$s|54=1|".formatted("x".repeat(64))))
+                .collect(Collectors.joining());
     }
 
     private Client logOn() {

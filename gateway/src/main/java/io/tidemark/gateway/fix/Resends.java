@@ -1,0 +1,43 @@
+package io.tidemark.gateway.fix;
+
+import java.util.function.LongFunction;
+
+/** Serves a client's requests for earlier messages. The first number of a request also shows where the client's sequence is. */
+final class Resends {
+    private final SequenceResets resets;
+    private final FixSender sender;
+    private final LongFunction<ConnectionListener> connections;
+
+    Resends(SequenceResets resets, FixSender sender, LongFunction<ConnectionListener> connections) {
+        this.resets = resets;
+        this.sender = sender;
+        this.connections = connections;
+    }
+
+    /** The connection skips evicted messages with a gap fill. A client cannot see that, so a News message says it. */
+    void serveResendRequest(FixSession session, long firstSeqNum, long lastSeqNum) {
+        Delivery delivery = session.delivery;
+        // An engine that restarted at 1 and got past the expected number would take confirmed reports for new ones.
+        boolean hasRestarted = firstSeqNum == 1 && delivery.isNewConnection && resets.hasDayChanged(session);
+        if (hasRestarted && delivery.isAwaitingFirstMessage) {
+            // It may have queued requests below the expected number.
+            session.raiseResendCutoff(session.lastRequestTimeUs);
+            session.inbound.rewindToFirstSeqNum();
+        } else if (firstSeqNum > 1 && firstSeqNum < delivery.confirmedSeqNum && delivery.isAwaitingFirstMessage) {
+            // The client lacks what it has confirmed, so its numbers are those of another sequence.
+            session.raiseResendCutoff(session.lastSendingTimeUs);
+        }
+        long firstResentSeqNum = hasRestarted ? delivery.confirmedSeqNum + 1 : firstSeqNum;
+        connections.apply(session.connectionId).onResendRequested(firstSeqNum, firstResentSeqNum, lastSeqNum);
+        delivery.mayHaveGap = false;
+        delivery.isNewConnection = false;
+        if (firstSeqNum <= delivery.firstUnsentSeqNum) {
+            delivery.firstUnsentSeqNum = 0;
+        }
+        if (firstSeqNum <= delivery.testRequestSeqNum) {
+            // A gap fill replaces the TestRequest, so the reports before it need another.
+            delivery.testRequestSeqNum = delivery.confirmedSeqNum;
+        }
+        sender.sendGapNotice(session, firstResentSeqNum, lastSeqNum);
+    }
+}

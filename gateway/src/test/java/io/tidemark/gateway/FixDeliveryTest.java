@@ -1,0 +1,123 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.wire.CloseDayEncoder;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test starts with an absent client that has missed a fill, which is message 5. */
+class FixDeliveryTest extends GatewayFixture {
+    private final FixTestConnection trader = new FixTestConnection(this, MEMBER, "TRADER").logOn("");
+
+    @BeforeEach
+    void missFill() {
+        trader.sendOrder("a", 5, "100");
+        trader.completeLogout();
+        fillOrder(-1, 1, 100);
+    }
+
+    @Test
+    void silentClientThatMayHaveAGapGetsNoLogout() {
+        FixTestConnection next = trader.reconnect().logOn("");
+
+        advanceTime(Duration.ofSeconds(90));
+
+        assertThat(next.isDetached).isTrue();
+        assertThat(next.readMessages()).noneMatch(message -> message.startsWith("35=5|"));
+    }
+
+    @Test
+    void clientThatHasNotRestartedGetsTheFillAtTheNumberThatItExpects() {
+        FixTestConnection refusing = sendLowLogonOfANewDay();
+        refusing.sendMessage("5", "58=MsgSeqNum too low, expecting 5 but received 1|");
+
+        refusing.reconnect().sendLogon("").expectMessages("35=A|34=5", "34=6|150=F", "35=2");
+    }
+
+    @Test
+    void fillMovesBehindEachLogonUntilTheClientAcceptsOne() {
+        FixTestConnection refusing = sendLowLogonOfANewDay();
+        refusing.disconnect();
+
+        refusing.reconnect().sendLogon("").expectMessages("35=A|34=4", "34=5|97=Y|150=F", "35=2");
+    }
+
+    @Test
+    void dailyRestartFollowsARestartThatTheClientRefused() {
+        FixTestConnection refusing = sendLowLogonOfANewDay();
+        refusing.sendMessage("5", "58=MsgSeqNum too low, expecting 5 but received 1|");
+        FixTestConnection next = refusing.reconnect().sendLogon("");
+        next.sendGapFill(1, next.nextSeqNum);
+        next.completeLogout();
+
+        new FixTestConnection(this, MEMBER, "TRADER").sendLogon("").expectMessages("35=A|34=1");
+    }
+
+    @Test
+    void responseToATestRequestConfirmsNoReportThatWasNeverSent() {
+        FixTestConnection next = trader.reconnect().logOn("");
+        advanceTime(Duration.ofSeconds(30));
+
+        next.answerTestRequests();
+
+        assertThat(next.isDetached).isTrue();
+        next.reconnect().sendLogon("").expectMessages("35=A", "150=F");
+    }
+
+    @Test
+    void resendRequestBehindAReportThatWasNeverSentMovesItBehindTheNextLogon() {
+        FixTestConnection next = trader.reconnect().logOn("");
+
+        next.sendMessage("2", "7=6|16=0|");
+
+        assertThat(next.isDetached).isTrue();
+        next.reconnect().sendLogon("").expectMessages("35=A", "150=F");
+    }
+
+    @Test
+    void nextExpectedMsgSeqNumRequestsTheMissedMessages() {
+        FixTestConnection next = trader.reconnect().logOn("789=5|");
+
+        assertThat(next.resendRanges).containsExactly("5-6");
+    }
+
+    @Test
+    void nextExpectedMsgSeqNumBeyondTheSequenceIsRefusedOnce() {
+        FixTestConnection refused = trader.reconnect().sendLogon("789=9|");
+
+        assertThat(refused.refusal).contains("tag 789");
+        refused.reconnect().sendLogon("789=9|").expectMessages("35=A|34=9", "34=10|150=F", "35=2");
+    }
+
+    @Test
+    void testRequestIsRepeatedAfterAGapFillHasReplacedIt() {
+        FixTestConnection next = trader.reconnect().logOn("");
+        advanceTime(Duration.ofSeconds(30));
+        next.expectMessages("35=1");
+
+        next.sendMessage("2", "7=5|16=0|");
+        advanceTime(Duration.ofSeconds(30));
+
+        next.expectMessages("35=1");
+    }
+
+    @Test
+    void resetMovesUnconfirmedRejectsWithoutTheirOldReference() {
+        FixTestConnection next = trader.reconnect().logOn("");
+        next.sendMessage("D", "11=b|");
+        next.sendMessage("AB", "11=c|");
+        next.disconnect();
+
+        new FixTestConnection(this, MEMBER, "TRADER")
+                .sendLogon("141=Y|")
+                .expectMessages("35=A", "150=F", "35=3|97=Y|45=0|371=1", "35=j|97=Y|45=0|379=c");
+    }
+
+    private FixTestConnection sendLowLogonOfANewDay() {
+        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+        trader.nextSeqNum--;
+        return trader.reconnect().sendLogon("");
+    }
+}

@@ -1,0 +1,231 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.wire.CloseDayEncoder;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A resent request is applied if it is new, ignored if it has been answered, and refused if that is unknown. */
+class FixResentRequestTest extends GatewayFixture {
+    private static final String TERMS = "|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|";
+
+    private final FixTestConnection trader = new FixTestConnection(this, MEMBER, "TRADER").logOn("");
+    private final String firstOrderTime = trader.formatTime(0);
+
+    @BeforeEach
+    void fillFirstOrder() {
+        trader.sendOrder("a", 1, "100");
+        fillOrder(-1, 1, 100);
+        trader.completeLogout();
+        advanceTime(Duration.ofMillis(1));
+    }
+
+    @Test
+    void replacedSessionContinuesBothSequencesAfterASettlement() {
+        logOnOtherSessions(16);
+        settleDay();
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendOrder("b", 1, "100");
+
+        next.expectMessages("35=A|34=6", "150=0|11=b");
+    }
+
+    @Test
+    void sessionThatWasRemovedForGoodAppliesNoOldRequest() {
+        logOnOtherSessions(16);
+        settleDay();
+        applyEntry(replica -> {
+            for (int index = 0; index < 1_100; index++) {
+                FixTestConnection.applyLogonAndDisconnect(this, replica, index);
+            }
+        });
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendGapFill(1, 2);
+        next.resendOrder(2, "a", firstOrderTime);
+        next.resendOrder(3, "queued", next.formatTime(0));
+
+        next.expectMessages("35=A|34=1", "35=2|7=1", "35=j|379=a", "150=0|11=queued");
+    }
+
+    @Test
+    void replacedDropCopyIsToldOfTheReportsThatItMissed() {
+        FixTestConnection dropCopy = new FixTestConnection(this, MEMBER, "COPY").logOn("9406=Y|");
+        dropCopy.completeLogout();
+        settleDay();
+        settleDay();
+        logOnOtherSessions(16);
+
+        new FixTestConnection(this, MEMBER, "COPY")
+                .sendLogon("141=Y|9406=Y|")
+                .expectMessages("35=A", "35=B|148=resend_gap");
+    }
+
+    /** The client is ahead in both directions, as after the restore of a backup. */
+    @Test
+    void clientThatRefusedALowLogonGetsItsNumberAndRepeatsNoOrder() {
+        long lostSeqNum = trader.nextSeqNum;
+        String lostTime = trader.formatTime(0);
+        trader.nextSeqNum += 2;
+        advanceTime(Duration.ofSeconds(1));
+        FixTestConnection refusing = trader.reconnect().sendLogon("");
+        refusing.sendMessage("5", "58=MsgSeqNum too low, expecting 40 but received 6|");
+
+        FixTestConnection next = refusing.reconnect().sendLogon("");
+        next.resendOrder(lostSeqNum, "lost", lostTime);
+        next.sendGapFill(lostSeqNum + 1, next.nextSeqNum);
+        next.sendOrder("new", 1, "100");
+
+        next.expectMessages("35=A|34=40", "35=2", "35=j|379=lost", "150=0|11=new");
+    }
+
+    @Test
+    void logoutBehindTheLogonRefusesTheResentRequestsWhateverItsText() {
+        long lostSeqNum = trader.nextSeqNum++;
+        FixTestConnection refusing = trader.reconnect().sendLogon("");
+        refusing.sendMessage("5", "");
+
+        FixTestConnection next = refusing.reconnect().sendLogon("");
+        next.resendOrder(lostSeqNum, "lost", next.formatTime(0));
+
+        next.expectMessages("35=A", "35=2", "35=j|379=lost");
+    }
+
+    @Test
+    void clientThatRestartedSinceTheBackupRepeatsNoOrder() {
+        long lostSeqNum = trader.nextSeqNum++;
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendMessage("2", "7=3|16=0|");
+        next.resendOrder(lostSeqNum, "lost", next.formatTime(0));
+
+        next.expectMessages("35=A", "35=2", "35=j|379=lost");
+    }
+
+    @Test
+    void clientThatHasNumbersOfUnsentReportsRepeatsNoOrder() {
+        FixTestConnection earlier = trader.reconnect().logOn("");
+        earlier.sendOrder("b", 1, "100");
+        earlier.completeLogout();
+        fillOrder(-2, 1, 100);
+        advanceTime(Duration.ofMillis(1));
+        long lostSeqNum = earlier.nextSeqNum++;
+
+        FixTestConnection next = earlier.reconnect().sendLogon("");
+        next.resendOrder(lostSeqNum, "lost", next.formatTime(0));
+
+        next.expectMessages("35=A", "35=2", "35=j|379=lost");
+    }
+
+    @Test
+    void dailyRestartAppliesAnOrderFromTheSecondOfItsLogout() {
+        settleDay();
+        trader.nextSeqNum = 2;
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.resendOrder(1, "queued", next.formatTime(0));
+
+        next.expectMessages("35=A|34=1", "35=2|7=1", "150=0|11=queued");
+    }
+
+    @Test
+    void answeredOrderGetsNoSecondResponseAfterALowLogon() {
+        settleDay();
+        trader.nextSeqNum--;
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendGapFill(1, 2);
+        next.resendOrder(2, "a", firstOrderTime);
+
+        next.expectMessages("35=A|34=1", "35=2|7=1");
+    }
+
+    @Test
+    void restartBeyondTheExpectedNumberAppliesAllQueuedOrdersInOrder() {
+        settleDay();
+        long expectedSeqNum = trader.nextSeqNum++;
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendMessage("2", "7=1|16=0|");
+        next.resendOrder(expectedSeqNum, "second", next.formatTime(0));
+        next.expectMessages("35=A", "35=2|7=" + expectedSeqNum, "35=2|7=1");
+        next.resendOrder(1, "first", next.formatTime(0));
+        next.sendGapFill(2, expectedSeqNum);
+        next.sendOrder("third", 1, "100");
+
+        next.expectMessages("150=0|11=first", "150=0|11=second", "150=0|11=third");
+    }
+
+    @Test
+    void restartAtTheExpectedNumberAppliesTheQueuedOrder() {
+        settleDay();
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendMessage("2", "7=1|16=0|");
+        next.resendOrder(1, "queued", next.formatTime(0));
+
+        next.expectMessages("35=A", "35=2|7=1", "150=0|11=queued");
+    }
+
+    @Test
+    void resendRequestIsRepeatedWithoutProgress() {
+        trader.nextSeqNum++;
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.expectMessages("35=A", "35=2");
+
+        for (int count = 0; count < 3; count++) {
+            advanceTime(Duration.ofSeconds(30));
+            next.sendMessage("0", "");
+        }
+
+        assertThat(next.readMessages())
+                .filteredOn(message -> message.startsWith("35=2|"))
+                .hasSize(1);
+    }
+
+    @Test
+    void delayedLogonDoesNotResetANewerSequence() {
+        var delayed = new FixTestConnection(this, MEMBER, "TRADER");
+        delayed.clockOffsetSeconds = -1;
+
+        delayed.sendLogon("141=Y|").expectMessages("35=5");
+
+        trader.reconnect().sendLogon("").expectMessages("35=A|34=7");
+    }
+
+    @Test
+    void possResendDoesNotReturnTheStatusOfAnEarlierDay() {
+        settleDay();
+        FixTestConnection next = trader.reconnect().logOn("");
+
+        next.sendMessage("D", "97=Y|11=a" + TERMS);
+        next.sendMessage("D", "97=Y|11=a" + TERMS.replace("54=1", "54=2"));
+
+        next.expectMessages("35=j|379=a", "150=0|11=a|54=2");
+    }
+
+    @Test
+    void possResendOfAnEarlierDayIsRefusedAlthoughItsIdWasEvicted() {
+        logOnOtherSessions(16);
+        settleDay();
+        FixTestConnection next = new FixTestConnection(this, MEMBER, "TRADER").logOn("141=Y|");
+
+        next.sendMessage("D", "97=Y|11=a|60=" + firstOrderTime + TERMS);
+        next.sendMessage("D", "97=Y|11=b|60=" + next.formatTime(0) + TERMS);
+
+        next.expectMessages("35=j|379=a", "150=0|11=b");
+    }
+
+    private void logOnOtherSessions(int count) {
+        for (int index = 0; index < count; index++) {
+            new FixTestConnection(this, MEMBER, "S" + index).logOn("").disconnect();
+        }
+    }
+
+    private void settleDay() {
+        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+    }
+}
