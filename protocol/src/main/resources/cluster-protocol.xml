@@ -460,6 +460,16 @@
     <field name="account" id="2" type="int32" description="Null for all of the member's accounts"/>
   </sbe:message>
 
+  <!-- A command in an engine's log before a CancelAll, and then from the engine to the gateway before its CancelNotice. The gateway
+       refuses the new orders that the client had sent before the cancel. -->
+  <sbe:message name="RetractOrders" id="290" sinceVersion="4">
+    <field name="clientId" id="1" type="int64"/>
+    <field name="endRequestId" id="2" type="int64" description="The requests below it are retracted"/>
+    <field name="member" id="3" type="int32"/>
+    <field name="account" id="4" type="int32" description="Null for all of the member's accounts"/>
+    <field name="gateway" id="5" type="int32"/>
+  </sbe:message>
+
   <!-- A command in an engine's log: no replica of the gateway responds to the engine's leader. -->
   <sbe:message name="GatewayLost" id="211" sinceVersion="2">
     <field name="gateway" id="1" type="int32"/>

@@ -1,22 +1,25 @@
 package io.tidemark.client;
 
+import io.tidemark.client.core.Directory;
 import io.tidemark.protocol.admin.GatewayQuery.AccountPosition;
 import io.tidemark.protocol.admin.GatewayQuery.OpenOrder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** An account's state after its event {@code lastSequence}. It replaces events that are no longer retained. */
 public record AccountSnapshot(
         String account, long lastSequence, List<OpenOrder> orders, List<AccountPosition> positions) {
-    static AccountSnapshot decode(int gateway, AccountSnapshotDecoder snapshot, DirectoryCache directory) {
-        String account = directory.resolveAccount(gateway, snapshot.account()).name();
+    static AccountSnapshot decode(AccountSnapshotDecoder snapshot, Directory directory) {
+        String account = Objects.requireNonNull(directory.findAccount(snapshot.account()))
+                .name();
         List<OpenOrder> orders = new ArrayList<>();
         for (var order : snapshot.orders()) {
             orders.add(new OpenOrder(
                     account,
                     order.orderId(),
-                    directory.getContractName(gateway, order.contract()),
+                    directory.getContracts().get(order.contract()).name(),
                     order.side(),
                     order.effect(),
                     order.timeInForce(),
@@ -29,7 +32,7 @@ public record AccountSnapshot(
         for (var position : snapshot.positions()) {
             positions.add(new AccountPosition(
                     account,
-                    directory.getContractName(gateway, position.contract()),
+                    directory.getContracts().get(position.contract()).name(),
                     position.longLots(),
                     position.shortLots()));
         }

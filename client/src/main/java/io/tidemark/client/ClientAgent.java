@@ -30,6 +30,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
     /** Covers a failover of a group that a caller can do without. */
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
 
+    /** Work for the I/O thread, and the future that fails if it cannot run. */
+    private record Submission(CompletableFuture<?> response, Consumer<ClientCore> action) {}
+
     private final PendingRequests<OrderEvent> orderRequests = new PendingRequests<>();
     private final PendingRequests<Reason> commands = new PendingRequests<>();
     private final PendingRequests<byte[]> adminCalls = new PendingRequests<>();
@@ -49,7 +54,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final CountDownLatch sessionsOpened = new CountDownLatch(1);
     private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
     private final Thread thread = new Thread(this::runEventLoop, "tidemark-client");
-    private final BlockingQueue<PendingRequests<?>.Request> submissions;
+    private final BlockingQueue<Submission> submissions;
     private final Duration requestTimeout;
     private final DirectoryCache directory;
     private final EventListener listener;
@@ -112,15 +117,11 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 commands.createRequest(group, createTimeout(group, requestTimeout.plus(extraTimeout)), sender));
     }
 
-    /** The future fails as soon as {@code gateway} is disconnected. The command is still delivered. */
-    CompletableFuture<Reason> submitCommandWhileResponsive(int gateway, PendingRequests.Sender sender) {
-        PendingRequests.Expiry timeout = createTimeout(gateway, requestTimeout);
-        return submitRequest(commands.createRequest(
-                gateway,
-                elapsedNs -> core.isSessionResponsive(gateway)
-                        ? timeout.findCause(elapsedNs)
-                        : core.describeGroup(gateway) + " is disconnected",
-                sender));
+    /** Runs {@code task} on the I/O thread, behind the requests that were submitted before. */
+    <T> CompletableFuture<T> submitTask(Function<ClientCore, T> task) {
+        var result = new CompletableFuture<T>();
+        submit(new Submission(result, target -> result.complete(task.apply(target))));
+        return result;
     }
 
     @Override
@@ -166,7 +167,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onEvent(int gateway, long requestId, AccountEventDecoder message) {
-        OrderEvent event = OrderEvent.decode(gateway, message, directory);
+        OrderEvent event = OrderEvent.decode(message, directory.getDirectory());
         liveOrders.applyEvent(event);
         listener.onEvent(event);
         orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
@@ -178,7 +179,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
         orderRequests
                 .removeRequest(requestId)
                 .ifPresent(response -> response.completeExceptionally(
-                        reason == Reason.NONE
+                        reason == Reason.UNKNOWN_CONTRACT
                                 ? new RequestNotSentException(
                                         "cancelAtEngines retracted the order before it reached its gateway", null)
                                 : new InvalidInputException(
@@ -212,7 +213,22 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onAccountSnapshot(int gateway, AccountSnapshotDecoder snapshot) {
-        listener.onSnapshot(AccountSnapshot.decode(gateway, snapshot, directory));
+        listener.onSnapshot(AccountSnapshot.decode(snapshot, directory.getDirectory()));
+    }
+
+    @Override
+    public boolean isAccountKnown(int account) {
+        return directory.getDirectory().findAccount(account) != null;
+    }
+
+    @Override
+    public boolean isContractKnown(int contract) {
+        return contract < directory.getDirectory().getContracts().size();
+    }
+
+    @Override
+    public void onDirectory(Directory reloaded) {
+        directory.addDirectory(reloaded);
     }
 
     @Override
@@ -252,14 +268,20 @@ final class ClientAgent implements CoreListener, AdminCaller {
     }
 
     private <T> CompletableFuture<T> submitRequest(PendingRequests<T>.Request request) {
-        if (!submissions.offer(request)) {
-            request.response.completeExceptionally(new RequestNotSentException("the submission queue is full", null));
+        submit(new Submission(request.response, request::sendTo));
+        return request.response;
+    }
+
+    private void submit(Submission submission) {
+        if (!submissions.offer(submission)) {
+            submission
+                    .response()
+                    .completeExceptionally(new RequestNotSentException("the submission queue is full", null));
         } else if (isClosed) {
             failSubmissions();
         } else {
             core.wakeUp();
         }
-        return request.response;
     }
 
     private void runEventLoop() {
@@ -296,9 +318,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
     }
 
     private void sendSubmissions() {
-        List<PendingRequests<?>.Request> requests = new ArrayList<>();
+        List<Submission> requests = new ArrayList<>();
         submissions.drainTo(requests);
-        requests.forEach(request -> request.sendTo(core));
+        requests.forEach(request -> request.action().accept(core));
         core.flush();
     }
 
@@ -318,7 +340,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     private void failSubmissions() {
         for (var request = submissions.poll(); request != null; request = submissions.poll()) {
-            request.response.completeExceptionally(new RequestNotSentException(describeClosure(), failure));
+            request.response().completeExceptionally(new RequestNotSentException(describeClosure(), failure));
         }
     }
 

@@ -7,10 +7,14 @@ import io.tidemark.client.core.NodeStatus;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.net.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Objects;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves names, and reloads the directory on a miss, since contracts, members and accounts can be added. Thread-safe. */
@@ -30,60 +34,48 @@ final class DirectoryCache {
     }
 
     Directory.Contract resolveContract(String name) {
-        return requireKnown(findOrReload(getAuthorityGroup(), current -> current.findContract(name)), "contract", name);
+        return requireKnown(findOrReload(current -> current.findContract(name)), "contract", name);
     }
 
     Directory.Member resolveMember(String name) {
-        return requireKnown(findOrReload(getAuthorityGroup(), current -> current.findMember(name)), "member", name);
+        return requireKnown(findOrReload(current -> current.findMember(name)), "member", name);
     }
 
     Directory.Account resolveAccount(String name) {
-        return requireKnown(findOrReload(getAuthorityGroup(), current -> current.findAccount(name)), "account", name);
+        return requireKnown(findOrReload(current -> current.findAccount(name)), "account", name);
     }
 
-    /** Resolves an index that {@code gateway} has sent. */
-    Directory.Account resolveAccount(int gateway, int index) {
-        return Objects.requireNonNull(findOrReload(gateway, current -> current.findAccount(index)));
-    }
-
-    /** Resolves an index that {@code gateway} has sent. */
-    String getContractName(int gateway, int index) {
-        return Objects.requireNonNull(findOrReload(
-                        gateway,
-                        current -> index < current.getContracts().size()
-                                ? current.getContracts().get(index)
-                                : null))
-                .name();
+    /** Takes over the addresses of {@code reloaded}, and whatever it adds. */
+    synchronized void addDirectory(Directory reloaded) {
+        Directory larger = reloaded.hasMoreNamesThan(directory) ? reloaded : directory;
+        directory = larger.withNewerContracts(directory)
+                .withNewerContracts(reloaded)
+                .withNodes(reloaded.getNodes());
     }
 
     /** Loads the contracts from a replica of shard 0 that has reached {@code minVersion}. It applies every change before any other group. */
     void reloadContracts(long minVersion) throws IOException {
-        Directory reloaded = NodeProbe.fetchDirectory(
-                config,
-                directory.getReplicas(getAuthorityGroup()),
-                status -> status.contractVersion() >= minVersion,
-                /* omitsAccounts= */ true);
-        synchronized (this) {
-            directory = directory.withNewerContracts(reloaded);
-        }
+        reloadDirectory(status -> status.contractVersion() >= minVersion, /* omitsAccounts= */ true);
     }
 
-    private int getAuthorityGroup() {
-        return directory.getLayout().getShardGroup(LedgerRequest.AUTHORITY_SHARD);
+    private void reloadDirectory(Predicate<NodeStatus> isEligible, boolean omitsAccounts) throws IOException {
+        int group = directory.getLayout().getShardGroup(LedgerRequest.AUTHORITY_SHARD);
+        Set<Endpoint> endpoints = new LinkedHashSet<>(directory.getReplicas(group));
+        // The eligible replica may have moved to another host, whose address the others know.
+        endpoints.addAll(
+                NodeProbe.fetchDirectory(config, List.copyOf(endpoints), status -> true, /* omitsAccounts= */ true)
+                        .getReplicas(group));
+        addDirectory(NodeProbe.fetchDirectory(config, List.copyOf(endpoints), isEligible, omitsAccounts));
     }
 
-    private <T> @Nullable T findOrReload(int sourceGroup, Function<Directory, @Nullable T> lookup) {
+    private <T> @Nullable T findOrReload(Function<Directory, @Nullable T> lookup) {
         T entry = lookup.apply(directory);
         if (entry != null) {
             return entry;
         }
         try {
-            Directory reloaded = NodeProbe.fetchDirectory(
-                    config, directory.getReplicas(sourceGroup), NodeStatus::isLeader, omitsAccounts);
-            synchronized (this) {
-                directory = reloaded.withNewerContracts(directory);
-            }
-            return lookup.apply(reloaded);
+            reloadDirectory(NodeStatus::isLeader, omitsAccounts);
+            return lookup.apply(directory);
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

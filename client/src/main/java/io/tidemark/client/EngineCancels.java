@@ -22,13 +22,17 @@ public final class EngineCancels {
 
     private EngineCancels() {}
 
-    /** The future fails with an {@link OutcomeUnknownException} that names an engine which did not respond. */
     public static CompletableFuture<CancelAllResult> cancelAll(
             AdminCaller caller, String member, @Nullable String account) {
-        var query = new CancelRequest.ListAwaitedGateways(member, account);
+        return cancelAll(caller, new CancelRequest.CancelAll(member, account));
+    }
+
+    /** The future fails with an {@link OutcomeUnknownException} that names an engine which did not respond. */
+    public static CompletableFuture<CancelAllResult> cancelAll(AdminCaller caller, CancelRequest.CancelAll request) {
+        var query = new CancelRequest.ListAwaitedGateways(request.member(), request.account());
         List<CompletableFuture<List<Integer>>> calls = caller.getLayout()
                 .listGroups(Role.ENGINE)
-                .mapToObj(engine -> caller.call(engine, new CancelRequest.CancelAll(member, account), ENGINE_TIMEOUT)
+                .mapToObj(engine -> caller.call(engine, request, ENGINE_TIMEOUT)
                         .thenCompose(gateways ->
                                 awaitGateways(caller, engine, query, gateways, System.nanoTime() + GATEWAY_TIMEOUT_NS)))
                 .toList();

@@ -5,6 +5,7 @@ import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.client.desk.MemberQueries;
+import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -109,36 +109,24 @@ public final class MemberClient implements AutoCloseable {
 
     /**
      * Cancels the orders of {@code accountName}, or all of the member's if it is null, also while their gateway is lost.
-     * When the future completes, no order that was accepted before the call can trade. Each order's event follows from its gateway.
-     * The client never sends an earlier order afterwards: if its gateway lacks it, it fails with {@link RequestNotSentException}.
+     * When the future completes, no order that was accepted, or placed on this client, before the call can trade. Each order's event follows
+     * from its gateway. An order that its gateway had not applied fails with {@link RequestNotSentException}.
      */
     public CompletableFuture<CancelAllResult> cancelAtEngines(String memberName, @Nullable String accountName) {
         checkIsTrading();
         int member = directory.resolveMember(memberName).index();
         List<Directory.Account> accounts =
                 accountName == null ? getDirectory().listAccounts() : List.of(directory.resolveAccount(accountName));
-        int selectedAccount = accountName == null ? -1 : accounts.get(0).index();
         Map<Integer, Set<Integer>> accountsByGateway = accounts.stream()
                 .filter(account -> account.member().index() == member)
                 .collect(Collectors.groupingBy(
                         Directory.Account::gateway, Collectors.mapping(Directory.Account::index, Collectors.toSet())));
-        var hasUnansweredOrders = new AtomicBoolean();
-        CompletableFuture<?>[] gatewayCancels = accountsByGateway.entrySet().stream()
-                .map(selection -> agent.submitCommandWhileResponsive(selection.getKey(), core -> {
-                    if (core.retractOrders(selection.getKey(), member, selection.getValue()::contains)) {
-                        hasUnansweredOrders.set(true);
-                    }
-                    return core.sendMassCancel(
-                            selection.getKey(), member, selectedAccount, /* contract= */ -1, Side.NULL_VAL);
-                }))
-                .toArray(CompletableFuture<?>[]::new);
-        // An order in transit can reach its gateway behind the engines' notice. A second round follows its arrival.
-        return EngineCancels.cancelAll(agent, memberName, accountName)
-                .thenCompose(result -> hasUnansweredOrders.get()
-                        ? CompletableFuture.allOf(gatewayCancels)
-                                .handle((unused, disconnection) -> result)
-                                .thenCompose(unused -> EngineCancels.cancelAll(agent, memberName, accountName))
-                        : CompletableFuture.completedFuture(result));
+        return agent.submitTask(core -> accountsByGateway.entrySet().stream()
+                        .flatMap(selection ->
+                                core.retractOrders(selection.getKey(), member, selection.getValue()::contains).stream())
+                        .toList())
+                .thenCompose(retractions -> EngineCancels.cancelAll(
+                        agent, new CancelRequest.CancelAll(memberName, accountName, retractions)));
     }
 
     /** Returns the contracts and the member's accounts, as last loaded. */

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.client.core.Directory;
 import io.tidemark.protocol.admin.FixedPoint;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
@@ -7,6 +8,7 @@ import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import java.math.BigDecimal;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +39,15 @@ public record OrderEvent(
         return type == EventType.REJECTED || type == EventType.REPLACE_REJECTED || type == EventType.CANCEL_REJECTED;
     }
 
-    static OrderEvent decode(int gateway, AccountEventDecoder event, DirectoryCache directory) {
+    static OrderEvent decode(AccountEventDecoder event, Directory directory) {
         return new OrderEvent(
                 event.eventType(),
-                directory.resolveAccount(gateway, event.account()).name(),
+                Objects.requireNonNull(directory.findAccount(event.account())).name(),
                 event.sequence(),
                 event.orderId(),
-                event.contract() < 0 ? null : directory.getContractName(gateway, event.contract()),
+                event.contract() < 0
+                        ? null
+                        : directory.getContracts().get(event.contract()).name(),
                 event.side(),
                 event.effect(),
                 event.quantity(),

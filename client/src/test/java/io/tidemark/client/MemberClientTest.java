@@ -9,8 +9,13 @@ import io.tidemark.client.core.SessionOptions;
 import io.tidemark.client.core.SessionRefusedException;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.AccountSnapshotEncoder;
+import io.tidemark.protocol.wire.AdminCallDecoder;
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -109,9 +114,115 @@ class MemberClientTest {
                 .containsExactly(2L, 3L);
 
         successor.sendMessage(
-                new RequestResultEncoder(), result -> result.requestId(clientId).reason(Reason.NONE));
+                new RequestResultEncoder(), result -> result.requestId(clientId).reason(Reason.UNKNOWN_CONTRACT));
         assertThatThrownBy(cancelled::join).hasCauseInstanceOf(RequestNotSentException.class);
         assertThat(List.of(otherAccountsOrder, laterOrder)).noneMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void cancelAtEnginesRetractsTheOrdersInTransitEvenIfTheQueueIsFull() throws Exception {
+        connectClient(group.createConfig().withQueueCapacity(2));
+        var unusedResponses = List.of(placeAndExpectOrder(1), placeAndExpectOrder(2));
+
+        var unused = client.cancelAtEngines("M1", null);
+
+        AdminCallDecoder call = leader.expectMessage(new AdminCallDecoder());
+        byte[] json = new byte[call.requestLength()];
+        call.getRequest(json, 0, json.length);
+        assertThat(AdminCodec.decodeRequest(json))
+                .isEqualTo(new CancelRequest.CancelAll(
+                        "M1", null, List.of(new CancelRequest.Retraction(0, clientId, clientId + 2))));
+    }
+
+    /** Such a request would cancel the orders that the member's other sessions place until the gateway is reachable again. */
+    @Test
+    void cancelAtEnginesLeavesNoMassCancelThatSelectsOrders() throws Exception {
+        connectClient(group.createConfig());
+        var response = placeAndExpectOrder(1);
+        var unused = client.cancelAtEngines("M1", null);
+        leader.skipToFrame(AdminCallDecoder.TEMPLATE_ID);
+        ScriptedNode successor = group.secondLeader;
+
+        successor.becomeLeader(2);
+        successor.skipToFrame(OpenSessionDecoder.TEMPLATE_ID);
+        successor.sendMessage(new SessionOpenedEncoder(), opened -> opened.nextRequestId(clientId));
+
+        UnsafeBuffer batch = successor.skipToFrame(RequestBatchDecoder.TEMPLATE_ID);
+        int offset = Messages.getFixedLength(batch, 0);
+        assertThat(Messages.wrapDecoder(new MassCancelDecoder(), batch, offset).contract())
+                .isEqualTo(Integer.MAX_VALUE);
+        assertThat(offset + Messages.getFixedLength(batch, offset)).isEqualTo(batch.capacity());
+        successor.sendMessage(
+                new RequestResultEncoder(), result -> result.requestId(clientId).reason(Reason.UNKNOWN_CONTRACT));
+        assertThatThrownBy(response::join).hasCauseInstanceOf(RequestNotSentException.class);
+    }
+
+    @Test
+    void gatewayThatAResumePointLacksIsReadFromItsStart() throws Exception {
+        var options = SessionOptions.DROP_COPY.withResumePoint(new ResumePoint(ScriptedNode.CLUSTER_ID, Map.of()));
+
+        assertThat(connectClient(group.createConfig(), options).resumePosition())
+                .isZero();
+    }
+
+    @Test
+    void eventOfANewAccountNeedsNoNewConnection() throws Exception {
+        connectClient(group.createConfig());
+        group.refuseConnections();
+        group.accountNames.add("A2");
+
+        leader.sendEvent(FIRST_POSITION + 1, event -> event.account(1).sequence(1));
+        leader.sendEvent(FIRST_POSITION + 2, event -> event.account(0).sequence(7));
+
+        assertThat(List.of(events.take(), events.take()))
+                .extracting(OrderEvent::account)
+                .containsExactly("A2", "A1");
+    }
+
+    @Test
+    void newAccountIsResolvedAtALeaderThatHasMoved() throws Exception {
+        connectClient(group.createConfig().withRequestTimeout(Duration.ofSeconds(5)));
+        ScriptedNode movedLeader = group.moveNode(leader);
+        movedLeader.becomeLeader(2);
+        group.accountNames.add("A2");
+
+        var unused = client.cancelOrder("A2", 1);
+
+        assertThat(client.getDirectory().findAccount("A2")).isNotNull();
+    }
+
+    @Test
+    void queryBeyondTheFrameLimitFailsWithoutBeingSent() throws Exception {
+        connectClient(group.createConfig().withRequestTimeout(Duration.ofSeconds(2)));
+
+        assertThatThrownBy(() -> client.getQueries().listOrders("M1", "A".repeat(70_000)))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("the maximum is 60000");
+    }
+
+    /** The next leader may retain more events, and then sends those instead of the gap. */
+    @Test
+    void gapIsDeliveredOnlyWithAllOfItsSnapshots() throws Exception {
+        connectClient(group.createConfig());
+        leader.sendMessage(new ResumeGapEncoder(), gap -> gap.nextPosition(900).accountCount(2));
+        leader.sendMessage(new AccountSnapshotEncoder(), snapshot -> {
+            snapshot.lastSequence(20).ordersCount(0);
+            snapshot.positionsCount(0);
+        });
+        var rejected = client.cancelOrder("A1", 1);
+        leader.expectMessage(new RequestBatchDecoder());
+        leader.sendMessage(
+                new RequestResultEncoder(), result -> result.requestId(clientId).reason(Reason.UNKNOWN_ACCOUNT));
+        assertThatThrownBy(rejected::join).hasCauseInstanceOf(InvalidInputException.class);
+        ScriptedNode successor = group.secondLeader;
+
+        successor.becomeLeader(2);
+        assertThat(successor.expectMessage(new OpenSessionDecoder()).resumePosition())
+                .isEqualTo(FIRST_POSITION);
+        successor.sendMessage(new SessionOpenedEncoder(), opened -> opened.nextRequestId(clientId + 1));
+        successor.sendEvent(FIRST_POSITION + 1, event -> event.sequence(11));
+
+        expectSequences(11);
     }
 
     @Test
@@ -229,6 +340,10 @@ class MemberClientTest {
         connectClient(group.createConfig());
 
         leader.sendMessage(new ResumeGapEncoder(), gap -> gap.nextPosition(900).accountCount(1));
+        leader.sendMessage(new AccountSnapshotEncoder(), snapshot -> {
+            snapshot.ordersCount(0);
+            snapshot.positionsCount(0);
+        });
 
         assertThatThrownBy(client.getTermination()::join).hasMessageContaining("no longer retains");
         assertThat(client.getResumePoint().positions()).containsExactly(Map.entry(0, FIRST_POSITION));
@@ -269,13 +384,19 @@ class MemberClientTest {
     }
 
     private void connectClient(ClientConfig config) throws Exception {
-        var connection = new FutureTask<>(() -> MemberClient.connect(config, events::add));
+        connectClient(config, SessionOptions.TRADING);
+    }
+
+    private OpenSessionDecoder connectClient(ClientConfig config, SessionOptions options) throws Exception {
+        var connection = new FutureTask<>(() -> MemberClient.connect(config, options, events::add));
         new Thread(connection).start();
-        clientId = leader.expectMessage(new OpenSessionDecoder()).clientId();
+        OpenSessionDecoder open = leader.expectMessage(new OpenSessionDecoder());
+        clientId = open.clientId();
         leader.sendMessage(
                 new SessionOpenedEncoder(),
                 opened -> opened.nextRequestId(clientId).nextPosition(FIRST_POSITION));
         client = connection.get();
+        return open;
     }
 
     private CompletableFuture<OrderEvent> placeAndExpectOrder(long orderId) throws InterruptedException {

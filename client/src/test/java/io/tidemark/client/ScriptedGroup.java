@@ -33,6 +33,11 @@ final class ScriptedGroup implements AutoCloseable {
         return replacement;
     }
 
+    /** Open connections stay. */
+    void refuseConnections() {
+        nodes.forEach(ScriptedNode::refuseConnections);
+    }
+
     @Override
     public void close() {
         nodes.forEach(ScriptedNode::close);

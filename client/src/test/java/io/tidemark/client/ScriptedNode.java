@@ -51,6 +51,7 @@ final class ScriptedNode implements AutoCloseable {
     private final Consumer<DirectoryEncoder> writeDirectory;
     private Socket lastSource;
     private long leaderTerm;
+    private boolean refusesConnections;
 
     ScriptedNode(Consumer<DirectoryEncoder> writeDirectory) throws IOException {
         this.writeDirectory = writeDirectory;
@@ -92,6 +93,10 @@ final class ScriptedNode implements AutoCloseable {
                 Messages.encode(new AccountEventEncoder(), writeFields));
     }
 
+    synchronized void refuseConnections() {
+        refusesConnections = true;
+    }
+
     @Override
     public void close() {
         CloseHelper.close(listener);
@@ -122,7 +127,9 @@ final class ScriptedNode implements AutoCloseable {
     }
 
     private void handleLogon(Socket client, LogonDecoder logon) {
-        if (logon.tokens().next().token().equals(TOKEN)) {
+        if (refusesConnections) {
+            CloseHelper.close(client);
+        } else if (logon.tokens().next().token().equals(TOKEN)) {
             clients.add(client);
             sendFrame(client, Messages.encode(new LogonAcceptedEncoder(), accepted -> accepted.clusterId(CLUSTER_ID)));
             sendStatus(client);

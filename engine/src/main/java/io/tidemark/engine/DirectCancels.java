@@ -1,11 +1,13 @@
 package io.tidemark.engine;
 
+import io.tidemark.margin.Bounds;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.CancelAllDecoder;
 import io.tidemark.protocol.wire.CancelAllEncoder;
@@ -14,11 +16,15 @@ import io.tidemark.protocol.wire.GatewayLostDecoder;
 import io.tidemark.protocol.wire.GatewayLostEncoder;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RetractOrdersDecoder;
+import io.tidemark.protocol.wire.RetractOrdersEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +76,11 @@ final class DirectCancels {
                 Reason.CANCEL_REQUESTED);
     }
 
+    void onRetractOrders(RetractOrdersDecoder command) {
+        barriers[command.gateway()].addRetraction(
+                new CancelScope(command.member(), command.account()), command.clientId(), command.endRequestId());
+    }
+
     void onGatewayLost(GatewayLostDecoder command) {
         int gateway = command.gateway();
         watched[gateway] = false;
@@ -88,11 +99,28 @@ final class DirectCancels {
                 : null;
     }
 
-    byte[] encodeCancelAll(String member, @Nullable String account) {
-        CancelScope scope = resolveScope(member, account);
-        return Messages.encode(
+    List<byte[]> encodeCancelAll(CancelRequest.CancelAll request) {
+        CancelScope scope = resolveScope(request.member(), request.account());
+        List<CancelRequest.Retraction> retractions = Objects.requireNonNullElse(request.retractions(), List.of());
+        Bounds.checkRange("the number of retractions", retractions.size(), 0, barriers.length);
+        List<byte[]> commands = new ArrayList<>();
+        for (CancelRequest.Retraction retraction : retractions) {
+            if (listGateways(scope).noneMatch(gateway -> gateway == retraction.gateway())) {
+                throw new InvalidInputException(
+                        "gateway " + retraction.gateway() + " of a retraction has none of the selected accounts");
+            }
+            commands.add(Messages.encode(
+                    new RetractOrdersEncoder(),
+                    command -> command.clientId(retraction.clientId())
+                            .endRequestId(retraction.endRequestId())
+                            .member(scope.member())
+                            .account(scope.account())
+                            .gateway(retraction.gateway())));
+        }
+        commands.add(Messages.encode(
                 new CancelAllEncoder(),
-                command -> command.member(scope.member()).account(scope.account()));
+                command -> command.member(scope.member()).account(scope.account())));
+        return commands;
     }
 
     List<Integer> listAwaitedGateways(String member, @Nullable String account) {

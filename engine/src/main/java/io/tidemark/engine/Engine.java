@@ -20,6 +20,7 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GroupView;
@@ -55,6 +56,7 @@ import io.tidemark.protocol.wire.RemoveOrderDecoder;
 import io.tidemark.protocol.wire.RemoveOrdersDecoder;
 import io.tidemark.protocol.wire.ReservationReleaseDecoder;
 import io.tidemark.protocol.wire.ReservationRequestDecoder;
+import io.tidemark.protocol.wire.RetractOrdersDecoder;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.StepAckDecoder;
@@ -236,6 +238,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case ReservationRequestDecoder.TEMPLATE_ID -> reservations.onRequest(buffer, offset);
             case CancelAllDecoder.TEMPLATE_ID ->
                 directCancels.onCancelAll(Messages.wrapDecoder(new CancelAllDecoder(), buffer, offset));
+            case RetractOrdersDecoder.TEMPLATE_ID ->
+                directCancels.onRetractOrders(Messages.wrapDecoder(new RetractOrdersDecoder(), buffer, offset));
             case OrderCapacityDecoder.TEMPLATE_ID ->
                 orders.setCapacity(Messages.wrapDecoder(new OrderCapacityDecoder(), buffer, offset)
                         .maxOrderCount());
@@ -252,8 +256,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     }
 
     @Override
-    public byte[] encodeCancelAll(String member, @Nullable String account) {
-        return directCancels.encodeCancelAll(member, account);
+    public List<byte[]> encodeCancelAll(CancelRequest.CancelAll request) {
+        return directCancels.encodeCancelAll(request);
     }
 
     @Override

@@ -53,6 +53,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.protocol.wire.RetractOrdersDecoder;
 import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
@@ -355,6 +356,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         settings.writeSnapshot(output);
         holder.writeSnapshot(output);
         deduplicator.writeSnapshot(output);
+        dispatcher.getRetractedOrders().writeSnapshot(output);
         counters.writeSnapshot(output);
         leases.writeSnapshot(output);
         credit.writeSnapshot(output);
@@ -379,6 +381,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         settings.readSnapshot(input);
         holder.readSnapshot(input);
         deduplicator.readSnapshot(input);
+        dispatcher.getRetractedOrders().readSnapshot(input);
         counters.readSnapshot(input);
         leases.readSnapshot(input);
         credit.readSnapshot(input);
@@ -444,6 +447,16 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 leases.onGrant(layout.getIndexInRole(sourceGroup), grant.requestTimeNs());
                 holder.recordLedgerRoundTrip(grant.requestTimeNs());
                 parkedRequests.retryLeaseWaits();
+            }
+            case RetractOrdersDecoder.TEMPLATE_ID -> {
+                RetractOrdersDecoder retraction = wrapDecoder(new RetractOrdersDecoder(), buffer, offset);
+                dispatcher
+                        .getRetractedOrders()
+                        .addRetraction(
+                                retraction.member(),
+                                retraction.clientId(),
+                                retraction.account(),
+                                retraction.endRequestId());
             }
             case CancelNoticeDecoder.TEMPLATE_ID ->
                 onCancelNotice(sourceGroup, wrapDecoder(new CancelNoticeDecoder(), buffer, offset));

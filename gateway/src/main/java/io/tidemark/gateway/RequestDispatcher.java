@@ -24,6 +24,7 @@ final class RequestDispatcher {
     private final RequestDeduplicator deduplicator;
     private final Prefetcher prefetcher;
     private final RequestDeduplicator.RequestHandler batchHandler = this::dispatchFromBatch;
+    private final RetractedOrders retractedOrders = new RetractedOrders();
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
     private final CancelOrderDecoder cancel = new CancelOrderDecoder();
@@ -52,6 +53,10 @@ final class RequestDispatcher {
         this.cancellations = cancellations;
         this.massCancels = massCancels;
         this.listener = listener;
+    }
+
+    RetractedOrders getRetractedOrders() {
+        return retractedOrders;
     }
 
     void dispatchBatch(DirectBuffer buffer, int offset, int length) {
@@ -97,7 +102,10 @@ final class RequestDispatcher {
         AccountState account = resolveAccount(accountIndex, clientId, requestId);
         request.clientId = clientId;
         request.requestId = requestId;
-        if (account != null
+        if (account != null && !request.isReplace && retractedOrders.checkOrder(account, clientId, requestId)) {
+            // The result of the mass cancel that replaces the order in the client's retransmissions.
+            listener.onRequestResult(clientId, requestId, Reason.UNKNOWN_CONTRACT);
+        } else if (account != null
                 && !shedder.tryShedRequest(request, account)
                 && !parkedRequests.decideOrPark(request, account)) {
             request = new Request();

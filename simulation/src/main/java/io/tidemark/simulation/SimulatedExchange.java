@@ -13,6 +13,7 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -141,9 +142,14 @@ public final class SimulatedExchange {
 
     /** Makes one attempt to cancel the orders of {@code account} at {@code engine}, or all of the member's if it is null. */
     public void sendCancelAll(int engine, String member, @Nullable String account, Runnable onConfirmed) {
-        byte[] command = getEngine(engine).encodeCancelAll(member, account);
+        sendCancelAll(engine, new CancelRequest.CancelAll(member, account), onConfirmed);
+    }
+
+    public void sendCancelAll(int engine, CancelRequest.CancelAll request, Runnable onConfirmed) {
+        List<byte[]> commands = getEngine(engine).encodeCancelAll(request);
         cluster.findLeader(layout.getEngineGroup(engine)).ifPresent(leader -> {
-            if (leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length)) {
+            if (commands.stream()
+                    .allMatch(command -> leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length))) {
                 leader.getReplica().addReadBarrier(isCurrent -> {
                     if (isCurrent) {
                         onConfirmed.run();

@@ -5,6 +5,8 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.CancelRequest;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.Effect;
@@ -19,6 +21,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Selector;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -175,11 +178,15 @@ public final class ClientCore implements Closeable {
     }
 
     /**
-     * Stops delivering the unanswered new orders of the selected accounts of {@code member}, before a mass cancel of those accounts. One
-     * that {@code gateway} has not received gets the result {@code NONE} instead of an event. Returns whether there was such an order.
+     * Stops delivering the unanswered new orders of the selected accounts of {@code member}, before a cancel-all at the engines. One
+     * that {@code gateway} has not applied gets the result {@code UNKNOWN_CONTRACT} instead of an event. If one may be in transit, it returns what
+     * the cancel-all must include.
      */
-    public boolean retractOrders(int gateway, int member, IntPredicate isAccountSelected) {
-        return getRequests(gateway).retractOrders(member, isAccountSelected);
+    public Optional<CancelRequest.Retraction> retractOrders(int gateway, int member, IntPredicate isAccountSelected) {
+        RequestQueue queue = getRequests(gateway);
+        return queue.retractOrders(member, isAccountSelected)
+                ? Optional.of(new CancelRequest.Retraction(gateway, queue.getClientId(), queue.getWrittenEndId()))
+                : Optional.empty();
     }
 
     /** A price outside the daily limits is refused with {@code PRICE_LIMIT}. */
@@ -208,6 +215,12 @@ public final class ClientCore implements Closeable {
 
     public long sendAdminCall(int group, AdminRequest<?> request) {
         byte[] message = AdminCodec.encodeCall(++lastCallId, request);
+        // A node closes a member's connection on a longer frame. Only an operator's commands can be longer.
+        if (!(request instanceof LedgerRequest.Submit || request instanceof LedgerRequest.PreviewSettlement)
+                && message.length > SessionProtocol.MAX_REQUEST_FRAME_LENGTH) {
+            throw new InvalidInputException("the request has " + message.length + " bytes, and the maximum is "
+                    + SessionProtocol.MAX_REQUEST_FRAME_LENGTH);
+        }
         return getSession(group).getCalls().addCall(lastCallId, message) ? lastCallId : QUEUE_FULL;
     }
 

@@ -30,6 +30,19 @@ public interface CoreListener {
 
     default void onAccountSnapshot(int gateway, AccountSnapshotDecoder snapshot) {}
 
+    /** Returns whether the listener can resolve an index of a gateway's message. Otherwise that message waits for {@link #onDirectory}. */
+    default boolean isAccountKnown(int account) {
+        return true;
+    }
+
+    /** Like {@link #isAccountKnown}. */
+    default boolean isContractKnown(int contract) {
+        return true;
+    }
+
+    /** A node has sent its directory, which may lack the accounts. */
+    default void onDirectory(Directory directory) {}
+
     /** Every event of {@code gateway} before {@code position} is delivered. Also called when a session opens. */
     default void onEventPosition(int gateway, long position) {}
 }

@@ -112,6 +112,11 @@ public final class Directory {
                 : this;
     }
 
+    /** Members and accounts are only added, in one order. So of two directories for the same users, the larger includes the other. */
+    public boolean hasMoreNamesThan(Directory other) {
+        return membersByName.size() + accountsByName.size() > other.membersByName.size() + other.accountsByName.size();
+    }
+
     /** Rises with each listing, expiry, halt and change of price limits. */
     public long getContractVersion() {
         return contractVersion;

@@ -17,6 +17,10 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.Selector;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A client's conversation with one replica group, which continues across leaders and connections. */
@@ -39,14 +43,19 @@ final class GroupSession implements LeaderTracker.Listener {
     private final LeaderTracker tracker;
     private final RequestQueue requests;
     private final CallQueue calls;
+    private final NameCheck nameCheck;
     private final WritePacer pacer = new WritePacer(System.nanoTime());
     private State state = State.NOT_REQUIRED;
     private long eventPosition;
 
-    /** Becomes {@code eventPosition} after the last snapshot of a gap, so that a failover repeats them all. */
-    private long positionAfterGap;
+    /** The leader's frames from the first one with an unknown name, until its directory has arrived. */
+    private final Queue<UnsafeBuffer> heldFrames = new ArrayDeque<>();
 
-    private int missingSnapshotCount;
+    /** The snapshots of a gap, until the last has arrived. After a failover the next leader may send events instead of the gap. */
+    private final List<UnsafeBuffer> gapSnapshots = new ArrayList<>();
+
+    private long positionAfterGap;
+    private int gapAccountCount;
 
     GroupSession(
             int group,
@@ -64,6 +73,7 @@ final class GroupSession implements LeaderTracker.Listener {
         long clientId = new SecureRandom().nextLong(ClientCore.MIN_CLIENT_ID, SessionProtocol.MAX_CLIENT_ID);
         requests = new RequestQueue(clientId, config.queueCapacity());
         calls = new CallQueue(config.queueCapacity());
+        nameCheck = new NameCheck(listener);
     }
 
     GroupSession requireSession() {
@@ -124,10 +134,42 @@ final class GroupSession implements LeaderTracker.Listener {
             state = State.CLOSED;
         }
         calls.rewindAll();
+        heldFrames.clear();
+        gapSnapshots.clear();
+    }
+
+    @Override
+    public void onDirectory(Directory directory, boolean isFromLeader) throws IOException {
+        listener.onDirectory(directory);
+        while (isFromLeader && !heldFrames.isEmpty()) {
+            UnsafeBuffer frame = heldFrames.element();
+            if (!nameCheck.areNamesKnown(frame, 0, frame.capacity())) {
+                tracker.requestDirectory();
+                return;
+            }
+            dispatchFrame(heldFrames.remove(), 0, frame.capacity());
+        }
     }
 
     @Override
     public void onLeaderMessage(UnsafeBuffer buffer, int offset, int length) throws IOException {
+        if (heldFrames.isEmpty()) {
+            if (nameCheck.areNamesKnown(buffer, offset, length)) {
+                dispatchFrame(buffer, offset, length);
+                return;
+            }
+            tracker.requestDirectory();
+        }
+        heldFrames.add(copyFrame(buffer, offset, length));
+    }
+
+    private static UnsafeBuffer copyFrame(UnsafeBuffer buffer, int offset, int length) {
+        byte[] bytes = new byte[length];
+        buffer.getBytes(offset, bytes);
+        return new UnsafeBuffer(bytes);
+    }
+
+    private void dispatchFrame(UnsafeBuffer buffer, int offset, int length) throws IOException {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case EventBatchDecoder.TEMPLATE_ID -> onEventBatch(buffer, offset, length);
@@ -142,8 +184,8 @@ final class GroupSession implements LeaderTracker.Listener {
             case ResumeGapDecoder.TEMPLATE_ID ->
                 onResumeGap(Messages.wrapDecoder(new ResumeGapDecoder(), buffer, offset));
             case AccountSnapshotDecoder.TEMPLATE_ID -> {
-                listener.onAccountSnapshot(group, Messages.wrapDecoder(new AccountSnapshotDecoder(), buffer, offset));
-                expectSnapshots(missingSnapshotCount - 1);
+                gapSnapshots.add(copyFrame(buffer, offset, length));
+                deliverGapIfComplete();
             }
             default -> throw new ProtocolException("unexpected message with template id " + templateId);
         }
@@ -163,7 +205,6 @@ final class GroupSession implements LeaderTracker.Listener {
             throw new IOException("the node is a deposed leader that lacks requests which its successor has applied");
         }
         state = State.OPEN;
-        missingSnapshotCount = 0;
         requests.rewindTo(opened.nextRequestId());
         if (isGateway) {
             advancePosition(eventPosition == SessionProtocol.LATEST_POSITION ? opened.nextPosition() : eventPosition);
@@ -206,13 +247,17 @@ final class GroupSession implements LeaderTracker.Listener {
 
     private void onResumeGap(ResumeGapDecoder gap) {
         positionAfterGap = gap.nextPosition();
-        listener.onResumeGap(group, gap.accountCount());
-        expectSnapshots(gap.accountCount());
+        gapAccountCount = gap.accountCount();
+        deliverGapIfComplete();
     }
 
-    private void expectSnapshots(int snapshotCount) {
-        missingSnapshotCount = snapshotCount;
-        if (snapshotCount == 0) {
+    private void deliverGapIfComplete() {
+        if (gapSnapshots.size() == gapAccountCount) {
+            listener.onResumeGap(group, gapAccountCount);
+            for (UnsafeBuffer snapshot : gapSnapshots) {
+                listener.onAccountSnapshot(group, Messages.wrapDecoder(new AccountSnapshotDecoder(), snapshot, 0));
+            }
+            gapSnapshots.clear();
             advancePosition(positionAfterGap);
         }
     }

@@ -27,6 +27,8 @@ final class LeaderTracker {
         /** The connection to the previous leader is closed, so nothing more arrives from it. */
         void onLeaderLost();
 
+        void onDirectory(Directory directory, boolean isFromLeader) throws IOException;
+
         void onLeaderMessage(UnsafeBuffer buffer, int offset, int length) throws IOException;
     }
 
@@ -50,6 +52,7 @@ final class LeaderTracker {
     private final Listener listener;
     private final Replica[] replicas;
     private @Nullable Replica leader;
+    private boolean isDirectoryRequestDue;
     private long leaderTerm;
     private long highestTerm;
     private long contractVersion;
@@ -121,10 +124,18 @@ final class LeaderTracker {
         leaderSilenceNs += elapsedNs;
         if (leader != null) {
             leaderSeenNs = nowNs;
+            isDirectoryRequestDue = isDirectoryRequestDue
+                    && !leader.connection.sendNow(Messages.encode(
+                            new DirectoryRequestEncoder(), request -> request.omitAccounts(Flag.FALSE)));
         }
         for (Replica replica : replicas) {
             replica.runTimers(nowNs);
         }
+    }
+
+    /** Asks the leader for its directory with the accounts. The request is sent once the connection has room. */
+    void requestDirectory() {
+        isDirectoryRequestDue = true;
     }
 
     long getContractVersion() {
@@ -179,7 +190,8 @@ final class LeaderTracker {
                 }
             } else if (connection.getFailure() instanceof SessionRefusedException refusal && refusal.isPermanent()) {
                 throw refusal;
-            } else if (reconnectDelayNs == 0 || nowNs - connectTimeNs >= reconnectDelayNs) {
+            } else if ((reconnectDelayNs == 0 || nowNs - connectTimeNs >= reconnectDelayNs)
+                    && endpoint.lookUpAddress().isDone()) {
                 isLeader = false;
                 hasLoggedOn = false;
                 mayHaveNewAddresses = false;
@@ -222,6 +234,7 @@ final class LeaderTracker {
                 var directory =
                         new Directory(expectedClusterId, Messages.wrapDecoder(new DirectoryDecoder(), buffer, offset));
                 updateAddresses(directory.getReplicas(group));
+                listener.onDirectory(directory, this == leader);
             } else if (this == leader) {
                 leaderSilenceNs = 0;
                 listener.onLeaderMessage(buffer, offset, length);

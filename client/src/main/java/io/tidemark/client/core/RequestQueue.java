@@ -25,6 +25,7 @@ final class RequestQueue {
     /** A slot holds one request, and in its last byte whether that is answered. */
     private static final int SLOT_LENGTH = Messages.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH + 1;
 
+    private static final int NO_CONTRACT = Integer.MAX_VALUE;
     private static final int INITIAL_CAPACITY = 1_024;
 
     private final RequestBatchEncoder batch = new RequestBatchEncoder();
@@ -36,6 +37,9 @@ final class RequestQueue {
     private long appliedId;
     private long sendId;
     private long tailId;
+
+    /** The requests below it have been written to some connection. */
+    private long writtenEndId;
 
     /**
      * The next id that the session's leader accepts without a gap. A request from here on is sent even if it is already
@@ -64,6 +68,10 @@ final class RequestQueue {
         return sendId;
     }
 
+    long getWrittenEndId() {
+        return writtenEndId;
+    }
+
     boolean hasUnsentRequests() {
         return sendId < tailId;
     }
@@ -89,14 +97,14 @@ final class RequestQueue {
     }
 
     /**
-     * Overwrites each unanswered new order of the selected accounts of {@code member} with a mass cancel of its account, contract and
-     * side. Request ids have no gaps, so it cannot just be dropped. A group that has applied the order ignores the substitute.
+     * Overwrites each unanswered new order of the selected accounts of {@code member} with a mass cancel that selects
+     * nothing, and gets the result {@code UNKNOWN_CONTRACT}. Request ids have no gaps, so it cannot just be dropped. A group that has applied the order ignores the substitute.
      *
-     * @return whether there was such an order
+     * @return whether such an order has been written to a connection
      */
     boolean retractOrders(int member, IntPredicate isAccountSelected) {
         var order = new NewOrderDecoder();
-        boolean hasRetracted = false;
+        boolean isInTransit = false;
         for (long requestId = headId; requestId < tailId; requestId++) {
             int offset = getSlotOffset(requestId);
             if (!isAnswered(requestId)
@@ -109,12 +117,12 @@ final class RequestQueue {
                                 new MassCancelEncoder(),
                                 cancel -> cancel.member(member)
                                         .account(order.account())
-                                        .contract(order.contract())
+                                        .contract(NO_CONTRACT)
                                         .side(order.side())));
-                hasRetracted = true;
+                isInTransit |= requestId < writtenEndId;
             }
         }
-        return hasRetracted;
+        return isInTransit;
     }
 
     /** Returns whether {@code requestId} is one of this client's, and if so releases the request. */
@@ -160,6 +168,7 @@ final class RequestQueue {
             length += requestLength;
         }
         expectedId = Math.max(expectedId, sendId);
+        writtenEndId = Math.max(writtenEndId, sendId);
         return length;
     }
 

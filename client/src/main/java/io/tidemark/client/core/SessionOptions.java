@@ -26,9 +26,10 @@ public record SessionOptions(Mode mode, @Nullable ResumePoint resumePoint) {
         return new SessionOptions(mode, point);
     }
 
+    /** A point lacks a gateway that its client never reached. Any event of that gateway may then be undelivered. */
     long getStartPosition(int gateway) {
         return resumePoint == null
                 ? SessionProtocol.LATEST_POSITION
-                : resumePoint.positions().getOrDefault(gateway, SessionProtocol.LATEST_POSITION);
+                : resumePoint.positions().getOrDefault(gateway, 0L);
     }
 }

@@ -16,7 +16,20 @@ public sealed interface CancelRequest extends AdminRequest<List<Integer>> {
     String account();
 
     /** The node logs {@link GroupView.EngineView#encodeCancelAll} before it reads the result. */
-    record CancelAll(String member, @Nullable String account) implements CancelRequest {}
+    record CancelAll(
+            String member,
+            @Nullable String account,
+            @Nullable List<Retraction> retractions) implements CancelRequest {
+        public CancelAll(String member, @Nullable String account) {
+            this(member, account, null);
+        }
+    }
+
+    /** The selected new orders of a client that may be in transit to {@code gateway}: its requests below {@code endRequestId}. */
+    record Retraction(int gateway, long clientId, long endRequestId) {
+        /** How many clients of a member have retractions at a time: four times its connections to one replica. */
+        public static final int MAX_CLIENT_COUNT = 256;
+    }
 
     record ListAwaitedGateways(String member, @Nullable String account) implements CancelRequest {}
 

@@ -39,8 +39,8 @@ public interface GroupView {
         /** Returns one position per shard. It includes the marks of trades that are not published yet. */
         List<FeedPosition> listFeedPositions();
 
-        /** Returns the log command for a {@link CancelRequest.CancelAll}. */
-        byte[] encodeCancelAll(String member, @Nullable String account);
+        /** Returns the log commands for {@code request}. */
+        List<byte[]> encodeCancelAll(CancelRequest.CancelAll request);
 
         /** Returns the result of a {@link CancelRequest}. */
         List<Integer> listAwaitedGateways(String member, @Nullable String account);

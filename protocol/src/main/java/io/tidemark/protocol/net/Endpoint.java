@@ -1,9 +1,10 @@
 package io.tidemark.protocol.net;
 
 import io.tidemark.protocol.base.InvalidInputException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -32,9 +33,21 @@ public record Endpoint(String host, int port) {
         return new Endpoint(matcher.group(1), Integer.parseInt(matcher.group(2)));
     }
 
-    /** Looks the host up, which may block unless it is an IP address. */
+    /** Returns the host's last known address, and refreshes it in the background. Only the host's first lookup is awaited. */
+    public CompletableFuture<InetSocketAddress> lookUpAddress() {
+        return HostResolver.resolveHost(host).thenApply(address -> new InetSocketAddress(address, port));
+    }
+
+    /** Like {@link #lookUpAddress}, so it blocks only during the first lookup of the host in this process. */
     public InetSocketAddress resolveAddress() throws UnknownHostException {
-        return new InetSocketAddress(InetAddress.getAllByName(host)[0], port);
+        try {
+            return lookUpAddress().join();
+        } catch (CompletionException error) {
+            if (error.getCause() instanceof UnknownHostException unknownHost) {
+                throw unknownHost;
+            }
+            throw error;
+        }
     }
 
     @Override

@@ -73,7 +73,7 @@ record AdminCall(
     private void submitCancel(CancelRequest.CancelAll request) {
         try {
             var engine = (GroupView.EngineView) service.getView();
-            submitRequest(request, List.of(engine.encodeCancelAll(request.member(), request.account())));
+            submitRequest(request, engine.encodeCancelAll(request));
         } catch (InvalidInputException e) {
             sendFailure(e);
         }

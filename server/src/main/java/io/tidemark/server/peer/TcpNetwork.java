@@ -10,7 +10,6 @@ import io.tidemark.replication.io.Network;
 import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.ThrottledLog;
-import io.tidemark.server.loop.Worker;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -38,7 +37,6 @@ public final class TcpNetwork implements Network, Poller {
     private final PeerIdentity identity;
     private final @Nullable SSLContext tlsContext;
     private final EventLoop loop;
-    private final Worker resolver;
     private final ThrottledLog log;
     private final Peer[] peers;
     private final LinkOwner linkOwner = new LinkOwner();
@@ -63,7 +61,6 @@ public final class TcpNetwork implements Network, Poller {
         this.identity = identity;
         this.tlsContext = tlsContext;
         this.loop = loop;
-        resolver = Worker.create("name-resolver", loop);
         failureReporter = (link, cause) -> loop.execute(() -> linkOwner.onFailure(link, cause));
         log = new ThrottledLog(TcpNetwork.class, loop);
         peers = new Peer[addresses.size()];
@@ -199,15 +196,16 @@ public final class TcpNetwork implements Network, Poller {
                 reconnectDelayNs = Math.min(2 * reconnectDelayNs, MAX_RECONNECT_DELAY_NS);
             }
             isResolving = true;
-            resolver.submit(() -> new InetSocketAddress(address.host(), address.port()), this::onResolved);
+            var unused = address.lookUpAddress()
+                    .whenComplete((resolved, failure) -> loop.execute(() -> onResolved(resolved)));
         }
 
-        void onResolved(InetSocketAddress socketAddress) {
+        void onResolved(@Nullable InetSocketAddress socketAddress) {
             isResolving = false;
             if (link != null) {
                 return;
             }
-            if (socketAddress.isUnresolved()) {
+            if (socketAddress == null) {
                 log.logWarning("cannot resolve the host of peer {}", address);
                 reportDisconnect();
                 return;
