@@ -36,6 +36,30 @@ class FixDeliveryTest extends GatewayFixture {
         refusing.reconnect().sendLogon("").expectMessages("35=A|34=5", "34=6|150=F", "35=2");
     }
 
+    /** QuickFIX C++ restarts before the gateway's midnight, and counts the Logout of each refused Logon. */
+    @Test
+    void engineThatCountedLogoutsBeforeMidnightGetsItsFill() {
+        FixTestConnection early = new FixTestConnection(this, OTHER_MEMBER, "EARLY").logOn("");
+        for (int count = 0; count < 9; count++) {
+            early.sendMessage("0", "");
+        }
+        early.sendMessage("D", "11=a|1=OTHER_ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|");
+        early.completeLogout();
+        early.nextSeqNum = 1;
+        for (int count = 0; count < 3; count++) {
+            early = early.reconnect().sendLogon("");
+            early.expectMessages("35=5");
+            early.nextSeqNum++;
+        }
+        fillOrder(-2, 1, 100);
+        nowNs += Duration.ofDays(1).toNanos();
+
+        early = early.reconnect().sendLogon("");
+        early.sendMessage("5", "58=MsgSeqNum too low, expecting 4 but received 1|");
+
+        early.reconnect().sendLogon("").expectMessages("35=A|34=5", "150=F", "35=2");
+    }
+
     @Test
     void fillMovesBehindEachLogonUntilTheClientAcceptsOne() {
         FixTestConnection refusing = sendLowLogonOfANewDay();

@@ -40,6 +40,9 @@ final class FixSession {
     /** A resent request with no later {@code OrigSendingTime} may have been applied before, and is not applied. */
     long resendCutoffTimeUs = NO_TIME;
 
+    /** No earlier than the requests of release 0.2.0, which kept no times. The first entry after the upgrade sets it. */
+    long maxUntimedRequestTimeUs = NO_TIME;
+
     // When the sequence numbers last started at 1.
     int sequenceTradingDay = -1;
     long sequenceEpochDay;
@@ -74,6 +77,11 @@ final class FixSession {
 
     void raiseResendCutoff(long timeUs) {
         resendCutoffTimeUs = Math.max(resendCutoffTimeUs, timeUs);
+    }
+
+    /** Call this before the client is asked for numbers that the session may have applied, and after its Logon is recorded. */
+    void refuseEarlierRequests() {
+        raiseResendCutoff(Math.max(lastRequestTimeUs, Math.min(maxUntimedRequestTimeUs, lastSendingTimeUs)));
     }
 
     /** The next Logon below the expected number counts as a restart of the client's sequence. */
@@ -116,6 +124,7 @@ final class FixSession {
         output.writeLong(resendCutoffTimeUs);
         history.writeSnapshot(output);
         output.writeLong(lastRequestTimeUs);
+        output.writeLong(maxUntimedRequestTimeUs);
     }
 
     static FixSession readSnapshot(DataInput input, SessionPools pools) throws IOException {
@@ -140,11 +149,18 @@ final class FixSession {
         session.history.readSnapshot(input);
         if (Snapshots.getVersion(input) >= 4) {
             session.lastRequestTimeUs = input.readLong();
+            session.maxUntimedRequestTimeUs = input.readLong();
+        } else if (session.lastSendingTimeUs == 0) {
+            // The session has received nothing since version 2.
+            session.maxUntimedRequestTimeUs = Long.MAX_VALUE;
         } else {
             // Version 3 has whole seconds.
             session.lastRequestTimeUs = getEndOfSecondUs(session.lastSendingTimeUs);
             session.lastSendingTimeUs = TimeUnit.SECONDS.toMicros(session.lastSendingTimeUs);
-            session.resendCutoffTimeUs = getEndOfSecondUs(session.resendCutoffTimeUs);
+            // A cutoff of 0 is the missing time of version 2.
+            session.resendCutoffTimeUs = session.resendCutoffTimeUs == 0
+                    ? session.lastRequestTimeUs
+                    : getEndOfSecondUs(session.resendCutoffTimeUs);
         }
         return session;
     }

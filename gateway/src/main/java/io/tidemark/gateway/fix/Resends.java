@@ -21,7 +21,7 @@ final class Resends {
         boolean hasRestarted = firstSeqNum == 1 && delivery.isNewConnection && resets.hasDayChanged(session);
         if (hasRestarted && delivery.isAwaitingFirstMessage) {
             // It may have queued requests below the expected number.
-            session.raiseResendCutoff(session.lastRequestTimeUs);
+            session.refuseEarlierRequests();
             session.inbound.rewindToFirstSeqNum();
         } else if (firstSeqNum > 1 && firstSeqNum < delivery.confirmedSeqNum && delivery.isAwaitingFirstMessage) {
             // The client lacks what it has confirmed, so its numbers are those of another sequence.

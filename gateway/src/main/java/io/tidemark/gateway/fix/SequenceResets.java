@@ -43,7 +43,7 @@ final class SequenceResets {
             session.resendCutoffTimeUs = FixSession.NO_TIME;
         } else {
             // The gateway will request the earlier numbers. A client that has not restarted has old orders there.
-            session.raiseResendCutoff(session.lastRequestTimeUs);
+            session.refuseEarlierRequests();
         }
     }
 

@@ -122,6 +122,8 @@ final class SessionLifecycle {
     /** The connections are gone, but no order is cancelled yet: the gateway allows each client time to return. */
     void onLeaderChange() {
         sessions.getSessions().forEach(this::detachConnection);
+        sessions.limitUntimedRequests(TimeUnit.MILLISECONDS.toMicros(sender.getWallTimeMs())
+                + TimeUnit.SECONDS.toMicros(FixLimits.MAX_CLOCK_SKEW_SECONDS + 1));
     }
 
     void recordReceipt(FixSession session) {

@@ -165,6 +165,12 @@ final class SessionTable {
         removeOldestReplacedSessions();
     }
 
+    /** No client's clock has passed {@code timeUs} so far. */
+    void limitUntimedRequests(long timeUs) {
+        historyOwners.forEach(
+                session -> session.maxUntimedRequestTimeUs = Math.min(session.maxUntimedRequestTimeUs, timeUs));
+    }
+
     void enforceOutOfOrderLimit() {
         evictExcess(
                 sessions,
@@ -271,8 +277,8 @@ final class SessionTable {
                 .limit(excessCount)
                 .collect(Collectors.toSet());
         for (FixSession session : removedSessions) {
-            resendCutoffTimesUs.merge(
-                    session.member, Math.max(session.lastRequestTimeUs, session.resendCutoffTimeUs), Math::max);
+            session.raiseResendCutoff(Math.max(session.lastRequestTimeUs, session.maxUntimedRequestTimeUs));
+            resendCutoffTimesUs.merge(session.member, session.resendCutoffTimeUs, Math::max);
         }
         historyOwners.removeAll(removedSessions);
     }
