@@ -31,6 +31,7 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.server.archive.ArchiveConfig;
@@ -299,6 +300,33 @@ class ArchiveTest {
         assertThat(listRows(node, ArchiveQuery.ListFills::new, "MAKER", 1, null))
                 .extracting(Fill::tradeId)
                 .isEqualTo(listReceivedTradeIds(COUNTERPARTY));
+    }
+
+    /** After a restore, a kept archive volume holds intact files with the numbers that the cluster uses again. */
+    @Test
+    void fileOfAnAbandonedHistoryIsReplaced() throws IOException {
+        startExchange(8 << 10);
+        trade(FIRST_ACCOUNT, Side.BUY, Effect.OPEN, 7, "100");
+        settleDay("100");
+        listShardNodes().forEach(this::waitUntilRebuilt);
+        String name = SegmentFile.formatName(0);
+        DiskFile abandonedFile = listShardNodes().get(0).getDisk().openReadOnlyFile(name);
+        ByteBuffer abandonedContent = ByteBuffer.allocate((int) abandonedFile.getSize());
+        abandonedFile.read(0, abandonedContent);
+
+        startExchange(8 << 10);
+        SimulatedNode<StateMachine> node = listShardNodes().get(2);
+        node.crashProcess();
+        node.getDisk().openFile(name).write(0, abandonedContent.flip());
+        trade(FIRST_ACCOUNT, Side.BUY, Effect.OPEN, 3, "100");
+        settleDay("100");
+        tradeLots(700);
+        node.startProcess();
+        waitUntilRebuilt(node);
+
+        assertThat(listRows(node, ArchiveQuery.ListFills::new, "FUND", 1, null))
+                .extracting(Fill::quantity)
+                .containsExactly(3L);
     }
 
     @Test

@@ -15,6 +15,10 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Consecutive records of one trading day, in memory, by stream. Once it is sealed, any thread may read it. */
 public final class ArchiveSegment {
+    /** That of a segment which a release before 0.4.0 has stored. */
+    public static final long NO_FINGERPRINT = 0;
+
+    private static final long FINGERPRINT_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final int INITIAL_STREAM_CAPACITY = 64;
 
     private static final class RecordStream {
@@ -77,6 +81,22 @@ public final class ArchiveSegment {
         System.arraycopy(fields, 0, stream.fields, stream.fieldCount, fields.length);
         stream.fieldCount = fieldCount;
         byteCount += (long) fields.length * Long.BYTES;
+    }
+
+    /** Returns a hash of the records. It tells a file of this history from one with the same number, such as one from before a restore. */
+    public long computeFingerprint() {
+        long hash = number;
+        for (int key : listStreamKeys()) {
+            hash = addToHash(hash, key);
+            for (LongBuffer fields = getFields(key); fields.hasRemaining(); ) {
+                hash = addToHash(hash, fields.get());
+            }
+        }
+        return hash | 1;
+    }
+
+    private static long addToHash(long hash, long value) {
+        return Long.rotateLeft((hash ^ value) * FINGERPRINT_MULTIPLIER, 29);
     }
 
     long getByteCount() {

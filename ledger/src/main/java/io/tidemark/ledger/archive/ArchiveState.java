@@ -7,10 +7,12 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,10 @@ public final class ArchiveState {
 
     private final NavigableMap<Integer, ArchiveDay> days = new TreeMap<>();
     private final List<ArchiveSegment> pendingSegments = new ArrayList<>();
+
+    /** Those of the latest sealed segments, as far as they are retained and have one. */
+    private final LongArrayList fingerprints = new LongArrayList();
+
     private ArchiveSegment openSegment = new ArchiveSegment(0);
     private int segmentBytes = DEFAULT_SEGMENT_BYTES;
 
@@ -61,6 +67,12 @@ public final class ArchiveState {
         pendingSegments.removeIf(segment -> segment.getNumber() < checkpoint.storedSegmentEnd());
         days.headMap(Math.min(checkpoint.firstTradingDay(), days.lastKey())).clear();
         segmentBytes = checkpoint.segmentBytes();
+        int expiredCount = getFirstDay().firstSegment() - getFirstFingerprintSegment();
+        if (expiredCount > 0) {
+            long[] retained = fingerprints.toLongArray();
+            fingerprints.clear();
+            Arrays.stream(retained, expiredCount, retained.length).forEach(fingerprints::addLong);
+        }
     }
 
     /** Returns false before the first log entry. The methods about days require true. */
@@ -105,6 +117,12 @@ public final class ArchiveState {
         return number == openSegment.getNumber() ? openSegment : pendingSegments.get(number - getStoredSegmentEnd());
     }
 
+    /** Returns what the file of a sealed segment must contain, or {@link ArchiveSegment#NO_FINGERPRINT} if that is unknown. */
+    public long getFingerprint(int number) {
+        int index = number - getFirstFingerprintSegment();
+        return index >= 0 && index < fingerprints.size() ? fingerprints.getLong(index) : ArchiveSegment.NO_FINGERPRINT;
+    }
+
     public int getSegmentBytes() {
         return segmentBytes;
     }
@@ -114,6 +132,7 @@ public final class ArchiveState {
         Snapshots.writeEach(output, days.values(), day -> day.writeSnapshot(output));
         Snapshots.writeEach(output, pendingSegments, segment -> segment.writeSnapshot(output));
         openSegment.writeSnapshot(output);
+        Snapshots.writeEach(output, fingerprints, output::writeLong);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -124,10 +143,20 @@ public final class ArchiveState {
         });
         Snapshots.readEach(input, () -> pendingSegments.add(ArchiveSegment.readSnapshot(input)));
         openSegment = ArchiveSegment.readSnapshot(input);
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readEach(input, () -> fingerprints.addLong(input.readLong()));
+        } else {
+            pendingSegments.forEach(segment -> fingerprints.addLong(segment.computeFingerprint()));
+        }
+    }
+
+    private int getFirstFingerprintSegment() {
+        return getSealedSegmentEnd() - fingerprints.size();
     }
 
     private void sealSegment() {
         pendingSegments.add(openSegment);
+        fingerprints.addLong(openSegment.computeFingerprint());
         openSegment = openSegment.createSuccessor();
     }
 }

@@ -70,7 +70,7 @@ public final class Archiver implements ReplicaExtension {
         this.state = state;
         this.disk = disk;
         this.environment = environment;
-        directory = new SegmentDirectory(disk);
+        directory = new SegmentDirectory(disk, state);
         fetcher = new SegmentFetcher(localNode, directory, disk, environment);
         scrubber = new SegmentScrubber(directory, environment.clock());
         retention =

@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +34,7 @@ final class SegmentDirectory {
     }
 
     private final Disk disk;
+    private final Supplier<ArchiveState> state;
     private final NavigableSet<Integer> missingSegments = new TreeSet<>();
 
     /** The lengths of the files that are not known to be damaged, by segment. 0 until a file is written or verified. */
@@ -42,7 +45,8 @@ final class SegmentDirectory {
     private int requiredStart;
     private int requiredEnd;
 
-    SegmentDirectory(Disk disk) {
+    SegmentDirectory(Disk disk, Supplier<ArchiveState> state) {
+        this.state = state;
         this.disk = disk;
         List<Integer> numbers = new ArrayList<>();
         submitTask(
@@ -96,7 +100,8 @@ final class SegmentDirectory {
      */
     void storeFile(int number, Content content, Consumer<Boolean> completion) {
         var storedLength = new MutableLong();
-        submitTask(() -> storedLength.set(writeFile(number, content.getBytes())), () -> {
+        long fingerprint = state.get().getFingerprint(number);
+        submitTask(() -> storedLength.set(writeFile(number, fingerprint, content.getBytes())), () -> {
             if (storedLength.get() > 0) {
                 setFileLength(number, storedLength.get());
                 missingSegments.remove(number);
@@ -107,8 +112,16 @@ final class SegmentDirectory {
 
     /** Checks a file's checksums, and passes its length to {@code completion}, or 0 if it is damaged. */
     void verifyFile(int number, LongConsumer completion) {
+        if (number >= state.get().getSealedSegmentEnd()) {
+            // Nothing tells yet whether the file is of this history. It is written or fetched once the state requires
+            // it.
+            forgetFile(number);
+            completion.accept(0);
+            return;
+        }
         var length = new MutableLong();
-        submitTask(() -> length.set(verifyContent(SegmentFile.formatName(number), number)), () -> {
+        long fingerprint = state.get().getFingerprint(number);
+        submitTask(() -> length.set(verifyContent(SegmentFile.formatName(number), number, fingerprint)), () -> {
             if (length.get() == 0) {
                 reportDamage(number);
             } else if (fileLengths.containsKey(number)) {
@@ -147,13 +160,13 @@ final class SegmentDirectory {
         byteCount -= Objects.requireNonNullElse(fileLengths.remove(number), 0L);
     }
 
-    private long writeFile(int number, byte[] content) throws IOException {
+    private long writeFile(int number, long fingerprint, byte[] content) throws IOException {
         disk.deleteFile(TEMPORARY_NAME);
         try (DiskFile file = disk.openFile(TEMPORARY_NAME)) {
             file.write(0, ByteBuffer.wrap(content));
             file.sync();
         }
-        long length = verifyContent(TEMPORARY_NAME, number);
+        long length = verifyContent(TEMPORARY_NAME, number, fingerprint);
         if (length > 0) {
             disk.renameFile(TEMPORARY_NAME, SegmentFile.formatName(number));
             disk.syncDirectory();
@@ -161,8 +174,8 @@ final class SegmentDirectory {
         return length;
     }
 
-    private long verifyContent(String name, int number) throws IOException {
-        try (SegmentFile file = SegmentFile.open(disk, name, number)) {
+    private long verifyContent(String name, int number, long fingerprint) throws IOException {
+        try (SegmentFile file = SegmentFile.open(disk, name, number, fingerprint)) {
             return file.verifyBlocks();
         } catch (DamagedSegmentException damage) {
             LOG.warn(name.equals(TEMPORARY_NAME) ? "A new copy of {}" : "The {}", damage.getMessage());

@@ -33,7 +33,11 @@ import org.agrona.ExpandableArrayBuffer;
 public final class SegmentFile implements Closeable {
     static final int RECORDS_PER_BLOCK = Page.MAX_ROW_COUNT;
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** Its index does not start with the segment's fingerprint. */
+    private static final int FIRST_FORMAT_VERSION = 1;
+
     private static final int HEADER_LENGTH = 5 * Integer.BYTES;
     private static final int INDEX_ENTRY_LENGTH = 4 * Integer.BYTES;
     private static final String NAME_PREFIX = "archive-";
@@ -66,6 +70,7 @@ public final class SegmentFile implements Closeable {
     static byte[] encodeSegment(ArchiveSegment segment) throws IOException {
         var indexBytes = new ByteArrayOutputStream();
         var index = new DataOutputStream(indexBytes);
+        index.writeLong(segment.computeFingerprint());
         var body = new ByteArrayOutputStream();
         var columns = new ExpandableArrayBuffer();
         for (int key : segment.listStreamKeys()) {
@@ -94,15 +99,15 @@ public final class SegmentFile implements Closeable {
     }
 
     public static SegmentFile open(Disk disk, int number) throws IOException {
-        return open(disk, formatName(number), number);
+        return open(disk, formatName(number), number, ArchiveSegment.NO_FINGERPRINT);
     }
 
     /**
-     * Opens the file {@code name} and reads its index.
+     * Opens the file {@code name} and reads its index. With {@link ArchiveSegment#NO_FINGERPRINT} it accepts any records.
      *
      * @throws DamagedSegmentException here and from the other methods, if the file is not an intact segment {@code number}
      */
-    static SegmentFile open(Disk disk, String name, int number) throws IOException {
+    static SegmentFile open(Disk disk, String name, int number, long expectedFingerprint) throws IOException {
         SegmentFile segmentFile;
         try {
             segmentFile = new SegmentFile(disk.openReadOnlyFile(name), number);
@@ -110,7 +115,7 @@ public final class SegmentFile implements Closeable {
             throw new DamagedSegmentException(number, "is missing");
         }
         try {
-            segmentFile.readIndex();
+            segmentFile.readIndex(expectedFingerprint);
             return segmentFile;
         } catch (IOException error) {
             segmentFile.close();
@@ -155,21 +160,25 @@ public final class SegmentFile implements Closeable {
         file.close();
     }
 
-    private void readIndex() throws IOException {
+    private void readIndex(long expectedFingerprint) throws IOException {
         ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH);
         if (file.read(0, header) < HEADER_LENGTH || header.flip().getInt() != computeHeaderChecksum(header)) {
             throw new DamagedSegmentException(number, "has a damaged header");
         }
         int version = header.getInt();
-        if (version != FORMAT_VERSION) {
+        if (version < FIRST_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new IOException("archive file " + formatName(number) + " has format version " + version
-                    + ", expected " + FORMAT_VERSION);
+                    + ", expected at most " + FORMAT_VERSION);
         }
         if (header.getInt() != number) {
             throw new DamagedSegmentException(number, "holds another segment");
         }
         ByteBuffer index = readChecked(HEADER_LENGTH, header.getInt(), header.getInt());
         long position = (long) HEADER_LENGTH + index.remaining();
+        long fingerprint = version == FIRST_FORMAT_VERSION ? ArchiveSegment.NO_FINGERPRINT : index.getLong();
+        if (expectedFingerprint != ArchiveSegment.NO_FINGERPRINT && fingerprint != expectedFingerprint) {
+            throw new DamagedSegmentException(number, "holds other records than the log, as after a restore");
+        }
         while (index.remaining() >= INDEX_ENTRY_LENGTH) {
             var block = new Block(index.getInt(), index.getInt(), index.getInt(), index.getInt(), position);
             blocks.add(block);

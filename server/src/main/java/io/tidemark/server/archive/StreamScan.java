@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one member's records of one type and day, in order. It is created on the event loop, and then read on any thread. */
@@ -20,6 +21,8 @@ final class StreamScan {
     private final int fieldCount;
     private final int segmentEnd;
     private final Map<Integer, LongBuffer> fieldsInMemory = new HashMap<>();
+    private final int startSegment;
+    private final long[] fingerprints;
     private int segment;
     private int recordIndex;
 
@@ -38,6 +41,10 @@ final class StreamScan {
                         "cursor " + Decimals.quote(cursor) + " does not belong to trading_day " + day.tradingDay());
             }
         }
+        startSegment = segment;
+        fingerprints = IntStream.range(segment, segmentEnd)
+                .mapToLong(archive::getFingerprint)
+                .toArray();
         for (int number = Math.max(segment, archive.getStoredSegmentEnd()); number < segmentEnd; number++) {
             fieldsInMemory.put(number, archive.getSegment(number).getFields(streamKey));
         }
@@ -83,7 +90,8 @@ final class StreamScan {
         if (fields != null) {
             return fields.position((int) Math.min(fields.limit(), (long) recordIndex * fieldCount));
         }
-        try (SegmentFile file = SegmentFile.open(disk, segment)) {
+        try (SegmentFile file = SegmentFile.open(
+                disk, SegmentFile.formatName(segment), segment, fingerprints[segment - startSegment])) {
             return file.readFields(streamKey, recordIndex);
         }
     }
