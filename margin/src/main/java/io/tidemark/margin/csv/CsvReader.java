@@ -101,6 +101,19 @@ public final class CsvReader {
         return new CsvReader(this, block, precedingLineCount);
     }
 
+    NumberParser copyNumberParser() {
+        return numberParser.copy();
+    }
+
+    /** Adds this block's decimal separator to {@code earlierBlocks}, and throws if they have another one. */
+    void mergeDecimalSeparator(NumberParser earlierBlocks) {
+        try {
+            earlierBlocks.mergeWith(numberParser);
+        } catch (InvalidInputException error) {
+            throw createError(file, getLineNumber(), String.valueOf(error.getMessage()));
+        }
+    }
+
     /** Returns an error in the form {@code FILE:LINE: problem}. */
     public static InvalidInputException createError(Path file, long lineNumber, String problem) {
         return new InvalidInputException(file + ":" + lineNumber + ": " + problem);

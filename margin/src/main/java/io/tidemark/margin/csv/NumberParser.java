@@ -10,8 +10,8 @@ import java.util.regex.Pattern;
  * Parses the numbers of one file, including the forms that spreadsheets write: digit grouping, a decimal comma, an
  * exponent, a percent or currency sign, and parentheses for a negative number.
  *
- * <p>{@code 1,234} has two readings, and so has {@code 1.234} in a file that is separated by semicolons. Such a number
- * is accepted only if an earlier one has shown which decimal separator the file uses.
+ * <p>{@code 1,234} has two readings, and so has {@code 1.234} in a file that is not separated by commas. Such a number
+ * is accepted only if an earlier one has shown which decimal separator the file uses. A file has only one.
  */
 final class NumberParser {
     private static final char UNKNOWN = 0;
@@ -28,7 +28,7 @@ final class NumberParser {
     private char decimalSeparator;
 
     NumberParser(char fieldSeparator) {
-        this(fieldSeparator == ';', UNKNOWN);
+        this(fieldSeparator != ',', UNKNOWN);
     }
 
     private NumberParser(boolean pointMayGroupDigits, char decimalSeparator) {
@@ -38,6 +38,22 @@ final class NumberParser {
 
     NumberParser copy() {
         return new NumberParser(pointMayGroupDigits, decimalSeparator);
+    }
+
+    /** Adopts the decimal separator of {@code later}, which has parsed later rows of the same file. */
+    void mergeWith(NumberParser later) {
+        if (later.decimalSeparator != UNKNOWN) {
+            setDecimalSeparator(later.decimalSeparator, "a number before this line");
+        }
+    }
+
+    private void setDecimalSeparator(char separator, String subject) {
+        if (decimalSeparator != UNKNOWN && decimalSeparator != separator) {
+            throw new InvalidInputException(
+                    "%s requires the decimal separator '%c', but an earlier number was read with '%c': use one in the whole file, and no digit grouping"
+                            .formatted(subject, separator, decimalSeparator));
+        }
+        decimalSeparator = separator;
     }
 
     long parse(CharSequence text, int scale) {
@@ -50,7 +66,8 @@ final class NumberParser {
                 return parseFormatted(text.toString(), scale);
             }
         }
-        if (pointCount > 1 || (pointCount == 1 && (pointMayGroupDigits || decimalSeparator == ','))) {
+        if (pointCount > 1
+                || (pointCount == 1 && decimalSeparator != '.' && (pointMayGroupDigits || decimalSeparator == ','))) {
             return parseFormatted(text.toString(), scale);
         }
         if (pointCount == 1) {
@@ -85,7 +102,7 @@ final class NumberParser {
             throw new InvalidInputException(Decimals.quote(text) + " is not a number");
         }
         if (fitsPoint != fitsComma) {
-            decimalSeparator = fitsPoint ? '.' : ',';
+            setDecimalSeparator(fitsPoint ? '.' : ',', Decimals.quote(text));
         } else if (decimalSeparator == UNKNOWN && (digits.contains(".") || digits.contains(","))) {
             throw new InvalidInputException(Decimals.quote(text) + " is ambiguous: write "
                     + digits.replaceAll("\\D", "") + " or " + digits.replace(',', '.') + "0");

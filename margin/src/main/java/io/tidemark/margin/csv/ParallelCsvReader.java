@@ -24,6 +24,14 @@ public final class ParallelCsvReader {
     private static final int MAX_THREAD_COUNT = 24;
     private static final long EACH_BYTE = 0x0101010101010101L;
 
+    private record PendingBlock<T>(CsvReader reader, CompletableFuture<T> result) {
+        T awaitResult(NumberParser earlierBlocks) {
+            T value = result.join();
+            reader.mergeDecimalSeparator(earlierBlocks);
+            return value;
+        }
+    }
+
     private ParallelCsvReader() {}
 
     /**
@@ -37,27 +45,44 @@ public final class ParallelCsvReader {
         try {
             CsvReader.readStream(file, stream -> {
                 var input = new BufferedInputStream(stream);
+                if (hasWideCodeUnits(input)) {
+                    consumer.accept(parser.apply(new CsvReader(file, input, requiredColumns)));
+                    return;
+                }
                 byte[] block = readBlock(input);
                 var first = new CsvReader(file, new ByteArrayInputStream(block), requiredColumns);
-                Queue<CompletableFuture<T>> results = new ArrayDeque<>();
+                Queue<PendingBlock<T>> pendingBlocks = new ArrayDeque<>();
                 // The first block shows the decimal separator, which the others inherit.
                 consumer.accept(parser.apply(first));
+                NumberParser numberParser = first.copyNumberParser();
                 long lineCount = countLines(block);
                 for (block = readBlock(input); block.length > 0; block = readBlock(input)) {
-                    results.add(CompletableFuture.completedFuture(first.openBlock(block, lineCount))
-                            .thenApplyAsync(parser, executor));
-                    if (results.size() > threadCount) {
-                        consumer.accept(results.remove().join());
+                    CsvReader reader = first.openBlock(block, lineCount);
+                    pendingBlocks.add(new PendingBlock<>(
+                            reader, CompletableFuture.supplyAsync(() -> parser.apply(reader), executor)));
+                    if (pendingBlocks.size() > threadCount) {
+                        consumer.accept(pendingBlocks.remove().awaitResult(numberParser));
                     }
                     lineCount += countLines(block);
                 }
-                results.forEach(result -> consumer.accept(result.join()));
+                pendingBlocks.forEach(pending -> consumer.accept(pending.awaitResult(numberParser)));
             });
         } catch (CompletionException failure) {
             throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
         } finally {
             executor.shutdownNow();
         }
+    }
+
+    /**
+     * Returns whether {@code input} starts with the byte order mark of UTF-16 or UTF-32, which no UTF-8 text does. Such a
+     * file is one block, because a byte with the value of a line break may be part of any character.
+     */
+    private static boolean hasWideCodeUnits(BufferedInputStream input) throws IOException {
+        input.mark(1);
+        int firstByte = input.read();
+        input.reset();
+        return firstByte == 0xFE || firstByte == 0xFF || firstByte == 0;
     }
 
     /** A line that is longer than a block is cut, since it is invalid either way. */

@@ -64,6 +64,29 @@ class CsvReaderTest {
         assertThat(readRows("name;value\nx;0.5\ny;1.234")).containsExactly("x=0.5", "y=1.234");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,value\nx,250.000\ny,1.500.000",
+                "name,value\nx,250.000\ny,\"2.000,50\"",
+                "name;value\nx;0,5\ny;0.5\nz;1.234",
+                "name;value\nx;0.5\ny;0,5\nz;1.234"
+            })
+    void refusesAFileWithBothDecimalSeparators(String content) {
+        assertThatThrownBy(() -> readRows(content))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("f.csv:3: value")
+                .hasMessageContaining("an earlier number");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\t", "|"})
+    void pointBeforeThreeDigitsIsAmbiguousUnlessCommasSeparateTheFields(String separator) {
+        assertThatThrownBy(() -> readRows("name,value\nx,250.000\ny,500.000".replace(",", separator)))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("f.csv:2: value '250.000' is ambiguous");
+    }
+
     @Test
     void errorsNameTheFileLineAndColumn() {
         Map.of(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.base.InvalidInputException;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParallelCsvReaderTest {
     private static final String PADDING = "x".repeat(1_000);
@@ -43,6 +46,28 @@ class ParallelCsvReaderTest {
         assertThat(readIds(Files.writeString(directory.resolve("rows.csv"), text)))
                 .hasSize(ROW_COUNT + 1)
                 .containsOnly(1, 1_234);
+    }
+
+    @Test
+    void refusesLaterBlocksWithDifferentDecimalSeparators() throws IOException {
+        String wholeNumbers = ("1;" + PADDING + "\n").repeat(ROW_COUNT / 2);
+        Path file = Files.writeString(
+                directory.resolve("rows.csv"), "id;text\n" + wholeNumbers + "2.0;\n" + wholeNumbers + "3,0;\n");
+
+        assertThatThrownBy(() -> readIds(file))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageStartingWith(file + ":" + (ROW_COUNT / 2 * 2 + 4) + ": a number before this line")
+                .hasMessageContaining("an earlier number");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16LE", "UTF-16BE"})
+    void readsAUtf16FileThatIsLargerThanABlock(Charset charset) throws IOException {
+        Path file = writeFile("");
+        Files.writeString(file, "\uFEFF" + Files.readString(file), charset);
+
+        assertThat(readIds(file))
+                .isEqualTo(IntStream.range(0, ROW_COUNT).boxed().toList());
     }
 
     private Path writeFile(String lastRow) throws IOException {
