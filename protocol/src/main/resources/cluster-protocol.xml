@@ -293,6 +293,14 @@
     <field name="closedDay" id="4" type="int32"/>
     <field name="contract" id="5" type="int32"/>
     <field name="openInterest" id="6" type="int64" sinceVersion="3"/>
+    <field name="commandStamp" id="7" type="int64" sinceVersion="4" description="Orders the anchors of a contract. That of its CommandMark, or else the stamp"/>
+  </sbe:message>
+
+  <!-- Shard 0 to engine: the mark of one contract by an operator's command. -->
+  <sbe:message name="CommandMark" id="270" sinceVersion="4">
+    <field name="price" id="1" type="int64"/>
+    <field name="commandStamp" id="2" type="int64"/>
+    <field name="contract" id="3" type="int32"/>
   </sbe:message>
 
   <!-- On the same routes: a trade that counts toward the marks of its product. It may be repeated. -->
@@ -303,7 +311,21 @@
     <field name="contract" id="4" type="int32"/>
     <field name="quantity" id="5" type="int32"/>
     <field name="openInterest" id="6" type="int64" sinceVersion="3"/>
-    <field name="impliedPrice" id="7" type="int64" sinceVersion="3" description="By the lead contract, at the time of the trade"/>
+    <field name="impliedPrice" id="7" type="int64" sinceVersion="3" description="By the lead trades, at the time of the trade. Unused for a lead trade"/>
+    <field name="basis" id="8" type="int64" sinceVersion="4" description="The part of the price that implies nothing for other contracts"/>
+    <field name="basisAnchorStamp" id="9" type="int64" sinceVersion="4" description="Of the contract's anchor at its engine's latest trade. Any other anchor resets the basis"/>
+    <field name="limitVersion" id="10" type="int32" sinceVersion="4" description="For a lead trade, the number of the day's changes that widened limits in the product. Otherwise -1"/>
+  </sbe:message>
+
+  <!-- The short form of a MarkTrade for a lead trade without a basis, which most trades are. -->
+  <sbe:message name="LeadTrade" id="271" sinceVersion="4">
+    <field name="price" id="1" type="int64"/>
+    <field name="stamp" id="2" type="int64"/>
+    <field name="openInterest" id="3" type="int64"/>
+    <field name="closedDay" id="4" type="int32"/>
+    <field name="contract" id="5" type="int32"/>
+    <field name="quantity" id="6" type="int32"/>
+    <field name="limitVersion" id="7" type="int32"/>
   </sbe:message>
 
   <!-- Shard to engine, once after an upgrade from a release whose engines did not count the open interest. -->

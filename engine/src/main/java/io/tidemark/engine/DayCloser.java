@@ -44,6 +44,7 @@ final class DayCloser {
 
     /** Marks the contracts at their settlement prices, which are already in the reference data. */
     void completeClose(int tradingDay) {
+        marks.beginDay();
         List<Contract> contracts = settings.getReferenceData().getContracts();
         for (int contract = 0; contract < contracts.size(); contract++) {
             if (contracts.get(contract).engine() == engine) {

@@ -35,6 +35,7 @@ import io.tidemark.protocol.wire.CancelNoticeAckDecoder;
 import io.tidemark.protocol.wire.CarriedLotsDecoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
+import io.tidemark.protocol.wire.CommandMarkDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Effect;
@@ -44,6 +45,7 @@ import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.ForwardedCancelDecoder;
 import io.tidemark.protocol.wire.GatewayLostDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
+import io.tidemark.protocol.wire.LeadTradeDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
@@ -290,7 +292,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case CancelNoticeAckDecoder.TEMPLATE_ID ->
                 directCancels.onNoticeAcknowledged(
                         sourceGroup, Messages.wrapDecoder(new CancelNoticeAckDecoder(), buffer, offset));
-            case MarkTradeDecoder.TEMPLATE_ID -> marks.onRemoteTrade(buffer, offset);
+            case MarkTradeDecoder.TEMPLATE_ID, LeadTradeDecoder.TEMPLATE_ID -> marks.onRemoteTrade(buffer, offset);
             case MarkAnchorDecoder.TEMPLATE_ID -> {
                 if (!deferIfUnlisted(
                         Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset)
@@ -442,7 +444,14 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 }
             }
             case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
+            case CommandMarkDecoder.TEMPLATE_ID -> {
+                CommandMarkDecoder mark = Messages.wrapDecoder(new CommandMarkDecoder(), buffer, offset);
+                if (!deferIfUnlisted(mark.contract(), sourceGroup, buffer, offset)) {
+                    marks.onCommandMark(mark);
+                }
+            }
             case SetMarkDecoder.TEMPLATE_ID -> {
+                // Shard 0 of an earlier release sent it.
                 SetMarkDecoder mark = Messages.wrapDecoder(setMarkDecoder, buffer, offset);
                 if (!deferIfUnlisted(mark.contract(), sourceGroup, buffer, offset)) {
                     marks.recordOperatorMark(mark.contract(), mark.price());

@@ -1,8 +1,8 @@
 package io.tidemark.engine;
 
-import io.tidemark.margin.MarkCalculator;
+import io.tidemark.margin.Anchor;
+import io.tidemark.margin.MarkEvents;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.TradeWindow;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
@@ -10,13 +10,13 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.FeedProgressEncoder;
 import io.tidemark.protocol.wire.MarkAnchorEncoder;
-import io.tidemark.protocol.wire.MarkTradeEncoder;
 import io.tidemark.replication.Outbox;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,11 +30,11 @@ final class MarkFeed {
     private final GroupLayout layout;
     private final Outbox outbox;
     private final MessageWriter writer;
-    private final MarkCalculator calculator;
+    private final MarkEvents events;
     private final MarkAnchorEncoder anchorEncoder = new MarkAnchorEncoder();
-    private final MarkTradeEncoder tradeEncoder = new MarkTradeEncoder();
     private final FeedProgressEncoder progressEncoder = new FeedProgressEncoder();
     private final BitSet ownContracts = new BitSet();
+    private final IntPredicate ownContractFilter = ownContracts::get;
 
     private int[] subscribers = {};
 
@@ -53,13 +53,13 @@ final class MarkFeed {
             int engine,
             GroupLayout layout,
             ReferenceData referenceData,
-            MarkCalculator calculator,
+            MarkEvents events,
             Outbox outbox,
             MessageWriter writer) {
         this.layout = layout;
         this.outbox = outbox;
         this.writer = writer;
-        this.calculator = calculator;
+        this.events = events;
         this.engine = engine;
         productsByGroup =
                 Stream.generate(BitSet::new).limit(layout.getGroupCount()).toArray(BitSet[]::new);
@@ -81,7 +81,7 @@ final class MarkFeed {
         firstUnsentStamps = Arrays.copyOf(firstUnsentStamps, referenceData.getProductCount());
         for (int contract = 0; contract < referenceData.getContractCount(); contract++) {
             int owner = referenceData.getContract(contract).engine();
-            productsByGroup[layout.getEngineGroup(owner)].set(calculator.getProduct(contract));
+            productsByGroup[layout.getEngineGroup(owner)].set(events.getProduct(contract));
             ownContracts.set(contract, owner == engine);
         }
         int ownGroup = layout.getEngineGroup(engine);
@@ -99,10 +99,10 @@ final class MarkFeed {
         return ownContracts.get(contract);
     }
 
-    /** Returns the stamp of a new trade or anchor of this engine, which the caller adds to the calculator. */
+    /** Returns the stamp of a new trade or anchor of this engine, which the caller adds to the events. */
     long registerEvent(int contract) {
-        long stamp = calculator.getNextStamp(contract, wallTimeUs);
-        int product = calculator.getProduct(contract);
+        long stamp = events.getNextStamp(contract, wallTimeUs);
+        int product = events.getProduct(contract);
         if (!unsentProducts.get(product)) {
             unsentProducts.set(product);
             firstUnsentStamps[product] = stamp;
@@ -167,12 +167,8 @@ final class MarkFeed {
         for (int product = products.nextSetBit(0); product >= 0; product = products.nextSetBit(product + 1)) {
             if (productsByGroup[group].get(product)) {
                 long firstStamp = includesSent ? 0 : firstUnsentStamps[product];
-                for (int contract : calculator.getContracts(product)) {
-                    if (isOwnContract(contract)) {
-                        sendTrades(group, contract, firstStamp);
-                    }
-                }
-                sendAnchors(group, calculator.getContracts(product), firstStamp);
+                events.sendTrades(product, ownContractFilter, firstStamp, writer, group);
+                sendAnchors(group, events.getContracts(product), firstStamp);
             }
         }
         if (layout.getRole(group) == Role.LEDGER) {
@@ -181,34 +177,12 @@ final class MarkFeed {
         }
     }
 
-    private void sendTrades(int group, int contract, long firstStamp) {
-        TradeWindow window = calculator.getWindow(contract);
-        for (int index = 0; index < window.getTradeCount(); index++) {
-            if (window.getStamp(index) >= firstStamp) {
-                writer.begin(tradeEncoder)
-                        .price(window.getPrice(index))
-                        .stamp(window.getStamp(index))
-                        .closedDay(window.getClosedDay(index))
-                        .contract(contract)
-                        .openInterest(window.getOpenInterest(index))
-                        .impliedPrice(window.getImpliedPrice(index))
-                        .quantity(window.getQuantity(index));
-                writer.send(group, tradeEncoder);
-            }
-        }
-    }
-
     private void sendAnchors(int group, int[] contracts, long firstStamp) {
         for (int contract : contracts) {
+            Anchor anchor = events.getAnchor(contract);
             // A product's mark also anchors the contracts of other engines.
-            if (calculator.getAnchorStamp(contract) >= Math.max(firstStamp, isOwnContract(contract) ? 0 : 1)) {
-                writer.begin(anchorEncoder)
-                        .price(calculator.getAnchorPrice(contract))
-                        .stamp(calculator.getAnchorStamp(contract))
-                        .wallTimeUs(wallTimeUs)
-                        .openInterest(calculator.getAnchorOpenInterest(contract))
-                        .closedDay(calculator.getAnchorDay(contract))
-                        .contract(contract);
+            if (anchor.stamp() >= Math.max(firstStamp, isOwnContract(contract) ? 0 : 1)) {
+                anchor.encodeMessage(writer.begin(anchorEncoder), contract, wallTimeUs);
                 writer.send(group, anchorEncoder);
             }
         }

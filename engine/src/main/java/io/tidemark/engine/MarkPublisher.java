@@ -1,8 +1,10 @@
 package io.tidemark.engine;
 
+import io.tidemark.margin.Anchor;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.MarkCalculator;
+import io.tidemark.margin.MarkEvents;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
@@ -11,9 +13,9 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CarriedLotsDecoder;
+import io.tidemark.protocol.wire.CommandMarkDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkEncoder;
-import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
@@ -45,9 +47,9 @@ final class MarkPublisher {
     private final Outbox outbox;
     private final MessageWriter writer;
     private final MarkCalculator calculator;
+    private final MarkEvents events;
     private final MarkFeed feed;
     private final MarkEncoder encoder = new MarkEncoder();
-    private final MarkTradeDecoder tradeDecoder = new MarkTradeDecoder();
     private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
 
     /** Of this engine's contracts, including the trades that affect no mark. */
@@ -80,10 +82,11 @@ final class MarkPublisher {
         this.outbox = outbox;
         this.writer = writer;
         calculator = new MarkCalculator(exchange);
+        events = calculator.getEvents();
         openInterests = exchange.computeOpenInterests();
-        feed = new MarkFeed(engine, layout, referenceData.get(), calculator, outbox, writer);
+        feed = new MarkFeed(engine, layout, referenceData.get(), events, outbox, writer);
         marks = new long[referenceData.get().getContractCount()];
-        Arrays.setAll(marks, calculator::getAnchorPrice);
+        Arrays.setAll(marks, contract -> events.getAnchor(contract).price());
     }
 
     void beginEntry(long entryWallTimeUs) {
@@ -106,49 +109,51 @@ final class MarkPublisher {
         if (!MarkCalculator.areIndependent(data, maker.getAccount(), taker.getAccount())) {
             return;
         }
-        calculator.addTrade(
-                contract,
-                closedDay,
-                feed.registerEvent(contract),
-                price,
-                quantity,
-                openInterests[contract],
-                calculator.computeImpliedPriceOfTrade(data, contract));
-        changedProducts.set(calculator.getProduct(contract));
+        calculator.recordTrade(
+                contract, closedDay, feed.registerEvent(contract), price, quantity, openInterests[contract]);
+        changedProducts.set(events.getProduct(contract));
         long move = data.computeLotValue(contract, price) - data.computeLotValue(contract, marks[contract]);
         hasLargeMove |= MarginMath.roundDownToCents(Math.abs(move)) > lotMargin / LARGE_MOVE_DIVISOR
-                || (move != 0 && quantity >= calculator.getMinVolume(contract));
+                || (move != 0 && quantity >= events.getMinVolume(contract));
+    }
+
+    /** Adopts the settlement prices of the reference data. Follows the last trade of the day. */
+    void beginDay() {
+        calculator.beginDay(referenceData.get());
     }
 
     void recordOperatorMark(int contract, long price) {
+        long stamp = feed.registerEvent(contract);
+        setAnchor(contract, price, stamp, stamp);
+    }
+
+    /** Has no effect if the anchor of a later command has already arrived from another engine. */
+    void onCommandMark(CommandMarkDecoder mark) {
+        events.observeStamp(mark.contract(), mark.commandStamp());
+        setAnchor(mark.contract(), mark.price(), feed.registerEvent(mark.contract()), mark.commandStamp());
+    }
+
+    private void setAnchor(int contract, long price, long stamp, long commandStamp) {
         if (referenceData.get().isExpired(contract)) {
             // It must not stay the lead of its product.
             openInterests[contract] = 0;
         }
-        long openInterest =
-                feed.isOwnContract(contract) ? openInterests[contract] : calculator.getOpenInterest(contract);
-        calculator.setAnchor(contract, closedDay, feed.registerEvent(contract), price, openInterest);
-        changedProducts.set(calculator.getProduct(contract));
+        long openInterest = feed.isOwnContract(contract) ? openInterests[contract] : events.getOpenInterest(contract);
+        events.setAnchor(contract, new Anchor(closedDay, stamp, commandStamp, price, openInterest));
+        changedProducts.set(events.getProduct(contract));
         hasOperatorMark = true;
     }
 
-    /** Applies a {@code MarkTrade} of another engine. */
+    /** Applies a {@code MarkTrade} or a {@code LeadTrade} of another engine. */
     void onRemoteTrade(DirectBuffer buffer, int offset) {
-        MarkTradeDecoder trade = Messages.wrapDecoder(tradeDecoder, buffer, offset);
-        calculator.addTrade(trade);
-        changedProducts.set(calculator.getProduct(trade.contract()));
+        changedProducts.set(calculator.addTrade(buffer, offset));
     }
 
     /** Applies a {@code MarkAnchor} of another engine, so that this engine's later trades are ordered behind it. */
     void onRemoteAnchor(DirectBuffer buffer, int offset) {
         MarkAnchorDecoder anchor = Messages.wrapDecoder(anchorDecoder, buffer, offset);
-        if (calculator.setAnchor(
-                anchor.contract(),
-                anchor.closedDay(),
-                anchor.stamp(),
-                anchor.price(),
-                Math.max(0, anchor.openInterest()))) {
-            changedProducts.set(calculator.getProduct(anchor.contract()));
+        if (events.setAnchor(anchor.contract(), Anchor.fromMessage(anchor))) {
+            changedProducts.set(events.getProduct(anchor.contract()));
             hasOperatorMark |= feed.isOwnContract(anchor.contract());
         }
     }
@@ -158,14 +163,16 @@ final class MarkPublisher {
         openInterests[carried.contract()] += carried.longLots();
     }
 
-    /** The daily limits bound the implied prices, so new limits can move a mark. */
+    /** Another engine's trades under new limits can arrive before those limits, so the marks are recomputed. */
     void onReferenceChange(List<ReferenceUpdate> updates) {
         if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
             addContracts();
         }
         for (ReferenceUpdate update : updates) {
             if (update instanceof ReferenceUpdate.SetPriceLimits limits) {
-                changedProducts.set(calculator.getProduct(referenceData.get().requireContract(limits.contract())));
+                int contract = referenceData.get().requireContract(limits.contract());
+                calculator.onPriceLimits(contract, limits.lowerLimit(), limits.upperLimit());
+                changedProducts.set(events.getProduct(contract));
             }
         }
     }
@@ -231,8 +238,8 @@ final class MarkPublisher {
         openInterests = Arrays.copyOf(openInterests, referenceData.get().getContractCount());
         marks = Arrays.copyOf(marks, openInterests.length);
         for (int contract = knownCount; contract < marks.length; contract++) {
-            marks[contract] = calculator.getAnchorPrice(contract);
-            changedProducts.set(calculator.getProduct(contract));
+            marks[contract] = events.getAnchor(contract).price();
+            changedProducts.set(events.getProduct(contract));
         }
     }
 
@@ -240,9 +247,9 @@ final class MarkPublisher {
         for (int product = changedProducts.nextSetBit(0);
                 product >= 0;
                 product = changedProducts.nextSetBit(product + 1)) {
-            for (int contract : calculator.getContracts(product)) {
+            for (int contract : events.getContracts(product)) {
                 if (feed.isOwnContract(contract)) {
-                    publishMark(contract, calculator.computeMark(referenceData.get(), contract));
+                    publishMark(contract, calculator.computeMark(contract));
                 }
             }
         }

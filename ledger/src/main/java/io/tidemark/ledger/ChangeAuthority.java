@@ -111,11 +111,12 @@ final class ChangeAuthority {
         if (rolloutsByNumber.isEmpty()) {
             return;
         }
-        Map<String, Integer> maxStageCountsBySubject = new HashMap<>();
+        Map<String, Integer> writerStageCounts = new HashMap<>();
+        Map<String, Integer> readerStageCounts = new HashMap<>();
         for (Iterator<Rollout> rollouts = rolloutsByNumber.values().iterator(); rollouts.hasNext(); ) {
             Rollout rollout = rollouts.next();
             if (!rollout.areAllStagesStarted()) {
-                advanceInOrder(rollout, maxStageCountsBySubject);
+                advanceInOrder(rollout, writerStageCounts, readerStageCounts);
             }
             if (rollout.isComplete(shard.layout, leases)) {
                 changeLog.finishCommand(
@@ -162,20 +163,31 @@ final class ChangeAuthority {
                     input.readLong(), input.readLong(), AdminJson.read(Snapshots.readBytes(input), Command.class));
         }
         Snapshots.readEach(input, () -> {
-            Rollout rollout = Rollout.readSnapshot(input);
+            Rollout rollout = Rollout.readSnapshot(input, shard.getReferenceData());
             rolloutsByNumber.put(rollout.changeNumber, rollout);
         });
     }
 
-    /** Keeps {@code rollout} behind the earlier rollouts of its subjects, and records its progress for later ones. */
-    private void advanceInOrder(Rollout rollout, Map<String, Integer> maxStageCountsBySubject) {
+    /**
+     * Keeps {@code rollout} behind the earlier rollouts of its subjects, and records its progress for later ones. The maps have, by subject,
+     * the fewest stages that an earlier writer and an earlier reader have started.
+     */
+    private void advanceInOrder(
+            Rollout rollout, Map<String, Integer> writerStageCounts, Map<String, Integer> readerStageCounts) {
         int maxStageCount = Integer.MAX_VALUE;
-        for (String subject : rollout.subjects) {
-            maxStageCount = Math.min(maxStageCount, maxStageCountsBySubject.getOrDefault(subject, maxStageCount));
+        for (String subject : rollout.subjects.getWrittenSubjects()) {
+            maxStageCount = Math.min(maxStageCount, writerStageCounts.getOrDefault(subject, maxStageCount));
+            maxStageCount = Math.min(maxStageCount, readerStageCounts.getOrDefault(subject, maxStageCount));
+        }
+        for (String subject : rollout.subjects.getReadSubjects()) {
+            maxStageCount = Math.min(maxStageCount, writerStageCounts.getOrDefault(subject, maxStageCount));
         }
         rollout.advanceStages(shard, maxStageCount);
-        for (String subject : rollout.subjects) {
-            maxStageCountsBySubject.merge(subject, rollout.getStartedStageCount(), Math::min);
+        for (String subject : rollout.subjects.getWrittenSubjects()) {
+            writerStageCounts.merge(subject, rollout.getStartedStageCount(), Math::min);
+        }
+        for (String subject : rollout.subjects.getReadSubjects()) {
+            readerStageCounts.merge(subject, rollout.getStartedStageCount(), Math::min);
         }
     }
 
@@ -216,12 +228,10 @@ final class ChangeAuthority {
 
     /** This shard applies the change at once, so that the next command is validated against its result. */
     private void startRollout(String key, ChangePlan plan) {
-        Rollout rollout = new Rollout(++changeCount, key, plan);
+        Rollout rollout = new Rollout(++changeCount, key, plan, shard.getReferenceData());
         rolloutsByNumber.put(rollout.changeNumber, rollout);
         rollout.advanceStages(shard, 1);
-        if (plan.kind() != ChangePlan.Kind.MARK) {
-            plan.messages().forEach(message -> receiver.onMessage(new UnsafeBuffer(message), 0));
-        }
+        plan.messages().forEach(message -> receiver.onMessage(new UnsafeBuffer(message), 0));
         if (plan.stages().get(0).get(shard.layout.getShardGroup(shard.index))) {
             receiver.onChangeEnd(rollout.changeNumber);
         }
@@ -234,7 +244,7 @@ final class ChangeAuthority {
                 && (kind == ChangePlan.Kind.SETTLEMENT
                         || kind == ChangePlan.Kind.MARK
                         || kind == ChangePlan.Kind.GAIN_RELEASE
-                        || ChangeSubjects.listSubjects(plan).contains(ChangeSubjects.CONTRACTS))) {
+                        || new ChangeSubjects(plan, shard.getReferenceData()).isChangeOfContracts())) {
             throw new InvalidInputException("a settlement is in progress");
         }
         if (countRollouts(kind) == MAX_ROLLOUT_COUNT) {

@@ -1,6 +1,6 @@
 package io.tidemark.ledger;
 
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.Anchor;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -10,8 +10,10 @@ import io.tidemark.protocol.wire.ChangeAckEncoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.CloseExemptionDecoder;
+import io.tidemark.protocol.wire.CommandMarkDecoder;
 import io.tidemark.protocol.wire.GainReleaseDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
+import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import java.io.DataInput;
@@ -29,6 +31,8 @@ final class ChangeReceiver {
             long changeNumber, int tradingDay, List<Long> resources, MutableInteger recalledCount) {}
 
     private final Shard shard;
+    private final Marks marks;
+    private final CommandedMarks commandedMarks;
     private final Members members;
     private final Corrector corrector;
     private final PositionLimits limits;
@@ -38,8 +42,17 @@ final class ChangeReceiver {
     /** The limits that the messages since the last {@code ChangeEnd} have changed. */
     private List<Long> changedResources = new ArrayList<>();
 
-    ChangeReceiver(Shard shard, Members members, Corrector corrector, PositionLimits limits, Settlement settlement) {
+    ChangeReceiver(
+            Shard shard,
+            Marks marks,
+            CommandedMarks commandedMarks,
+            Members members,
+            Corrector corrector,
+            PositionLimits limits,
+            Settlement settlement) {
         this.shard = shard;
+        this.marks = marks;
+        this.commandedMarks = commandedMarks;
         this.members = members;
         this.corrector = corrector;
         this.limits = limits;
@@ -57,6 +70,13 @@ final class ChangeReceiver {
                 updates.forEach(this::onReferenceUpdate);
                 members.adoptReferenceData();
             }
+            case MarkAnchorDecoder.TEMPLATE_ID -> {
+                MarkAnchorDecoder anchor = Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset);
+                marks.setListingAnchor(anchor.contract(), Anchor.fromMessage(anchor));
+                corrector.requestPass();
+            }
+            case CommandMarkDecoder.TEMPLATE_ID ->
+                commandedMarks.addCommand(Messages.wrapDecoder(new CommandMarkDecoder(), buffer, offset));
             case MemberTokenDecoder.TEMPLATE_ID -> shard.settings.applyMemberToken(buffer, offset);
             case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
             case CloseExemptionDecoder.TEMPLATE_ID -> {
@@ -115,11 +135,10 @@ final class ChangeReceiver {
         if (update instanceof ReferenceUpdate.SetMarginRate || update instanceof ReferenceUpdate.SetMinMargin) {
             corrector.onMarginRateChange();
         } else if (update instanceof ReferenceUpdate.SetPriceLimits priceLimits) {
-            // The daily limits bound the implied prices.
-            ReferenceData referenceData = shard.getReferenceData();
-            corrector.onTrades(referenceData
-                    .getContract(referenceData.requireContract(priceLimits.contract()))
-                    .product());
+            int contract = shard.getReferenceData().requireContract(priceLimits.contract());
+            marks.onPriceLimits(contract, priceLimits.lowerLimit(), priceLimits.upperLimit());
+            // Trades under the new limits may have arrived first.
+            corrector.onTrades(marks.getProduct(contract));
         } else if (update instanceof ReferenceUpdate.SetDefaultLimit defaultLimit) {
             changedResources.addAll(limits.applyDefault(defaultLimit));
         } else if (update instanceof ReferenceUpdate.SetLimitOverride override) {

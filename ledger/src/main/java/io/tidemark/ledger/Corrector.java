@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.margin.Anchor;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CorrectionNoticeEncoder;
@@ -99,8 +100,8 @@ final class Corrector {
     }
 
     /** Applies an operator's mark or a settlement price, unless it is a repetition. */
-    void onAnchor(int contract, int closedDay, long stamp, long price, long openInterest, long wallTimeUs) {
-        if (!marks.setAnchor(contract, closedDay, stamp, price, openInterest)) {
+    void onAnchor(int contract, Anchor anchor, long wallTimeUs) {
+        if (!marks.setAnchor(contract, anchor)) {
             return;
         }
         hasOperatorChange = true;

@@ -80,7 +80,7 @@ final class Deficits {
     /** Returns the equity that counts toward a withdrawal: without unconfirmed gains and held settlement gains. */
     long computeWithdrawableEquity(LedgerMember member) {
         long heldGains = areReportsComplete() ? Math.min(member.settlementGains, sumReports()) : member.settlementGains;
-        return Math.max(0, member.getTargetEquityAfter(member.unconfirmedGains.computeTotal()) - heldGains);
+        return Math.max(0, member.getTargetEquityAfter(members.computeUnconfirmedProfit(member)) - heldGains);
     }
 
     /** Names the members with negative cash. Returns an empty string if there are none. */

@@ -1,6 +1,7 @@
 package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
+import io.tidemark.margin.Anchor;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.base.Snapshots;
@@ -9,13 +10,13 @@ import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
-import io.tidemark.protocol.wire.MarkTradeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 
 /** Applies the fills and marks that the engines report, and counts them per engine. */
 final class EngineFeeds {
@@ -79,22 +80,15 @@ final class EngineFeeds {
 
     /** Applies a {@code Mark}, which only an engine of release 0.1.0 sent to shards. */
     void onMark(MarkDecoder mark) {
-        corrector.onAnchor(mark.contract(), /* closedDay= */ 0, /* stamp= */ 0, mark.price(), 0, mark.wallTimeUs());
+        corrector.onAnchor(mark.contract(), new Anchor(/* closedDay= */ 0, 0, 0, mark.price(), 0), mark.wallTimeUs());
     }
 
     void onAnchor(MarkAnchorDecoder anchor) {
-        corrector.onAnchor(
-                anchor.contract(),
-                anchor.closedDay(),
-                anchor.stamp(),
-                anchor.price(),
-                Math.max(0, anchor.openInterest()),
-                anchor.wallTimeUs());
+        corrector.onAnchor(anchor.contract(), Anchor.fromMessage(anchor), anchor.wallTimeUs());
     }
 
-    void onTrade(MarkTradeDecoder trade) {
-        marks.addTrade(trade);
-        tradedProducts.set(marks.getProduct(trade.contract()));
+    void onTrade(DirectBuffer buffer, int offset) {
+        tradedProducts.set(marks.addTrade(buffer, offset));
     }
 
     /** Ends one publication of an engine, so all contracts of a product move in one step. */

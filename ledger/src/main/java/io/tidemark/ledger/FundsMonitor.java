@@ -140,7 +140,7 @@ final class FundsMonitor {
         if (!staleExposure.isComputedFrom(shard.getReferenceData(), feeds.getStaleEngines())) {
             staleExposure = new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines());
         }
-        return staleExposure.computeLoss(member, members.getMemberPositions());
+        return staleExposure.computeLoss(member, members.getMemberPositions(), marks);
     }
 
     /** An engine's loan only adds to the freeze of a fill, so it opens no lots. */

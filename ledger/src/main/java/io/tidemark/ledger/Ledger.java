@@ -13,6 +13,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.ExchangeInfo;
@@ -38,6 +39,7 @@ import io.tidemark.protocol.wire.DeficitReportDecoder;
 import io.tidemark.protocol.wire.ExpiredLotsDecoder;
 import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.LeadTradeDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.LimitDemandDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
@@ -75,12 +77,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
-    private final MarkTradeDecoder tradeDecoder = new MarkTradeDecoder();
     private final FeedProgressDecoder progressDecoder = new FeedProgressDecoder();
     private final LeaseRequestDecoder leaseRequestDecoder = new LeaseRequestDecoder();
 
     private final Shard shard;
     private final Marks marks;
+    private final CommandedMarks commandedMarks;
     private final Members members;
     private final Corrector corrector;
     private final GrantedLeases leases;
@@ -125,11 +127,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         recorder = new ArchiveRecorder(shard, members, settlement);
         transfers.setAppliedListener(recorder::addTransfer);
         settlement.expiredPositions.setFillListener(recorder::addFill);
-        review = new SettlementReview(shard, marks, members, settlement);
-        receiver = new ChangeReceiver(shard, members, corrector, limits, settlement);
+        commandedMarks = new CommandedMarks(shard, marks, settlement::getTradingDay);
+        review = new SettlementReview(shard, commandedMarks, members, settlement);
+        receiver = new ChangeReceiver(shard, marks, commandedMarks, members, corrector, limits, settlement);
         authority = new ChangeAuthority(
                 shard,
-                new CommandPlanner(shard.layout, shard.settings, marks::getPrice, settlement::getTradingDay),
+                new CommandPlanner(shard.layout, shard.settings, commandedMarks, settlement::getTradingDay),
                 review,
                 deficits,
                 receiver,
@@ -192,7 +195,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 feeds.onFill(sourceGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
                 recorder.addFill(fillDecoder);
             }
-            case MarkTradeDecoder.TEMPLATE_ID -> feeds.onTrade(Messages.wrapDecoder(tradeDecoder, buffer, offset));
+            case MarkTradeDecoder.TEMPLATE_ID, LeadTradeDecoder.TEMPLATE_ID -> feeds.onTrade(buffer, offset);
             case FeedProgressDecoder.TEMPLATE_ID ->
                 feeds.onProgress(sourceGroup, Messages.wrapDecoder(progressDecoder, buffer, offset));
             case CreditRequestDecoder.TEMPLATE_ID, LimitDemandDecoder.TEMPLATE_ID -> {
@@ -217,8 +220,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private void onRareMessage(int sourceGroup, DirectBuffer buffer, int offset) {
         feeds.publishFills();
         switch (Messages.getTemplateId(buffer, offset)) {
-            case MarkAnchorDecoder.TEMPLATE_ID ->
-                feeds.onAnchor(Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset));
+            case MarkAnchorDecoder.TEMPLATE_ID -> {
+                if (shard.layout.getRole(sourceGroup) == Role.ENGINE) {
+                    feeds.onAnchor(Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset));
+                } else {
+                    receiver.onMessage(buffer, offset);
+                }
+            }
             case MarkDecoder.TEMPLATE_ID -> feeds.onMark(Messages.wrapDecoder(new MarkDecoder(), buffer, offset));
             case BarrierDecoder.TEMPLATE_ID ->
                 leases.onBarrier(
@@ -314,6 +322,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         assembler.writeSnapshot(output);
         recorder.writeSnapshot(output);
         deficits.writeSnapshot(output);
+        commandedMarks.writeSnapshot(output);
     }
 
     @Override
@@ -337,6 +346,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         assembler.readSnapshot(input);
         recorder.readSnapshot(input);
         deficits.readSnapshot(input);
+        commandedMarks.readSnapshot(input);
     }
 
     public ReferenceData getReferenceData() {

@@ -1,23 +1,32 @@
 package io.tidemark.ledger;
 
+import io.tidemark.margin.Anchor;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarkCalculator;
+import io.tidemark.margin.MarkEvents;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.protocol.wire.MarkTradeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.List;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The latest mark of each contract, and a version that counts the changes of marks, anchors and margin rates. */
 final class Marks {
     private final Shard shard;
     private long[] prices;
+    private long[] impliedPrices;
     private final MarkCalculator calculator;
+    private final MarkEvents events;
+
+    /** The range of each contract's marks since its anchor. */
+    private long[] lowestPrices;
+
+    private long[] highestPrices;
 
     /** The versions that the latest anchors started, by contract and by product. */
     private long[] anchorVersions;
@@ -31,7 +40,11 @@ final class Marks {
     Marks(Shard shard, Exchange exchange) {
         this.shard = shard;
         prices = listSettlementPrices(shard.getReferenceData());
+        impliedPrices = prices.clone();
+        lowestPrices = prices.clone();
+        highestPrices = prices.clone();
         calculator = new MarkCalculator(exchange);
+        events = calculator.getEvents();
         anchorVersions = new long[prices.length];
         latestAnchorVersions = new long[shard.getReferenceData().getProductCount()];
     }
@@ -50,7 +63,18 @@ final class Marks {
         anchorVersions = Arrays.copyOf(anchorVersions, prices.length);
         latestAnchorVersions =
                 Arrays.copyOf(latestAnchorVersions, shard.getReferenceData().getProductCount());
-        IntStream.range(knownCount, prices.length).forEach(this::updatePrice);
+        impliedPrices = Arrays.copyOf(impliedPrices, prices.length);
+        lowestPrices = Arrays.copyOf(lowestPrices, prices.length);
+        highestPrices = Arrays.copyOf(highestPrices, prices.length);
+        for (int contract = knownCount; contract < prices.length; contract++) {
+            lowestPrices[contract] = events.getAnchor(contract).price();
+            highestPrices[contract] = lowestPrices[contract];
+            updatePrice(contract);
+        }
+    }
+
+    MarkEvents getEvents() {
+        return events;
     }
 
     long getPrice(int contract) {
@@ -58,36 +82,46 @@ final class Marks {
     }
 
     int getProduct(int contract) {
-        return calculator.getProduct(contract);
+        return events.getProduct(contract);
     }
 
     int[] getContracts(int product) {
-        return calculator.getContracts(product);
+        return events.getContracts(product);
     }
 
-    /** Changes no mark before {@link #updatePrice}. */
-    void addTrade(MarkTradeDecoder trade) {
-        calculator.addTrade(trade);
+    /** Returns the trade's product. Changes no mark before {@link #updatePrice}. */
+    int addTrade(DirectBuffer buffer, int offset) {
+        return calculator.addTrade(buffer, offset);
     }
 
     /** Returns whether the anchor is new. It then starts a version also if the mark stays, because it confirms members' gains. */
-    boolean setAnchor(int contract, int closedDay, long stamp, long price, long openInterest) {
-        int product = getProduct(contract);
-        int lead = calculator.getLead(product);
-        long leadVolume = calculator.getMinVolume(lead);
-        if (!calculator.setAnchor(contract, closedDay, stamp, price, openInterest)) {
+    boolean setAnchor(int contract, Anchor anchor) {
+        if (!setListingAnchor(contract, anchor)) {
             return false;
-        }
-        updatePrice(contract);
-        // The anchor's open interest can change the prices that the lead implies.
-        if (calculator.getLead(product) != lead || calculator.getMinVolume(lead) != leadVolume) {
-            for (int related : getContracts(product)) {
-                updatePrice(related);
-            }
         }
         anchorVersions[contract] = ++version;
         latestAnchorVersions[getProduct(contract)] = version;
         return true;
+    }
+
+    /** Like {@link #setAnchor}, but confirms no gains. */
+    boolean setListingAnchor(int contract, Anchor anchor) {
+        if (!events.setAnchor(contract, anchor)) {
+            return false;
+        }
+        lowestPrices[contract] = anchor.price();
+        highestPrices[contract] = anchor.price();
+        updatePrice(contract);
+        return true;
+    }
+
+    void onPriceLimits(int contract, long lowerLimit, long upperLimit) {
+        calculator.onPriceLimits(contract, lowerLimit, upperLimit);
+    }
+
+    /** Adopts the settlement prices of the reference data. Follows the last engine's close. */
+    void beginDay() {
+        calculator.beginDay(shard.getReferenceData());
     }
 
     long getAnchorVersion(int contract) {
@@ -98,14 +132,40 @@ final class Marks {
         return latestAnchorVersions[product];
     }
 
-    /** Returns the value of one lot at the contract's anchor. */
-    long computeAnchorValue(int contract) {
-        return shard.getReferenceData().computeLotValue(contract, calculator.getAnchorPrice(contract));
+    /** Returns the value of one lot at the mark since the contract's anchor that was worst for a position of {@code netLots}. */
+    long computeWorstValue(int contract, long netLots) {
+        return shard.getReferenceData()
+                .computeLotValue(contract, netLots > 0 ? lowestPrices[contract] : highestPrices[contract]);
+    }
+
+    /** Returns whether trades outside the lead set the mark, and no lead trade has made it a basis. */
+    boolean hasOwnMark(int contract) {
+        return prices[contract] != impliedPrices[contract] && calculator.getBasis(contract) == 0;
+    }
+
+    /** Returns how much more one lot is worth at the mark than at the implied price. */
+    long computeValueAboveImplied(int contract) {
+        ReferenceData referenceData = shard.getReferenceData();
+        return referenceData.computeLotValue(contract, prices[contract])
+                - referenceData.computeLotValue(contract, impliedPrices[contract]);
+    }
+
+    /** Returns the lowest price to which trades can move the mark, unless its anchor is lower. */
+    long getLowerBound(int contract) {
+        return calculator.getWidestTerms(contract).lowerLimit() + Math.min(0, calculator.getBasis(contract));
+    }
+
+    /** Returns the highest price to which trades can move the mark, unless its anchor is higher. */
+    long getUpperBound(int contract) {
+        return calculator.getWidestTerms(contract).upperLimit() + Math.max(0, calculator.getBasis(contract));
     }
 
     /** Recomputes the mark, and returns whether it changed. */
     boolean updatePrice(int contract) {
-        long price = calculator.computeMark(shard.getReferenceData(), contract);
+        impliedPrices[contract] = calculator.computeImpliedPrice(contract);
+        long price = calculator.computeMark(contract, impliedPrices[contract]);
+        lowestPrices[contract] = Math.min(lowestPrices[contract], price);
+        highestPrices[contract] = Math.max(highestPrices[contract], price);
         if (prices[contract] == price) {
             return false;
         }
@@ -135,6 +195,9 @@ final class Marks {
         calculator.writeSnapshot(output);
         Snapshots.writeLongs(output, anchorVersions);
         Snapshots.writeLongs(output, latestAnchorVersions);
+        for (long[] values : List.of(impliedPrices, lowestPrices, highestPrices)) {
+            Snapshots.writeLongs(output, values);
+        }
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -145,5 +208,18 @@ final class Marks {
         calculator.readSnapshot(input, shard.getReferenceData());
         Snapshots.readLongs(input, anchorVersions);
         Snapshots.readLongs(input, latestAnchorVersions);
+        if (Snapshots.getVersion(input) >= 4) {
+            for (long[] values : List.of(impliedPrices, lowestPrices, highestPrices)) {
+                Snapshots.readLongs(input, values);
+            }
+            return;
+        }
+        // Release 0.3.0 did not record the range, so it is the widest possible until the next anchor.
+        for (int contract = 0; contract < prices.length; contract++) {
+            long anchorPrice = events.getAnchor(contract).price();
+            impliedPrices[contract] = calculator.computeImpliedPrice(contract);
+            lowestPrices[contract] = Math.min(Math.min(anchorPrice, prices[contract]), getLowerBound(contract));
+            highestPrices[contract] = Math.max(Math.max(anchorPrice, prices[contract]), getUpperBound(contract));
+        }
     }
 }

@@ -189,6 +189,11 @@ final class Members {
         }
     }
 
+    /** Returns the part of the member's profit that does not count toward a withdrawal, in cents. */
+    long computeUnconfirmedProfit(LedgerMember member) {
+        return member.unconfirmedGains.computeTotal(member.index, memberPositions, marks);
+    }
+
     /** Precedes the member's move to {@code target}. */
     void updateUnconfirmedGains(LedgerMember member, Valuation target) {
         member.unconfirmedGains.applyValuation(member, target, memberPositions, marks);

@@ -2,19 +2,21 @@ package io.tidemark.ledger;
 
 import io.tidemark.ledger.command.ChangePlan;
 import io.tidemark.ledger.command.ChangeSubjects;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.ChangeEndEncoder;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -23,7 +25,7 @@ final class Rollout {
     final long changeNumber;
     final String key;
     final ChangePlan plan;
-    final Set<String> subjects;
+    final ChangeSubjects subjects;
 
     /** The groups of the current stage that have not applied the change. */
     private final BitSet unappliedGroups = new BitSet();
@@ -34,11 +36,11 @@ final class Rollout {
     private int startedStageCount;
     private int exceededLimitCount;
 
-    Rollout(long changeNumber, String key, ChangePlan plan) {
+    Rollout(long changeNumber, String key, ChangePlan plan, ReferenceData referenceData) {
         this.changeNumber = changeNumber;
         this.key = key;
         this.plan = plan;
-        subjects = ChangeSubjects.listSubjects(plan);
+        subjects = new ChangeSubjects(plan, referenceData);
     }
 
     void onAck(int group, ChangeAckDecoder ack) {
@@ -68,8 +70,11 @@ final class Rollout {
         incompleteGroups.or(stage);
         stage.stream().forEach(group -> {
             if (group != shard.layout.getShardGroup(shard.index)) {
-                plan.messages()
-                        .forEach(message -> shard.outbox.send(group, new UnsafeBuffer(message), 0, message.length));
+                plan.messages().stream()
+                        .map(UnsafeBuffer::new)
+                        .filter(message -> shard.layout.getRole(group) != Role.GATEWAY
+                                || Messages.getTemplateId(message, 0) != MarkAnchorDecoder.TEMPLATE_ID)
+                        .forEach(message -> shard.outbox.send(group, message, 0, message.capacity()));
                 shard.writer.send(
                         group, shard.writer.begin(new ChangeEndEncoder()).changeNumber(changeNumber));
             }
@@ -92,7 +97,7 @@ final class Rollout {
     }
 
     String describeProgress(GroupLayout layout) {
-        return "waiting for " + describeIncompleteGroups(layout);
+        return "waiting for " + (incompleteGroups.isEmpty() ? "an earlier change" : describeIncompleteGroups(layout));
     }
 
     String describeOutcome(GroupLayout layout, Deficits deficits) {
@@ -121,8 +126,8 @@ final class Rollout {
         output.writeInt(exceededLimitCount);
     }
 
-    static Rollout readSnapshot(DataInput input) throws IOException {
-        Rollout rollout = new Rollout(input.readLong(), input.readUTF(), ChangePlan.readSnapshot(input));
+    static Rollout readSnapshot(DataInput input, ReferenceData referenceData) throws IOException {
+        Rollout rollout = new Rollout(input.readLong(), input.readUTF(), ChangePlan.readSnapshot(input), referenceData);
         Snapshots.readBits(input, rollout.unappliedGroups);
         Snapshots.readBits(input, rollout.incompleteGroups);
         rollout.startedStageCount = input.readInt();

@@ -78,6 +78,7 @@ final class Settlement {
         Invariant.check(
                 isClosing && message.tradingDay() == tradingDay, "shards close a day before engines", tradingDay);
         if (++closedEngineCount == shard.layout.engineCount()) {
+            marks.beginDay();
             closingVersion = marks.getVersion();
             corrector.requestPass();
         }
@@ -177,6 +178,7 @@ final class Settlement {
         member.deposits = 0;
         member.withdrawals = 0;
         member.fillCount = 0;
+        member.unconfirmedGains.confirmAll();
         member.profit.addProduct(-profit, MarginMath.VALUE_UNITS_PER_CENT);
         members.addGain(member, closing, member.valuation, member.profit);
         monitor.onFiguresChanged(member);

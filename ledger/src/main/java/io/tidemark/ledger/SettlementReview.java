@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.ledger.command.MarkSource;
 import io.tidemark.ledger.command.SettlementPrices;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
@@ -33,7 +34,7 @@ final class SettlementReview {
     private static final int PRICES_PER_MESSAGE = 5_000;
 
     private final Shard shard;
-    private final Marks marks;
+    private final MarkSource marks;
     private final Members members;
     private final Settlement settlement;
 
@@ -43,7 +44,7 @@ final class SettlementReview {
     /** At shard 0, by group: why its latest verdict refuses the settlement. */
     private final NavigableMap<Integer, String> objectionsByGroup = new TreeMap<>();
 
-    SettlementReview(Shard shard, Marks marks, Members members, Settlement settlement) {
+    SettlementReview(Shard shard, MarkSource marks, Members members, Settlement settlement) {
         this.shard = shard;
         this.marks = marks;
         this.members = members;

@@ -43,7 +43,7 @@ final class StaleExposure {
      * Returns what the member would lose at the adverse daily limits: on its known positions, and on those that its {@link
      * LedgerMember#exposedCredit} may have opened. {@code positions} has its sums over all accounts.
      */
-    long computeLoss(LedgerMember member, PositionStore positions) {
+    long computeLoss(LedgerMember member, PositionStore positions, Marks marks) {
         var gain = new WideSum();
         for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
             int index = positions.getEntryContract(member.index, entry);
@@ -55,8 +55,8 @@ final class StaleExposure {
                 long offsetLots = staleEngines.get(contract.engine()) ? 0 : Math.min(longLots, shortLots);
                 long value = member.valuation.getLotValue(index);
                 // An operator's mark may already be beyond a limit.
-                long fall = Math.max(0, value - referenceData.computeLotValue(index, contract.lowerLimit()));
-                long rise = Math.max(0, referenceData.computeLotValue(index, contract.upperLimit()) - value);
+                long fall = Math.max(0, value - referenceData.computeLotValue(index, marks.getLowerBound(index)));
+                long rise = Math.max(0, referenceData.computeLotValue(index, marks.getUpperBound(index)) - value);
                 gain.addProduct(longLots - offsetLots, -fall);
                 gain.addProduct(shortLots - offsetLots, -rise);
             }

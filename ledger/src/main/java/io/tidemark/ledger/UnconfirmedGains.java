@@ -7,7 +7,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -23,10 +25,13 @@ final class UnconfirmedGains {
         /** In units of 10<sup>-4</sup>. Negative at a new low, until {@link #beginChange} starts from there. */
         final WideSum gain = new WideSum();
 
-        /** The version of the marks at the latest confirmation, and that of the oldest anchor which it relied on. */
+        /** The version of the marks at the latest confirmation, and that up to which anchors do not count toward the next. */
         long confirmedVersion;
 
         long oldestAnchorVersion;
+
+        /** Whether the member has traded the product since the latest confirmation. */
+        boolean hasFill;
 
         /** Of the latest change. The two fills of a self-trade are one change. */
         long tradeId = NO_TRADE;
@@ -48,20 +53,39 @@ final class UnconfirmedGains {
     private final List<ProductGain> gains = new ArrayList<>();
     private final Int2ObjectHashMap<ProductGain> gainsByProduct = new Int2ObjectHashMap<>();
 
-    /** Returns the sum over all products, in cents. */
-    long computeTotal() {
-        long totalCents = 0;
-        for (ProductGain entry : gains) {
-            long cents = entry.gain.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
-            totalCents = WideSum.clampResult(totalCents + Math.max(0, cents));
+    /**
+     * Returns the sum over all products, in cents. A few lots can set a thin contract's mark, so a product counts at least what its positions
+     * would lose at their implied prices.
+     */
+    long computeTotal(int member, PositionStore positions, Marks marks) {
+        Map<Integer, WideSum> impliedLosses = new HashMap<>();
+        for (int index = 0; index < positions.getEntryCount(member); index++) {
+            int contract = positions.getEntryContract(member, index);
+            long netLots = getNetLots(positions, member, contract);
+            long excessValue = marks.computeValueAboveImplied(contract);
+            if (Long.signum(netLots) * Long.signum(excessValue) > 0) {
+                impliedLosses
+                        .computeIfAbsent(marks.getProduct(contract), product -> new WideSum())
+                        .addProduct(netLots, excessValue);
+            }
         }
-        return totalCents;
+        Map<Integer, Long> centsByProduct = new HashMap<>();
+        impliedLosses.forEach((product, loss) -> centsByProduct.put(product, toCents(loss)));
+        gains.forEach(entry -> centsByProduct.merge(entry.product, Math.max(0, toCents(entry.gain)), Math::max));
+        return centsByProduct.values().stream().reduce(0L, (sum, cents) -> WideSum.clampResult(sum + cents));
+    }
+
+    /** Applies a settlement, which has moved the whole profit into cash. */
+    void confirmAll() {
+        gains.clear();
+        gainsByProduct.clear();
     }
 
     /** Adds the gain of a fill against the marks of {@code version}. */
     void addFill(int product, long version, long tradeId, long boughtLots, long gainPerLot) {
         ProductGain entry = getOrAddGain(product, version);
         entry.beginChange(tradeId);
+        entry.hasFill = true;
         entry.gain.addProduct(boughtLots, gainPerLot);
     }
 
@@ -91,6 +115,7 @@ final class UnconfirmedGains {
             output.writeLong(entry.oldestAnchorVersion);
             output.writeLong(entry.tradeId);
             entry.gain.writeSnapshot(output);
+            output.writeBoolean(entry.hasFill);
         });
     }
 
@@ -100,10 +125,14 @@ final class UnconfirmedGains {
             entry.oldestAnchorVersion = input.readLong();
             entry.tradeId = input.readLong();
             entry.gain.readSnapshot(input);
+            entry.hasFill = Snapshots.getVersion(input) < 4 || input.readBoolean();
         });
     }
 
-    /** Returns whether the product has a new anchor, and so has each of its contracts in which the member is not flat. */
+    /**
+     * Returns whether the product has a new anchor, and so has each of its contracts in which the member is not flat. A position that has
+     * neither gained since its anchor nor changed needs no new one.
+     */
     private static boolean isConfirmed(
             ProductGain entry, int member, Valuation target, PositionStore positions, Marks marks) {
         if (marks.getLatestAnchorVersion(entry.product) <= entry.confirmedVersion) {
@@ -111,26 +140,43 @@ final class UnconfirmedGains {
         }
         for (int contract : marks.getContracts(entry.product)) {
             long version = marks.getAnchorVersion(contract);
+            long netLots = getNetLots(positions, member, contract);
             if (version > target.version
-                    || (version <= entry.oldestAnchorVersion && getNetLots(positions, member, contract) != 0)) {
+                    || (version <= entry.oldestAnchorVersion
+                            && netLots != 0
+                            && (entry.hasFill
+                                    || target.getLotValue(contract) != marks.computeWorstValue(contract, netLots)))) {
                 return false;
             }
         }
         return true;
     }
 
+    /** An anchor vouches for no later move, so each position's gain since its worst mark after the anchor stays unconfirmed. */
     private static void restartFromAnchors(
             ProductGain entry, int member, Valuation target, PositionStore positions, Marks marks) {
-        entry.confirmedVersion = target.version;
-        entry.oldestAnchorVersion = target.version;
-        entry.gain.clear();
+        var remainingGain = new WideSum();
+        long oldestAnchorVersion = target.version;
         for (int contract : marks.getContracts(entry.product)) {
             long netLots = getNetLots(positions, member, contract);
             if (netLots != 0) {
-                entry.gain.addProduct(netLots, target.getLotValue(contract) - marks.computeAnchorValue(contract));
-                entry.oldestAnchorVersion = Math.min(entry.oldestAnchorVersion, marks.getAnchorVersion(contract));
+                remainingGain.addProduct(
+                        netLots, target.getLotValue(contract) - marks.computeWorstValue(contract, netLots));
+                oldestAnchorVersion = Math.min(oldestAnchorVersion, marks.getAnchorVersion(contract));
             }
         }
+        entry.confirmedVersion = target.version;
+        entry.hasFill = false;
+        // While a gain remains, a new mark of the contract with the oldest anchor suffices, as when an operator marks
+        // them in turn.
+        entry.oldestAnchorVersion = toCents(remainingGain) > 0 ? oldestAnchorVersion : target.version;
+        if (toCents(remainingGain) < toCents(entry.gain)) {
+            entry.gain.copyFrom(remainingGain);
+        }
+    }
+
+    private static long toCents(WideSum sum) {
+        return sum.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
     }
 
     private static long getNetLots(PositionStore positions, int member, int contract) {

@@ -117,7 +117,7 @@ public record Contract(
     }
 
     /**
-     * Returns {@code price} moved as {@code other} has moved, within the daily limits: by the same ratio, rounded down, or by
+     * Returns {@code price} moved as {@code other} has moved: by the same ratio, rounded down, or by
      * the same difference if either contract can have a negative price.
      */
     public long followMove(long price, Contract other, long otherFromPrice, long otherToPrice) {
@@ -127,10 +127,20 @@ public record Contract(
             long unit = otherFromPrice % other.tickSize == 0 && otherToPrice % other.tickSize == 0 ? other.tickSize : 1;
             boolean mayOverflow = (double) price * otherToPrice / otherFromPrice > Long.MAX_VALUE / 2.0;
             moved = mayOverflow
-                    ? upperLimit
+                    ? Long.MAX_VALUE
                     : MarginMath.multiplyDivide(price, otherToPrice / unit, otherFromPrice / unit);
         }
-        return Math.max(lowerLimit, Math.min(upperLimit, moved));
+        return moved;
+    }
+
+    /** Stops {@code price} at a daily limit, or at {@code origin} if that is beyond the limit, which would otherwise reverse a move. */
+    public long clampToLimits(long price, long origin) {
+        return Math.max(Math.min(lowerLimit, origin), Math.min(Math.max(upperLimit, origin), price));
+    }
+
+    /** Returns {@link #followMove} within {@link #clampToLimits}, rounded to the tick toward {@code price}. */
+    public long moveMark(long price, Contract other, long otherFromPrice, long otherToPrice) {
+        return roundToward(clampToLimits(followMove(price, other, otherFromPrice, otherToPrice), price), price);
     }
 
     /** Rounds {@code price} to the tick toward {@code target}, and not beyond it. */

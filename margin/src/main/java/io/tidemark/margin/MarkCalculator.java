@@ -1,96 +1,51 @@
 package io.tidemark.margin;
 
-import io.tidemark.protocol.base.Snapshots;
+import static io.tidemark.margin.TradeWindow.FULL_SHARE;
+import static io.tidemark.margin.TradeWindow.NOT_LEAD;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.LeadTradeDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 
 /**
- * Derives the marks from each contract's latest trades and its <em>anchor</em>: its latest operator's mark or
- * settlement price. The rule is in docs/formats.md.
+ * Derives the marks from the {@link MarkEvents}: each contract's latest trades and its <em>anchor</em>, which is its latest operator's
+ * mark or settlement price. The rule is in docs/formats.md.
  *
- * <p>The engine of a trade or an anchor orders it by the last day that the engine has closed, and then by a hybrid logical
- * clock, the stamp. All calculators that have received the same events give the same marks, provided that each
- * contract's trades first arrive in order.
+ * <p>The engine of a trade fixes all that decides its effect: its share of the minimum volume, whether it is a lead trade, its basis and
+ * the limits. So no later change of those moves a mark, and all calculators with the same events give the same marks.
  */
 public final class MarkCalculator {
-    /** The least minimum volume, in lots of the product's largest contract. */
-    private static final int BASE_LOTS = 20;
-
-    /** Bounds the window of a mini contract. */
-    private static final int MAX_BASE_LOTS = 2_000;
-
-    private static final int OPEN_INTEREST_DIVISOR = 2;
-    private static final int MAX_OPEN_INTEREST_LOTS = 500;
-
-    private final WeightedValues prices = new WeightedValues(2 * MAX_BASE_LOTS);
-
-    // By product.
-    private int[][] productContracts = {};
-    private int[] leads = {};
-    private long[] latestStamps = {};
-
-    // By contract.
-    private int[] products = {};
-    private long[] weights = {};
-    private long[] baseLots = {};
-    private TradeWindow[] windows = {};
-    private long[] anchorPrices = {};
-    private long[] anchorDays = {};
-    private long[] anchorStamps = {};
-    private long[] anchorOpenInterests;
+    private final MarkEvents events = new MarkEvents();
+    private final MarkTerms terms = new MarkTerms();
+    private final WeightedValues prices = new WeightedValues(2 * MarkEvents.MAX_BASE_LOTS + 1);
+    private final TradeWindow.Trade trade = new TradeWindow.Trade();
+    private final MarkTradeDecoder tradeDecoder = new MarkTradeDecoder();
+    private final LeadTradeDecoder leadTradeDecoder = new LeadTradeDecoder();
 
     /** Anchors every contract at its settlement price. */
     public MarkCalculator(Exchange exchange) {
-        anchorOpenInterests = exchange.computeOpenInterests();
-        addContracts(exchange.referenceData(), /* closedDay= */ 0);
+        events.addContracts(exchange.referenceData(), /* closedDay= */ 0, exchange.computeOpenInterests());
+        terms.addContracts(exchange.referenceData());
     }
 
-    /**
-     * Anchors the contracts that are new in {@code referenceData} at their settlement prices, as of the end of {@code closedDay}. The
-     * others keep their least minimum volume, because the groups have already dropped the trades beyond it.
-     */
+    /** Anchors the contracts that are new in {@code referenceData} at their settlement prices, as of the end of {@code closedDay}. */
     public void addContracts(ReferenceData referenceData, int closedDay) {
-        List<Contract> contracts = referenceData.getContracts();
-        int knownCount = products.length;
-        products = contracts.stream().mapToInt(Contract::product).toArray();
-        weights = contracts.stream().mapToLong(Contract::weight).toArray();
-        baseLots = Arrays.copyOf(baseLots, products.length);
-        windows = Arrays.copyOf(windows, products.length);
-        anchorPrices = Arrays.copyOf(anchorPrices, products.length);
-        anchorDays = Arrays.copyOf(anchorDays, products.length);
-        anchorStamps = Arrays.copyOf(anchorStamps, products.length);
-        anchorOpenInterests = Arrays.copyOf(anchorOpenInterests, products.length);
-        leads = Arrays.copyOf(leads, referenceData.getProductCount());
-        latestStamps = Arrays.copyOf(latestStamps, leads.length);
-        Map<Integer, List<Integer>> contractsByProduct =
-                IntStream.range(0, products.length).boxed().collect(Collectors.groupingBy(index -> products[index]));
-        productContracts = new int[leads.length][];
-        Arrays.setAll(
-                productContracts,
-                product -> contractsByProduct.getOrDefault(product, List.of()).stream()
-                        .mapToInt(Integer::intValue)
-                        .toArray());
-        long[] maxWeights = Arrays.stream(productContracts)
-                .mapToLong(indexes -> Arrays.stream(indexes)
-                        .mapToLong(contract -> weights[contract])
-                        .max()
-                        .orElse(1))
-                .toArray();
-        for (int contract = knownCount; contract < products.length; contract++) {
-            baseLots[contract] = Math.min(
-                    MAX_BASE_LOTS, -Math.floorDiv(-BASE_LOTS * maxWeights[products[contract]], weights[contract]));
-            windows[contract] = new TradeWindow();
-            anchorPrices[contract] = contracts.get(contract).settlementPrice();
-            anchorDays[contract] = closedDay;
-            offerLead(contract);
-        }
+        events.addContracts(referenceData, closedDay, new long[0]);
+        terms.addContracts(referenceData);
+    }
+
+    /** Adopts the prices of a settlement. Called after the last trade of the day, and before the first of the next. */
+    public void beginDay(ReferenceData referenceData) {
+        terms.beginDay(referenceData);
+    }
+
+    /** Must be called for every change of a contract's limits within a day, in the order of the commands. */
+    public void onPriceLimits(int contract, long lowerLimit, long upperLimit) {
+        terms.widenLimits(contract, lowerLimit, upperLimit);
     }
 
     /** Returns the open interest after a trade. */
@@ -105,226 +60,206 @@ public final class MarkCalculator {
                 && (group == ReferenceData.NO_GROUP || group != referenceData.getAccountGroup(secondAccount));
     }
 
-    public int getProduct(int contract) {
-        return products[contract];
+    public MarkEvents getEvents() {
+        return events;
     }
 
-    /** Returns the product's contracts, for reads only. */
-    public int[] getContracts(int product) {
-        return productContracts[product];
+    /** Returns the contract with today's settlement price and its widest limits of the day. */
+    public Contract getWidestTerms(int contract) {
+        return terms.getWidestTerms(contract);
     }
 
-    public int getLead(int product) {
-        return leads[product];
+    /** Returns what the contract's mark keeps above its implied price, since it became the lead with a mark of its own. */
+    public long getBasis(int contract) {
+        return events.getBasis(contract);
     }
 
-    public TradeWindow getWindow(int contract) {
-        return windows[contract];
+    /** Adds a trade that happens now, at the contract's engine. {@code openInterest} includes it. */
+    public void recordTrade(int contract, int closedDay, long stamp, long price, int quantity, long openInterest) {
+        setTrade(contract, closedDay, stamp, price, quantity, openInterest);
+        boolean isLead = events.isLeadWith(contract, openInterest);
+        trade.limitVersion = isLead ? terms.getLimitVersion(events.getProduct(contract)) : NOT_LEAD;
+        trade.impliedPrice = isLead ? 0 : computeImpliedPrice(contract);
+        trade.basis = isLead ? computeLeadBasis(contract, price) : events.getBasis(contract);
+        events.addTrade(trade, events.getAnchor(contract).stamp());
     }
 
-    /** Returns a stamp that is later than all known events of the contract's product. */
-    public long getNextStamp(int contract, long wallTimeUs) {
-        return Math.max(wallTimeUs, latestStamps[products[contract]] + 1);
-    }
-
-    /** Returns the lots that set the contract's own mark. */
-    public long getMinVolume(int contract) {
-        return computeMinVolume(contract, getOpenInterest(contract));
-    }
-
-    private long computeMinVolume(int contract, long openInterest) {
-        return Math.max(baseLots[contract], Math.min(MAX_OPEN_INTEREST_LOTS, openInterest / OPEN_INTEREST_DIVISOR));
-    }
-
-    /** Returns the {@code impliedPrice} of a trade that happens now. No other contract implies a price for the lead. */
-    public long computeImpliedPriceOfTrade(ReferenceData referenceData, int contract) {
-        return leads[products[contract]] == contract
-                ? anchorPrices[contract]
-                : computeImpliedPrice(referenceData, contract);
-    }
-
-    /** Adds a trade from an engine's feed. An engine of an earlier release sent no open interest and no implied price. */
-    public void addTrade(MarkTradeDecoder trade) {
-        addTrade(
-                trade.contract(),
-                trade.closedDay(),
-                trade.stamp(),
-                trade.price(),
-                trade.quantity(),
-                Math.max(0, trade.openInterest()),
-                trade.impliedPrice() == MarkTradeDecoder.impliedPriceNullValue()
-                        ? trade.price()
-                        : trade.impliedPrice());
-    }
-
-    /** Ignores a repetition. {@code openInterest} includes the trade. */
-    public void addTrade(
-            int contract, int closedDay, long stamp, long price, int quantity, long openInterest, long impliedPrice) {
-        TradeWindow window = windows[contract];
-        if (!window.isAtOrAfter(window.getTradeCount() - 1, closedDay, stamp)) {
-            window.addTrade(closedDay, stamp, price, quantity, openInterest, impliedPrice);
-            // The window must not depend on whether a later anchor of another engine has already arrived.
-            window.retainLots(2 * computeMinVolume(contract, openInterest) - 1);
-            observeEvent(contract, stamp);
+    /** Adds a {@code MarkTrade} or a {@code LeadTrade} from an engine's feed, unless it is a repetition. Returns its product. */
+    public int addTrade(DirectBuffer buffer, int offset) {
+        if (Messages.getTemplateId(buffer, offset) == LeadTradeDecoder.TEMPLATE_ID) {
+            addLeadTrade(Messages.wrapDecoder(leadTradeDecoder, buffer, offset));
+        } else {
+            addMarkTrade(Messages.wrapDecoder(tradeDecoder, buffer, offset));
         }
+        return events.getProduct(trade.contract);
     }
 
-    /** Returns false for a repeated or outdated anchor. Any engine of the product may have set it, so the price breaks a tie. */
-    public boolean setAnchor(int contract, int closedDay, long stamp, long price, long openInterest) {
-        int order = closedDay != anchorDays[contract]
-                ? Long.compare(closedDay, anchorDays[contract])
-                : Long.compare(stamp, anchorStamps[contract]);
-        if (order < 0
-                || (order == 0 && (stamp == 0 ? price == anchorPrices[contract] : price <= anchorPrices[contract]))) {
-            return false;
+    private void addLeadTrade(LeadTradeDecoder message) {
+        setTrade(
+                message.contract(),
+                message.closedDay(),
+                message.stamp(),
+                message.price(),
+                message.quantity(),
+                message.openInterest());
+        trade.limitVersion = message.limitVersion();
+        trade.impliedPrice = 0;
+        trade.basis = 0;
+        events.addTrade(trade, /* basisAnchorStamp= */ 0);
+    }
+
+    /** An engine of an earlier release sent only the first fields. */
+    private void addMarkTrade(MarkTradeDecoder message) {
+        int contract = message.contract();
+        long openInterest = Math.max(0, message.openInterest());
+        setTrade(contract, message.closedDay(), message.stamp(), message.price(), message.quantity(), openInterest);
+        trade.impliedPrice = message.impliedPrice() == MarkTradeDecoder.impliedPriceNullValue()
+                ? message.price()
+                : message.impliedPrice();
+        if (message.limitVersion() == MarkTradeDecoder.limitVersionNullValue()) {
+            trade.limitVersion = events.isLeadWith(contract, openInterest) ? 0 : NOT_LEAD;
+            trade.basis = 0;
+        } else {
+            trade.limitVersion = message.limitVersion();
+            trade.basis = message.basis();
         }
-        anchorDays[contract] = closedDay;
-        anchorStamps[contract] = stamp;
-        anchorPrices[contract] = price;
-        anchorOpenInterests[contract] = openInterest;
-        observeEvent(contract, stamp);
-        return true;
+        events.addTrade(trade, message.basisAnchorStamp());
     }
 
-    /** Returns the open interest as of the contract's latest trade or anchor. */
-    public long getOpenInterest(int contract) {
-        int latest = windows[contract].getTradeCount() - 1;
-        return isAfterAnchor(windows[contract], latest, contract)
-                ? windows[contract].getOpenInterest(latest)
-                : anchorOpenInterests[contract];
+    /** A median over twice the minimum volume ignores any prices of less than the minimum volume. */
+    public long computeMark(int contract) {
+        return computeMark(contract, computeImpliedPrice(contract));
     }
 
-    public long getAnchorOpenInterest(int contract) {
-        return anchorOpenInterests[contract];
-    }
-
-    public long getAnchorPrice(int contract) {
-        return anchorPrices[contract];
-    }
-
-    public int getAnchorDay(int contract) {
-        return (int) anchorDays[contract];
-    }
-
-    /** Returns 0 for an anchor that precedes all trades and operators' marks. */
-    public long getAnchorStamp(int contract) {
-        return anchorStamps[contract];
-    }
-
-    /** A median over twice the minimum volume, less one lot, ignores any prices of less than the minimum volume. */
-    public long computeMark(ReferenceData referenceData, int contract) {
-        if (referenceData.isExpired(contract)) {
-            return referenceData.getContract(contract).settlementPrice();
-        }
-        long impliedPrice = computeImpliedPrice(referenceData, contract);
-        if (leads[products[contract]] == contract) {
+    /** {@code impliedPrice} is the result of {@link #computeImpliedPrice}. */
+    public long computeMark(int contract, long impliedPrice) {
+        if (terms.isExpired(contract)) {
             return impliedPrice;
         }
-        TradeWindow window = windows[contract];
-        long missingLots = 2 * getMinVolume(contract) - 1;
+        long basis = events.getBasis(contract);
+        long defaultPrice = basis == 0 ? impliedPrice : averageLeadTrades(contract, basis);
+        TradeWindow window = events.getWindow(contract);
+        long missingShare = MarkEvents.MEDIAN_SHARE;
         for (int index = window.getTradeCount() - 1;
-                missingLots > 0 && isAfterAnchor(window, index, contract);
+                missingShare > 0 && events.isAfterAnchor(window, index, contract);
                 index--) {
-            long lots = Math.min(missingLots, window.getQuantity(index));
+            long share = Math.min(missingShare, window.getShare(index));
             long price = window.getPrice(index);
             long carriedPrice = price + impliedPrice - window.getImpliedPrice(index);
             // The trade may have anticipated the lead's move, which must not count twice.
             prices.addValue(
-                    Math.max(Math.min(price, impliedPrice), Math.min(Math.max(price, impliedPrice), carriedPrice)),
-                    lots);
-            missingLots -= lots;
+                    window.getLimitVersion(index) == NOT_LEAD
+                            ? selectMedian(price, defaultPrice, carriedPrice)
+                            : defaultPrice,
+                    share);
+            missingShare -= share;
         }
-        prices.addValue(impliedPrice, missingLots);
+        prices.addValue(defaultPrice, missingShare);
         return prices.takeMedian();
     }
 
+    /** Averages the prices that the product's latest lead trades imply for a contract. Its anchor makes up the missing share. */
+    public long computeImpliedPrice(int contract) {
+        return terms.isExpired(contract)
+                ? terms.getWidestTerms(contract).settlementPrice()
+                : averageLeadTrades(contract, /* basis= */ 0);
+    }
+
     public void writeSnapshot(DataOutput output) throws IOException {
-        for (long[] values :
-                List.of(anchorPrices, anchorDays, anchorStamps, latestStamps, baseLots, anchorOpenInterests)) {
-            Snapshots.writeLongs(output, values);
-        }
-        for (TradeWindow window : windows) {
-            window.writeSnapshot(output);
-        }
+        events.writeSnapshot(output);
+        terms.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input, ReferenceData referenceData) throws IOException {
-        for (long[] values : List.of(anchorPrices, anchorDays, anchorStamps, latestStamps)) {
-            Snapshots.readLongs(input, values);
-        }
-        Arrays.setAll(windows, contract -> new TradeWindow());
-        Snapshots.readLongs(input, baseLots);
-        Snapshots.readLongs(input, anchorOpenInterests);
-        for (int index = 0; index < windows.length; index++) {
-            int contract = index;
-            Snapshots.readEach(
-                    input,
-                    () -> windows[contract].addTrade(
-                            (int) input.readLong(),
-                            input.readLong(),
-                            input.readLong(),
-                            (int) input.readLong(),
-                            input.readLong(),
-                            input.readLong()));
-        }
-        IntStream.range(0, leads.length).forEach(this::selectLead);
+        events.readSnapshot(input);
+        terms.readSnapshot(input, referenceData);
     }
 
-    /** Averages the prices that the lead's latest trades imply for a contract. Its anchor makes up the missing volume. */
-    private long computeImpliedPrice(ReferenceData referenceData, int contract) {
-        int leadIndex = leads[products[contract]];
-        Contract definition = referenceData.getContract(contract);
-        Contract lead = referenceData.getContract(leadIndex);
-        TradeWindow window = windows[leadIndex];
-        long anchor = anchorPrices[contract];
-        long minVolume = getMinVolume(leadIndex);
-        long missingLots = minVolume;
-        for (int index = window.getTradeCount() - 1;
-                missingLots > 0 && isAfterAnchor(window, index, contract);
-                index--) {
-            long lots = Math.min(missingLots, window.getQuantity(index));
-            prices.addValue(window.getPrice(index), lots);
-            missingLots -= lots;
+    private void setTrade(int contract, int closedDay, long stamp, long price, int quantity, long openInterest) {
+        trade.contract = contract;
+        trade.closedDay = closedDay;
+        trade.stamp = stamp;
+        trade.price = price;
+        trade.quantity = quantity;
+        trade.openInterest = openInterest;
+    }
+
+    /**
+     * Returns the basis of a lead trade at {@code price}. A new lead's own mark may also have anticipated a move of the whole product, so it
+     * is a basis only as far as its trades before and after the previous lead's last trade both differ from that one.
+     */
+    private long computeLeadBasis(int contract, long price) {
+        long basis = events.getBasis(contract);
+        TradeWindow leadWindow = events.getLeadWindow(contract);
+        int latest = leadWindow.getTradeCount() - 1;
+        if (latest < 0 || leadWindow.getContract(latest) == contract) {
+            return basis;
         }
+        TradeWindow window = events.getWindow(contract);
+        int before = window.getTradeCount() - 1;
+        while (window.isAtOrAfter(before, leadWindow.getClosedDay(latest), leadWindow.getStamp(latest))) {
+            before--;
+        }
+        if (!events.isAfterAnchor(window, before, contract)) {
+            return basis;
+        }
+        long leadPrice = basis
+                + convertLeadPrice(
+                        contract, leadWindow, latest, leadWindow.getPrice(latest) - leadWindow.getBasis(latest));
+        long change = computeMark(contract) - averageLeadTrades(contract, basis);
+        change = selectMedian(0, change, price - leadPrice);
+        change = selectMedian(0, change, window.getPrice(before) - leadPrice);
+        Contract widest = terms.getWidestTerms(contract);
+        long range = widest.upperLimit() - widest.lowerLimit();
+        return selectMedian(-range, range, basis + change);
+    }
+
+    private long averageLeadTrades(int contract, long basis) {
+        TradeWindow window = events.getLeadWindow(contract);
+        long missingShare = FULL_SHARE;
         // Each price is divided before it is weighted, so neither sum overflows.
-        long quotient = anchor / minVolume * missingLots;
-        long remainder = anchor % minVolume * missingLots;
-        for (int index = 0; index < prices.getValueCount(); index++) {
-            long price = definition.followMove(
-                    definition.settlementPrice(), lead, lead.settlementPrice(), prices.getValue(index));
-            quotient += price / minVolume * prices.getWeight(index);
-            remainder += price % minVolume * prices.getWeight(index);
+        long quotient = 0;
+        long remainder = 0;
+        int index = window.getTradeCount() - 1;
+        while (missingShare > 0 && events.isAfterAnchor(window, index, contract)) {
+            // Trades repeat a few prices, so each run with the same terms converts a price only once.
+            int newest = index;
+            do {
+                long share = Math.min(missingShare, window.getShare(index));
+                prices.addValue(window.getPrice(index) - window.getBasis(index), share);
+                missingShare -= share;
+                index--;
+            } while (missingShare > 0
+                    && events.isAfterAnchor(window, index, contract)
+                    && window.hasSameTerms(index, newest));
+            for (int value = 0; value < prices.getValueCount(); value++) {
+                long price = convertLeadPrice(contract, window, newest, prices.getValue(value)) + basis;
+                quotient += price / FULL_SHARE * prices.getWeight(value);
+                remainder += price % FULL_SHARE * prices.getWeight(value);
+            }
+            prices.clear();
         }
-        prices.clear();
-        long floor = quotient + Math.floorDiv(remainder, minVolume);
-        return definition.roundToward(floor >= anchor || remainder % minVolume == 0 ? floor : floor + 1, anchor);
+        long anchor = events.getAnchor(contract).price() + basis;
+        quotient += anchor / FULL_SHARE * missingShare;
+        remainder += anchor % FULL_SHARE * missingShare;
+        long floor = quotient + Math.floorDiv(remainder, FULL_SHARE);
+        return terms.getWidestTerms(contract)
+                .roundToward(floor >= anchor || remainder % FULL_SHARE == 0 ? floor : floor + 1, anchor);
     }
 
-    private boolean isAfterAnchor(TradeWindow window, int index, int contract) {
-        return window.isAtOrAfter(index, getAnchorDay(contract), anchorStamps[contract] + 1);
+    /** Returns what {@code price}, in the contract and under the limits of the trade at {@code index}, implies for {@code contract}. */
+    private long convertLeadPrice(int contract, TradeWindow window, int index, long price) {
+        if (window.getContract(index) == contract) {
+            return price;
+        }
+        Contract target = terms.getTerms(contract, window.getLimitVersion(index));
+        Contract traded = terms.getTerms(window.getContract(index), window.getLimitVersion(index));
+        return target.clampToLimits(
+                target.followMove(target.settlementPrice(), traded, traded.settlementPrice(), price),
+                events.getAnchor(contract).price());
     }
 
-    private void observeEvent(int contract, long stamp) {
-        latestStamps[products[contract]] = Math.max(latestStamps[products[contract]], stamp);
-        if (contract == leads[products[contract]]) {
-            selectLead(products[contract]);
-        } else {
-            offerLead(contract);
-        }
-    }
-
-    private void selectLead(int product) {
-        for (int contract : productContracts[product]) {
-            offerLead(contract);
-        }
-    }
-
-    private void offerLead(int contract) {
-        int lead = leads[products[contract]];
-        double excess =
-                (double) getOpenInterest(contract) * weights[contract] - (double) getOpenInterest(lead) * weights[lead];
-        if (products[lead] != products[contract] || excess > 0 || (excess == 0 && contract < lead)) {
-            leads[products[contract]] = contract;
-        }
+    private static long selectMedian(long first, long second, long third) {
+        return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
     }
 }

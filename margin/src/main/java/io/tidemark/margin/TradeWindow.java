@@ -1,51 +1,104 @@
 package io.tidemark.margin;
 
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 
-/** The latest trades of one contract, oldest first. It allocates only to grow. */
-public final class TradeWindow {
+/**
+ * The latest trades of one contract, or the latest lead trades of one product, oldest first. The content does not depend on the order
+ * in which the trades are added. It allocates only to grow.
+ */
+final class TradeWindow {
+    /** The share of a trade of exactly the minimum volume. */
+    static final long FULL_SHARE = 1_000_000_000;
+
+    /** The {@code limitVersion} of a trade outside the lead. */
+    static final int NOT_LEAD = -1;
+
+    // The first three fields are the sort key. A field with two names has one in each half.
     private static final int CLOSED_DAY = 0;
     private static final int STAMP = 1;
-    private static final int PRICE = 2;
-    private static final int QUANTITY = 3;
-    private static final int OPEN_INTEREST = 4;
-    private static final int IMPLIED_PRICE = 5;
-    private static final int FIELD_COUNT = 6;
+    private static final int CONTRACT_AND_LIMIT_VERSION = 2;
+    private static final int PRICE = 3;
+    private static final int QUANTITY_AND_SHARE = 4;
+    private static final int OPEN_INTEREST = 5;
+    private static final int IMPLIED_PRICE = 6;
+    private static final int BASIS = 7;
+    private static final int FIELD_COUNT = 8;
 
+    private final long retainedShare;
     private long[] fields = new long[0];
     private int startOffset;
     private int tradeCount;
-    private long totalLots;
+    private long totalShare;
 
-    TradeWindow() {}
+    /** The arguments of {@link #addTrade}, reused for each trade. {@code MarkTrade} in the cluster protocol describes them. */
+    static final class Trade {
+        int closedDay;
+        long stamp;
+        int contract;
+        int limitVersion;
+        long price;
+        int quantity;
+        int share;
+        long openInterest;
+        long impliedPrice;
+        long basis;
+    }
 
-    public int getTradeCount() {
+    /** The window keeps the fewest latest trades whose shares reach {@code retainedShare}. */
+    TradeWindow(long retainedShare) {
+        this.retainedShare = retainedShare;
+    }
+
+    int getTradeCount() {
         return tradeCount;
     }
 
-    public int getClosedDay(int index) {
+    int getClosedDay(int index) {
         return (int) getField(index, CLOSED_DAY);
     }
 
-    public long getStamp(int index) {
+    long getStamp(int index) {
         return getField(index, STAMP);
     }
 
-    public long getPrice(int index) {
+    int getContract(int index) {
+        return (int) (getField(index, CONTRACT_AND_LIMIT_VERSION) >> Integer.SIZE);
+    }
+
+    int getLimitVersion(int index) {
+        return (int) getField(index, CONTRACT_AND_LIMIT_VERSION);
+    }
+
+    long getPrice(int index) {
         return getField(index, PRICE);
     }
 
-    public int getQuantity(int index) {
-        return (int) getField(index, QUANTITY);
+    int getQuantity(int index) {
+        return (int) (getField(index, QUANTITY_AND_SHARE) >> Integer.SIZE);
     }
 
-    public long getOpenInterest(int index) {
+    int getShare(int index) {
+        return (int) getField(index, QUANTITY_AND_SHARE);
+    }
+
+    long getOpenInterest(int index) {
         return getField(index, OPEN_INTEREST);
     }
 
-    public long getImpliedPrice(int index) {
+    long getImpliedPrice(int index) {
         return getField(index, IMPLIED_PRICE);
+    }
+
+    long getBasis(int index) {
+        return getField(index, BASIS);
+    }
+
+    /** Returns whether the two trades have the same contract and limit version. */
+    boolean hasSameTerms(int index, int otherIndex) {
+        return getField(index, CONTRACT_AND_LIMIT_VERSION) == getField(otherIndex, CONTRACT_AND_LIMIT_VERSION);
     }
 
     /** Returns whether there is a trade at {@code index}, and it is not earlier than the given event. */
@@ -54,7 +107,59 @@ public final class TradeWindow {
                 && (getClosedDay(index) == closedDay ? getStamp(index) >= stamp : getClosedDay(index) > closedDay);
     }
 
-    void addTrade(int closedDay, long stamp, long price, int quantity, long openInterest, long impliedPrice) {
+    /** Ignores a repetition. */
+    void addTrade(Trade trade) {
+        int index = tradeCount;
+        for (; isAtOrAfter(index - 1, trade.closedDay, trade.stamp); index--) {
+            if (!isAtOrAfter(index - 1, trade.closedDay, trade.stamp + 1) && getContract(index - 1) <= trade.contract) {
+                if (getContract(index - 1) == trade.contract) {
+                    return;
+                }
+                break;
+            }
+        }
+        int offset = insertRow(index);
+        fields[offset + CLOSED_DAY] = trade.closedDay;
+        fields[offset + STAMP] = trade.stamp;
+        fields[offset + CONTRACT_AND_LIMIT_VERSION] = packHalves(trade.contract, trade.limitVersion);
+        fields[offset + PRICE] = trade.price;
+        fields[offset + QUANTITY_AND_SHARE] = packHalves(trade.quantity, trade.share);
+        fields[offset + OPEN_INTEREST] = trade.openInterest;
+        fields[offset + IMPLIED_PRICE] = trade.impliedPrice;
+        fields[offset + BASIS] = trade.basis;
+        totalShare += trade.share;
+        while (totalShare - getShare(0) >= retainedShare) {
+            totalShare -= getShare(0);
+            startOffset += FIELD_COUNT;
+            tradeCount--;
+        }
+    }
+
+    void clear() {
+        tradeCount = 0;
+        totalShare = 0;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(tradeCount);
+        for (int offset = 0; offset < tradeCount * FIELD_COUNT; offset++) {
+            output.writeLong(fields[startOffset + offset]);
+        }
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        clear();
+        Snapshots.readEach(input, () -> {
+            int offset = insertRow(tradeCount);
+            for (int field = 0; field < FIELD_COUNT; field++) {
+                fields[offset + field] = input.readLong();
+            }
+            totalShare += getShare(tradeCount - 1);
+        });
+    }
+
+    /** Returns the offset of a new row at {@code index}. */
+    private int insertRow(int index) {
         int length = tradeCount++ * FIELD_COUNT;
         if (startOffset + length == fields.length) {
             long[] target = startOffset > length ? fields : new long[2 * (fields.length + FIELD_COUNT)];
@@ -62,31 +167,13 @@ public final class TradeWindow {
             fields = target;
             startOffset = 0;
         }
-        int offset = startOffset + length;
-        fields[offset + CLOSED_DAY] = closedDay;
-        fields[offset + STAMP] = stamp;
-        fields[offset + PRICE] = price;
-        fields[offset + QUANTITY] = quantity;
-        fields[offset + OPEN_INTEREST] = openInterest;
-        fields[offset + IMPLIED_PRICE] = impliedPrice;
-        totalLots += quantity;
+        int offset = startOffset + index * FIELD_COUNT;
+        System.arraycopy(fields, offset, fields, offset + FIELD_COUNT, startOffset + length - offset);
+        return offset;
     }
 
-    /** Keeps the fewest latest trades that reach {@code lots}, which is positive. */
-    void retainLots(long lots) {
-        while (totalLots - getQuantity(0) >= lots) {
-            totalLots -= getQuantity(0);
-            startOffset += FIELD_COUNT;
-            tradeCount--;
-        }
-    }
-
-    /** Writes the count, and then the arguments of each {@link #addTrade} as longs. */
-    void writeSnapshot(DataOutput output) throws IOException {
-        output.writeInt(tradeCount);
-        for (int offset = 0; offset < tradeCount * FIELD_COUNT; offset++) {
-            output.writeLong(fields[startOffset + offset]);
-        }
+    private static long packHalves(int high, int low) {
+        return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
     }
 
     private long getField(int index, int field) {

@@ -2,12 +2,16 @@ package io.tidemark.margin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.wire.MarkTradeEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class MarkCalculatorTest {
@@ -27,37 +31,38 @@ class MarkCalculatorTest {
 
     @Test
     void miniCountsByItsWeightAndEachMarkIsRoundedTowardItsAnchor() {
-        calculator.addTrade(MINI, 0, 1, Prices.parse("-2"), 20, 20, 0);
+        calculator.recordTrade(MINI, 0, 1, Prices.parse("-2"), 20, 20);
 
         assertThat(listMarks(calculator)).containsExactly("1.6", "1.6", "3.75");
     }
 
     @Test
     void impliedPriceStopsAtTheContractsOwnDailyLimit() {
-        calculator.addTrade(
-                FRONT, 0, 1, Prices.parse("-8"), (int) Bounds.MAX_ORDER_QUANTITY, Bounds.MAX_ORDER_QUANTITY, 0);
+        calculator.recordTrade(
+                FRONT, 0, 1, Prices.parse("-8"), (int) Bounds.MAX_ORDER_QUANTITY, Bounds.MAX_ORDER_QUANTITY);
 
         assertThat(listMarks(calculator)).containsExactly("-8", "-8", "-1");
     }
 
     @Test
     void tradeOfAClosedDayPrecedesTheSettlementWhateverItsStamp() {
-        calculator.setAnchor(BACK, 1, 5, Prices.parse("4"), 0);
-        calculator.addTrade(MINI, 0, 1_000, Prices.parse("3"), 200, 200, 0);
+        calculator.getEvents().setAnchor(BACK, new Anchor(1, 5, 5, Prices.parse("4"), 0));
+        calculator.recordTrade(MINI, 0, 1_000, Prices.parse("3"), 200, 200);
 
         assertThat(listMarks(calculator)).containsExactly("3", "3", "4");
-        assertThat(calculator.getNextStamp(FRONT, 7)).isEqualTo(1_001);
+        assertThat(calculator.getEvents().getNextStamp(FRONT, 7)).isEqualTo(1_001);
     }
 
     @Test
     void anchorThatOvertakesEarlierTradesDropsNone() {
         var overtaken = new MarkCalculator(new Exchange(DATA));
-        overtaken.setAnchor(FRONT, 0, 3, Prices.parse("3"), 0);
+        var anchor = new Anchor(0, 3, 3, Prices.parse("3"), 0);
+        overtaken.getEvents().setAnchor(FRONT, anchor);
         for (MarkCalculator target : List.of(calculator, overtaken)) {
-            target.addTrade(FRONT, 0, 1, Prices.parse("3"), 100, 400, 0);
-            target.addTrade(FRONT, 0, 2, Prices.parse("3"), 99, 400, 0);
-            target.setAnchor(FRONT, 0, 3, Prices.parse("3"), 0);
-            target.addTrade(FRONT, 0, 4, Prices.parse("3"), 1, 400, 0);
+            target.recordTrade(FRONT, 0, 1, Prices.parse("3"), 100, 400);
+            target.recordTrade(FRONT, 0, 2, Prices.parse("3"), 99, 400);
+            target.getEvents().setAnchor(FRONT, anchor);
+            target.recordTrade(FRONT, 0, 4, Prices.parse("3"), 1, 400);
         }
 
         assertThat(listMarks(overtaken)).isEqualTo(listMarks(calculator)).containsExactly("3", "3", "5");
@@ -74,12 +79,22 @@ class MarkCalculatorTest {
                 int anchored = random.nextInt(30);
                 long stamp = 1L + index / 2;
                 long price = random.nextInt(-1, 10) * Prices.ONE;
-                long impliedPrice = random.nextInt(-1, 10) * Prices.ONE;
-                int quantity = random.nextInt(1, 50);
-                long openInterest = random.nextInt(contract == MINI ? 1_000 : 100);
+                var anchor = new Anchor(0, stamp, random.nextLong(1, stamp + 1), price, stamp);
+                byte[] trade = Messages.encode(
+                        new MarkTradeEncoder(),
+                        message -> message.price(price)
+                                .stamp(stamp)
+                                .closedDay(0)
+                                .contract(contract)
+                                .quantity(random.nextInt(1, 50))
+                                .openInterest(random.nextInt(contract == MINI ? 1_000 : 100))
+                                .impliedPrice(random.nextInt(-1, 10) * Prices.ONE)
+                                .basis(random.nextInt(-1, 2) * Prices.ONE)
+                                .basisAnchorStamp(0)
+                                .limitVersion(random.nextInt(-1, 1)));
                 Consumer<MarkCalculator> event = anchored <= BACK
-                        ? target -> target.setAnchor(anchored, 0, stamp, price, stamp)
-                        : target -> target.addTrade(contract, 0, stamp, price, quantity, openInterest, impliedPrice);
+                        ? target -> target.getEvents().setAnchor(anchored, anchor)
+                        : target -> target.addTrade(new UnsafeBuffer(trade), 0);
                 event.accept(inOrder);
                 feeds.get(contract).add(event);
             }
@@ -94,9 +109,26 @@ class MarkCalculatorTest {
         }
     }
 
+    @Test
+    void retainedTradesSufficeForTheSameMarks() {
+        var random = new Random(1);
+        for (int stamp = 1; stamp <= 1_000; stamp++) {
+            int contract = random.nextInt(3);
+            long openInterest = random.nextInt(contract == MINI ? 1_000 : 100) * (stamp / 50 % 3 == contract ? 5L : 1L);
+            long price = (contract + random.nextInt(3)) * Prices.ONE;
+            calculator.recordTrade(contract, 0, stamp, price, random.nextInt(1, 30), openInterest);
+
+            var receiver = new MarkCalculator(new Exchange(DATA));
+            var writer = new MessageWriter((group, buffer, offset, length) -> receiver.addTrade(buffer, offset));
+            calculator.getEvents().sendTrades(0, any -> true, 0, writer, 0);
+
+            assertThat(listMarks(receiver)).isEqualTo(listMarks(calculator));
+        }
+    }
+
     private static List<String> listMarks(MarkCalculator calculator) {
         return IntStream.range(0, DATA.getContractCount())
-                .mapToObj(contract -> Prices.format(calculator.computeMark(DATA, contract)))
+                .mapToObj(contract -> Prices.format(calculator.computeMark(contract)))
                 .toList();
     }
 }

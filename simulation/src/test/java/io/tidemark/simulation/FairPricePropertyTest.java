@@ -56,7 +56,9 @@ class FairPricePropertyTest {
     private long lastId;
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("seedCount", 8));
+        // Seed 23 withdraws at a thin contract's false mark, as seed 6 does.
+        return LongStream.concat(LongStream.rangeClosed(1, Long.getLong("seedCount", 8)), LongStream.of(23))
+                .distinct();
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -201,7 +203,7 @@ class FairPricePropertyTest {
         restoreMarks();
     }
 
-    /** An operator marks a contract whose own trades keep it from following the lead, and half of the time every contract. */
+    /** Half of the time, an operator confirms the fair price too. */
     private void restoreMarks() {
         executeTrade(
                 COLLUDER_ACCOUNT_COUNT,
@@ -211,11 +213,8 @@ class FairPricePropertyTest {
                 Effect.OPEN,
                 LEAD_VOLUME_LOTS,
                 fairPrice);
-        boolean isConfirmed = random.nextBoolean();
-        for (int contract = 0; contract < MARKET_CONTRACT; contract++) {
-            if (isConfirmed || exchange.getLedger(0).getMark(contract) != fairPrice * Prices.ONE) {
-                executeRequest(new SimulatedRequest.SetMark(contract, fairPrice * Prices.ONE));
-            }
+        for (int contract = random.nextBoolean() ? 0 : MARKET_CONTRACT; contract < MARKET_CONTRACT; contract++) {
+            executeRequest(new SimulatedRequest.SetMark(contract, fairPrice * Prices.ONE));
         }
     }
 

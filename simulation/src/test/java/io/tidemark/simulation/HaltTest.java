@@ -76,14 +76,16 @@ class HaltTest extends ScriptedTest {
     }
 
     @Test
-    void newLimitsMoveAnImpliedMarkAtEveryGroup() {
+    void newLimitsMoveNoMarkAtAnyGroup() {
         assertSucceeds(
                 createLimits("C1", "95", "105"),
                 createBuy(COUNTERPARTY, 20, "90"),
                 createSell(FIRST_GROUP_ACCOUNT + 1, 20, "90"));
-        assertMarkOfC1("95");
+        assertMarkOfC1("90");
 
         assertSucceeds(createLimits("C1", "80", "120"));
+        assertMarkOfC1("90");
+        assertSucceeds(createLimits("C1", "95", "105"));
         assertMarkOfC1("90");
     }
 

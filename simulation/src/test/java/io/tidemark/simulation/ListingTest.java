@@ -78,9 +78,12 @@ class ListingTest extends ScriptedTest {
         exchange.getCluster().blockGroupLink(authority, 0);
         exchange.sendRequest(createListing(createContract("C2", "P", 1)));
         runForMs(50);
-        assertResponse(createCommand(new Command.SetMark("C2", Prices.parse("210"))), Reason.NONE);
+        Call mark = exchange.sendRequest(createCommand(new Command.SetMark("C2", Prices.parse("210"))));
+        runForMs(300);
+        assertThat(mark.isAnswered()).isFalse();
         healFaults();
 
+        assertThat(mark.getReason()).isEqualTo(Reason.NONE);
         assertListedMark("210");
     }
 
@@ -95,10 +98,12 @@ class ListingTest extends ScriptedTest {
         runForMs(50);
 
         // Engine 0 anchors Q1 before it has a contract of that product.
-        assertResponse(createCommand(new Command.SetProductMark("Q2", Prices.parse("210"))), Reason.NONE);
+        Call mark = exchange.sendRequest(createCommand(new Command.SetProductMark("Q2", Prices.parse("210"))));
 
         assertListedMark("210");
+        assertThat(mark.isAnswered()).isFalse();
         healFaults();
+        assertThat(mark.getReason()).isEqualTo(Reason.NONE);
         assertListedMark("210");
     }
 
@@ -126,6 +131,25 @@ class ListingTest extends ScriptedTest {
 
         healFaults();
         assertResponse(createListedOrder(0, Side.BUY, 1, "200"), Reason.HALTED);
+    }
+
+    @Test
+    void marginRateAndLimitsOvertakeARateThatWaitsForItsListing() {
+        exchange.getCluster().blockGroupLink(exchange.getLayout().getShardGroup(0), getEngineGroup(1));
+        exchange.sendRequest(createProductListing());
+        runForMs(50);
+        exchange.sendRequest(createCommand(new Command.SetMarginRate("Q", 3_000)));
+        exchange.sendRequest(createCommand(new Command.SetMarginRate("P", 5_000)));
+        exchange.sendRequest(createCommand(new Command.SetPriceLimits(
+                List.of(new Command.PriceLimits("C0", Prices.parse("95"), Prices.parse("105"))))));
+        runForMs(50);
+
+        var gatewayData = exchange.getGateway(0).getReferenceData();
+        assertThat(gatewayData.getProduct(0).marginRate()).isEqualTo(5_000);
+        assertResponse(createBuy(0, 1, "94"), Reason.PRICE_LIMIT);
+        healFaults();
+        assertThat(exchange.getGateway(0).getReferenceData().getProduct(1).marginRate())
+                .isEqualTo(3_000);
     }
 
     @Test

@@ -4,9 +4,13 @@ import io.tidemark.verifier.ExchangeFiles.Contract;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -19,6 +23,20 @@ final class ProductTrades {
     private static final long MAX_BASE_LOTS = 2_000;
     private static final long MAX_OPEN_INTEREST_LOTS = 500;
     private static final int PRICE_SCALE = 9;
+
+    /** The share of a trade of exactly the minimum volume. */
+    private static final long FULL_SHARE = 1_000_000_000;
+
+    private static final long MEDIAN_SHARE = 2 * FULL_SHARE - 1;
+
+    /** Whether a trade's contract was the lead at that trade. */
+    private enum Role {
+        LEAD,
+        OTHER,
+        UNKNOWN
+    }
+
+    private record CountedTrade(BigDecimal price, long share, Role role) {}
 
     record Trade(BigDecimal price, long lots, long openInterestChange, boolean isIndependent) {}
 
@@ -65,63 +83,117 @@ final class ProductTrades {
     }
 
     /**
-     * Returns the mark of a contract without an operator's mark. Returns nothing if that depends on which of the lead's trades
-     * had reached the contract's engine at each of its own, which a history does not show.
+     * Returns the mark of a contract without an operator's mark. Returns nothing if that depends on which trades of other contracts had
+     * reached an engine at each of its own, which a history does not show.
      */
     Optional<BigDecimal> findMark(Contract contract) {
-        Contract lead = carriedOpenInterests.keySet().stream()
-                .reduce((first, second) -> (double) computeOpenInterest(second) * second.weight()
-                                > (double) computeOpenInterest(first) * first.weight()
-                        ? second
-                        : first)
-                .orElseThrow();
-        long leadVolume = computeMinVolume(lead, computeOpenInterest(lead));
-        BigDecimal moveSum = listLotPrices(lead).stream()
-                .limit(leadVolume)
-                .map(price -> computeImpliedPrice(contract, lead, price).subtract(contract.settlementPrice()))
-                .reduce(BigDecimal.ZERO, BigDecimal::add);
-        BigDecimal implied = roundTowardSettlement(contract, moveSum, BigDecimal.valueOf(leadVolume));
-        if (contract.equals(lead)) {
-            return Optional.of(implied);
+        Map<Contract, List<CountedTrade>> countedTrades = countTrades();
+        List<Contract> leads = countedTrades.keySet().stream()
+                .filter(each -> countedTrades.getOrDefault(each, List.of()).stream()
+                        .anyMatch(trade -> trade.role() != Role.OTHER))
+                .toList();
+        if (leads.size() > 1
+                || leads.stream()
+                        .map(countedTrades::get)
+                        .flatMap(List::stream)
+                        .anyMatch(trade -> trade.role() == Role.UNKNOWN)) {
+            return Optional.empty();
         }
-        long volume = computeMinVolume(contract, computeOpenInterest(contract));
-        BigDecimal median = Stream.concat(listLotPrices(contract).stream(), Stream.generate(() -> implied))
-                .limit(2 * volume - 1)
-                .sorted()
-                .toList()
-                .get((int) volume - 1);
-        boolean hasTradedAlone = carriedOpenInterests.keySet().stream()
-                .allMatch(other ->
-                        other.equals(contract) || streamNewestFirst(other).noneMatch(Trade::isIndependent));
-        return Optional.of(median).filter(price -> hasTradedAlone || price.compareTo(implied) == 0);
-    }
-
-    /** Returns the price of each lot that can still count, newest first. */
-    private List<BigDecimal> listLotPrices(Contract contract) {
-        Deque<Trade> window = new ArrayDeque<>();
-        long openInterest = carriedOpenInterests.getOrDefault(contract, 0L);
-        long lots = 0;
-        for (Trade trade : getTrades(contract).values()) {
-            openInterest += trade.openInterestChange();
-            if (trade.isIndependent()) {
-                window.addFirst(trade);
-                lots += trade.lots();
-                while (lots - window.getLast().lots() >= 2 * computeMinVolume(contract, openInterest) - 1) {
-                    lots -= window.removeLast().lots();
-                }
+        BigDecimal moveSum = BigDecimal.ZERO;
+        for (Contract lead : leads) {
+            Stream<CountedTrade> leadTrades =
+                    countedTrades.getOrDefault(lead, List.of()).stream().filter(trade -> trade.role() == Role.LEAD);
+            for (CountedTrade trade : selectLatest(leadTrades, FULL_SHARE)) {
+                BigDecimal price =
+                        lead.equals(contract) ? trade.price() : computeImpliedPrice(contract, lead, trade.price());
+                moveSum = moveSum.add(
+                        price.subtract(contract.settlementPrice()).multiply(BigDecimal.valueOf(trade.share())));
             }
         }
-        return window.stream()
-                .flatMap(trade -> Stream.generate(trade::price).limit(Math.min(trade.lots(), 2 * MAX_BASE_LOTS)))
-                .toList();
+        BigDecimal implied = roundTowardSettlement(contract, moveSum, BigDecimal.valueOf(FULL_SHARE));
+        Stream<CountedTrade> ownTrades = countedTrades.getOrDefault(contract, List.of()).stream();
+        NavigableMap<BigDecimal, Long> sharesByPrice = new TreeMap<>(Map.of(implied, MEDIAN_SHARE));
+        for (CountedTrade trade : selectLatest(ownTrades, MEDIAN_SHARE)) {
+            sharesByPrice.merge(implied, -trade.share(), Long::sum);
+            sharesByPrice.merge(trade.role() == Role.LEAD ? implied : trade.price(), trade.share(), Long::sum);
+        }
+        return Optional.of(findMedian(sharesByPrice)).filter(price -> leads.isEmpty() || price.compareTo(implied) == 0);
     }
 
-    private long computeOpenInterest(Contract contract) {
-        return carriedOpenInterests.getOrDefault(contract, 0L)
-                + streamNewestFirst(contract)
-                        .dropWhile(trade -> !trade.isIndependent())
-                        .mapToLong(Trade::openInterestChange)
-                        .sum();
+    /** Returns the independent trades of each contract, newest first. */
+    private Map<Contract, List<CountedTrade>> countTrades() {
+        Map<Contract, LongSummaryStatistics> ranges = new LinkedHashMap<>();
+        carriedOpenInterests.forEach((contract, carried) -> {
+            var range = new LongSummaryStatistics();
+            long openInterest = carried;
+            range.accept(openInterest);
+            for (Trade trade : getTrades(contract).values()) {
+                openInterest += trade.openInterestChange();
+                range.accept(openInterest);
+            }
+            ranges.put(contract, range);
+        });
+        Map<Contract, List<CountedTrade>> countedTrades = new HashMap<>();
+        carriedOpenInterests.forEach((contract, carried) -> {
+            Deque<CountedTrade> counted = new ArrayDeque<>();
+            long openInterest = carried;
+            for (Trade trade : getTrades(contract).values()) {
+                openInterest += trade.openInterestChange();
+                if (trade.isIndependent()) {
+                    long volume = computeMinVolume(contract, openInterest);
+                    counted.addFirst(new CountedTrade(
+                            trade.price(),
+                            (trade.lots() * FULL_SHARE + volume - 1) / volume,
+                            findRole(contract, openInterest, ranges)));
+                }
+            }
+            countedTrades.put(contract, List.copyOf(counted));
+        });
+        return countedTrades;
+    }
+
+    /** {@code ranges} has the open interests of the whole history, in the order of the contracts' rows. */
+    private static Role findRole(Contract contract, long openInterest, Map<Contract, LongSummaryStatistics> ranges) {
+        double size = (double) openInterest * contract.weight();
+        Role role = Role.LEAD;
+        boolean winsTie = false;
+        for (Map.Entry<Contract, LongSummaryStatistics> other : ranges.entrySet()) {
+            if (other.getKey().equals(contract)) {
+                winsTie = true;
+                continue;
+            }
+            double minSize = (double) other.getValue().getMin() * other.getKey().weight();
+            double maxSize = (double) other.getValue().getMax() * other.getKey().weight();
+            if (size < minSize || (size == minSize && !winsTie)) {
+                return Role.OTHER;
+            } else if (size < maxSize || (size == maxSize && !winsTie)) {
+                role = Role.UNKNOWN;
+            }
+        }
+        return role;
+    }
+
+    /** Returns the first of {@code newestFirst}, with the last one's share cut so that they sum to at most {@code totalShare}. */
+    private static List<CountedTrade> selectLatest(Stream<CountedTrade> newestFirst, long totalShare) {
+        List<CountedTrade> selected = new ArrayList<>();
+        long missingShare = totalShare;
+        for (Iterator<CountedTrade> trades = newestFirst.iterator(); missingShare > 0 && trades.hasNext(); ) {
+            CountedTrade trade = trades.next();
+            selected.add(new CountedTrade(trade.price(), Math.min(missingShare, trade.share()), trade.role()));
+            missingShare -= trade.share();
+        }
+        return selected;
+    }
+
+    private static BigDecimal findMedian(NavigableMap<BigDecimal, Long> sharesByPrice) {
+        long shareSum = 0;
+        for (Map.Entry<BigDecimal, Long> entry : sharesByPrice.entrySet()) {
+            shareSum += entry.getValue();
+            if (shareSum >= FULL_SHARE) {
+                return entry.getKey();
+            }
+        }
+        throw new IllegalArgumentException("sharesByPrice sums to only " + shareSum);
     }
 
     private long computeMinVolume(Contract contract, long openInterest) {

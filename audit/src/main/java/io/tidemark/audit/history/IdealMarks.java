@@ -1,5 +1,6 @@
 package io.tidemark.audit.history;
 
+import io.tidemark.margin.Anchor;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
@@ -33,7 +34,10 @@ public final class IdealMarks {
     }
 
     public void addOperatorMark(int contract, long price) {
-        calculator.setAnchor(contract, /* closedDay= */ 0, ++eventCount, price, openInterests[contract]);
+        long stamp = ++eventCount;
+        calculator
+                .getEvents()
+                .setAnchor(contract, new Anchor(/* closedDay= */ 0, stamp, stamp, price, openInterests[contract]));
         publishMarks(contract);
     }
 
@@ -47,22 +51,16 @@ public final class IdealMarks {
         openInterests[contract] =
                 MarkCalculator.addOpenInterest(openInterests[contract], lots, first.isOpening(), isOpening);
         if (MarkCalculator.areIndependent(referenceData, first.account(), account)) {
-            long impliedPrice = calculator.computeImpliedPriceOfTrade(referenceData, contract);
-            calculator.addTrade(
-                    contract,
-                    /* closedDay= */ 0,
-                    ++eventCount,
-                    price,
-                    Math.toIntExact(lots),
-                    openInterests[contract],
-                    impliedPrice);
+            calculator.recordTrade(
+                    contract, /* closedDay= */ 0, ++eventCount, price, Math.toIntExact(lots), openInterests[contract]);
             publishMarks(contract);
         }
     }
 
     private void publishMarks(int contract) {
-        for (int related : calculator.getContracts(calculator.getProduct(contract))) {
-            listener.setMark(related, calculator.computeMark(referenceData, related));
+        for (int related :
+                calculator.getEvents().getContracts(calculator.getEvents().getProduct(contract))) {
+            listener.setMark(related, calculator.computeMark(related));
         }
     }
 }

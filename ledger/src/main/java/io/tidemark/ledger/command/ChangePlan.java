@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * How a valid command takes effect.
  *
- * @param messages sent to each group of {@code stages}, and applied by shard 0 at once unless the kind is {@code MARK}
+ * @param messages sent to each group of {@code stages}, and applied by shard 0 at once. Gateways get no {@code MarkAnchor}
  * @param stages sets of groups. They are sent the messages in this order, at times that {@code kind} decides
  */
 public record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) {

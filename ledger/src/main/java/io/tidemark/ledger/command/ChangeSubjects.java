@@ -1,8 +1,10 @@
 package io.tidemark.ledger.command;
 
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.CommandMarkDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import java.util.HashSet;
@@ -11,8 +13,8 @@ import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Names the settings that a change reads or writes. Changes with a common subject reach every group in the order of their
- * commands. Others commute, so one may overtake another that waits for a stopped group.
+ * Names the settings that a change reads or writes. Two changes reach every group in the order of their commands if one writes a subject
+ * of the other. Others commute, so one may overtake another that waits for a stopped group.
  */
 public final class ChangeSubjects {
 
@@ -22,50 +24,92 @@ public final class ChangeSubjects {
     /** The validity of a margin rate depends on the daily prices. */
     private static final String MARGIN_TERMS = "margin terms";
 
-    /** A listing assigns the next index, and a settlement replaces the price limits of all contracts. */
-    public static final String CONTRACTS = "contracts";
+    /** A listing assigns the next index. */
+    private static final String CONTRACTS = "contracts";
+
+    /** A settlement replaces the price limits of all contracts. */
+    private static final String DAILY_PRICES = "daily prices";
 
     // The name of a product follows.
     private static final String ORDER_SIZE = "order size of ";
     private static final String HALT = "halt of product ";
     private static final String MARGIN_RATE = "margin rate of ";
 
-    private ChangeSubjects() {}
+    /** The index of a product follows. Its trades name their limits by the number of earlier changes. */
+    private static final String PRICE_LIMITS = "price limits of ";
 
-    public static Set<String> listSubjects(ChangePlan plan) {
-        Set<String> subjects = new HashSet<>();
+    /** The name of a contract follows. */
+    private static final String LISTING = "listing of ";
+
+    private final Set<String> writtenSubjects = new HashSet<>();
+    private final Set<String> readSubjects = new HashSet<>();
+
+    /** {@code referenceData} has all contracts that {@code plan} names and does not add. */
+    public ChangeSubjects(ChangePlan plan, ReferenceData referenceData) {
         for (byte[] message : plan.messages()) {
             var buffer = new UnsafeBuffer(message);
             int templateId = Messages.getTemplateId(buffer, 0);
             if (templateId == ReferenceChangeDecoder.TEMPLATE_ID) {
-                ExchangeSettings.decodeReferenceChange(buffer, 0)
-                        .forEach(update -> subjects.addAll(listSubjects(update)));
+                ExchangeSettings.decodeReferenceChange(buffer, 0).forEach(update -> addSubjects(update, referenceData));
             } else if (templateId == MemberTokenDecoder.TEMPLATE_ID) {
-                subjects.add("token of member "
+                writtenSubjects.add("token of member "
                         + Messages.wrapDecoder(new MemberTokenDecoder(), buffer, 0)
                                 .member());
+            } else if (templateId == CommandMarkDecoder.TEMPLATE_ID) {
+                int contract = Messages.wrapDecoder(new CommandMarkDecoder(), buffer, 0)
+                        .contract();
+                readSubjects.add(LISTING + referenceData.getContract(contract).name());
             }
         }
-        return subjects;
     }
 
-    private static List<String> listSubjects(ReferenceUpdate update) {
+    public Set<String> getWrittenSubjects() {
+        return writtenSubjects;
+    }
+
+    public Set<String> getReadSubjects() {
+        return readSubjects;
+    }
+
+    /** Returns whether the change is a listing, or replaces price limits. */
+    public boolean isChangeOfContracts() {
+        return writtenSubjects.contains(CONTRACTS) || readSubjects.contains(DAILY_PRICES);
+    }
+
+    private void addSubjects(ReferenceUpdate update, ReferenceData referenceData) {
+        if (update instanceof ReferenceUpdate.SetMarginRate) {
+            readSubjects.add(MARGIN_TERMS);
+        }
+        if (update instanceof ReferenceUpdate.SetPriceLimits limits) {
+            readSubjects.addAll(List.of(DAILY_PRICES, LISTING + limits.contract()));
+            writtenSubjects.add(PRICE_LIMITS
+                    + referenceData
+                            .getContract(referenceData.requireContract(limits.contract()))
+                            .product());
+        } else {
+            writtenSubjects.addAll(listWrittenSubjects(update));
+        }
+    }
+
+    private static List<String> listWrittenSubjects(ReferenceUpdate update) {
         if (update instanceof ReferenceUpdate.AddProduct addition) {
             // Each setting has its own subject, so that a margin rate that waits for a settlement delays no halt.
             String product = addition.product().name();
             return List.of(CONTRACTS, PARTIES, ORDER_SIZE + product, HALT + product, MARGIN_RATE + product);
+        } else if (update instanceof ReferenceUpdate.AddContract addition) {
+            return List.of(CONTRACTS, LISTING + addition.contract().name());
         } else if (update instanceof ReferenceUpdate.SetMarginRate rate) {
-            return List.of(MARGIN_TERMS, MARGIN_RATE + rate.product());
+            return List.of(MARGIN_RATE + rate.product());
         } else if (update instanceof ReferenceUpdate.SetMaxOrderQuantity size) {
             return List.of(ORDER_SIZE + size.product());
         } else if (update instanceof ReferenceUpdate.SetMarketHalt) {
             return List.of("halt of the market");
         } else if (update instanceof ReferenceUpdate.SetProductHalt halt) {
             return List.of(HALT + halt.product());
-        } else if (update instanceof ReferenceUpdate.SetPriceLimits || update.isListing()) {
+        } else if (update.isListing()) {
             return List.of(CONTRACTS);
         } else if (update instanceof ReferenceUpdate.SetDailyPrices) {
-            return List.of(CONTRACTS, MARGIN_TERMS);
+            return List.of(CONTRACTS, DAILY_PRICES, MARGIN_TERMS);
         }
         boolean affectsParties = update instanceof ReferenceUpdate.AddMember
                 || update instanceof ReferenceUpdate.AddAccount

@@ -1,7 +1,5 @@
 package io.tidemark.ledger.command;
 
-import io.tidemark.margin.Bounds;
-import io.tidemark.margin.Contract;
 import io.tidemark.margin.GroupSpellings;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
@@ -9,7 +7,6 @@ import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
@@ -19,13 +16,11 @@ import io.tidemark.protocol.wire.GainReleaseEncoder;
 import io.tidemark.protocol.wire.KillSwitchEncoder;
 import io.tidemark.protocol.wire.MemberTokenEncoder;
 import io.tidemark.protocol.wire.PartyType;
-import io.tidemark.protocol.wire.SetMarkEncoder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,24 +31,24 @@ public final class CommandPlanner {
 
     private final GroupLayout layout;
     private final ExchangeSettings settings;
-    private final IntToLongFunction marks;
+    private final MarkSource marks;
+    private final MarkPlanner markPlanner;
     private final IntSupplier tradingDay;
 
-    /** {@code marks} returns the current mark of a contract. */
-    public CommandPlanner(
-            GroupLayout layout, ExchangeSettings settings, IntToLongFunction marks, IntSupplier tradingDay) {
+    public CommandPlanner(GroupLayout layout, ExchangeSettings settings, MarkSource marks, IntSupplier tradingDay) {
         this.layout = layout;
         this.settings = settings;
         this.marks = marks;
+        markPlanner = new MarkPlanner(layout, marks);
         this.tradingDay = tradingDay;
     }
 
     /** Returns the plan, or throws an {@link InvalidInputException} that names the bad field. */
     public ChangePlan createPlan(Command command) {
         if (command instanceof Command.SetMark mark) {
-            return planMark(mark);
+            return markPlanner.planMark(mark, settings.getReferenceData());
         } else if (command instanceof Command.SetProductMark mark) {
-            return planProductMark(mark);
+            return markPlanner.planProductMark(mark, settings.getReferenceData());
         } else if (command instanceof Command.SetMarginRate rate) {
             return planUpdates(List.of(new ReferenceUpdate.SetMarginRate(rate.product(), rate.marginRate())));
         } else if (command instanceof Command.SetPositionLimit limit) {
@@ -69,7 +64,8 @@ public final class CommandPlanner {
         } else if (command instanceof Command.SetPriceLimits limits) {
             return planUpdates(ListingUpdates.createPriceLimits(limits, settings.getReferenceData()));
         } else if (command instanceof Command.AddListings listings) {
-            return planUpdates(ListingUpdates.createListings(listings, settings.getReferenceData()));
+            List<ReferenceUpdate> updates = ListingUpdates.createListings(listings, settings.getReferenceData());
+            return planUpdates(updates, markPlanner.encodeListingAnchors(updates, settings.getReferenceData()));
         } else if (command instanceof Command.AddMember addition) {
             byte[] token = encodeToken(settings.getReferenceData().getMemberCount(), addition.tokenHash());
             return planUpdates(List.of(new ReferenceUpdate.AddMember(addition.member(), 0)), token);
@@ -95,53 +91,6 @@ public final class CommandPlanner {
 
     public ChangePlan createProbe() {
         return new ChangePlan(ChangePlan.Kind.PROBE, List.of(), List.of(selectGroups(Role.ENGINE, Role.LEDGER)));
-    }
-
-    private ChangePlan planMark(Command.SetMark command) {
-        int index = settings.getReferenceData().requireUnexpiredContract(command.contract());
-        Contract contract = settings.getReferenceData().getContract(index);
-        if (!contract.isValidMark(command.price())) {
-            throw new InvalidInputException("price " + Prices.format(command.price())
-                    + " must be a multiple of tick_size " + Prices.format(contract.tickSize()) + " and at most "
-                    + Bounds.MAX_MARK_FACTOR + " times the daily limit");
-        }
-        if (command.allowOutsideLimits() == null) {
-            SettlementPrices.checkWithinLimits("price", contract, command.price());
-        }
-        byte[] message = Messages.encode(
-                new SetMarkEncoder(),
-                mark -> mark.price(command.price())
-                        .contract(index)
-                        .allowOutsideLimits(Messages.toFlag(command.allowOutsideLimits() != null)));
-        BitSet engine = new BitSet();
-        engine.set(layout.getEngineGroup(contract.engine()));
-        return new ChangePlan(ChangePlan.Kind.MARK, List.of(message), List.of(engine));
-    }
-
-    /** One engine anchors all contracts, so that each shard receives them in one publication. */
-    private ChangePlan planProductMark(Command.SetProductMark command) {
-        ChangePlan singlePlan = planMark(new Command.SetMark(command.contract(), command.price()));
-        ReferenceData referenceData = settings.getReferenceData();
-        int marked = referenceData.requireContract(command.contract());
-        List<byte[]> messages = new ArrayList<>();
-        int product = referenceData.getContract(marked).product();
-        int[] indexes = IntStream.range(0, referenceData.getContractCount())
-                .filter(index ->
-                        referenceData.getContract(index).product() == product && !referenceData.isExpired(index))
-                .toArray();
-        for (int index : indexes) {
-            Contract contract = referenceData.getContract(index);
-            long moved = contract.followMove(
-                    marks.applyAsLong(index),
-                    referenceData.getContract(marked),
-                    marks.applyAsLong(marked),
-                    command.price());
-            long price = contract.roundToward(moved, marks.applyAsLong(index));
-            messages.add(Messages.encode(
-                    new SetMarkEncoder(),
-                    mark -> mark.price(price).contract(index).allowOutsideLimits(Messages.toFlag(false))));
-        }
-        return new ChangePlan(ChangePlan.Kind.MARK, messages, singlePlan.stages());
     }
 
     private ChangePlan planAccounts(List<Command.NewAccount> accounts) {
@@ -194,7 +143,7 @@ public final class CommandPlanner {
 
     private ChangePlan planSettlement(Command.Settle command) {
         SettlementPrices prices =
-                new SettlementPrices(command, tradingDay.getAsInt(), settings.getReferenceData(), marks);
+                new SettlementPrices(command, tradingDay.getAsInt(), settings.getReferenceData(), marks::getPrice);
         List<List<ReferenceUpdate>> parts = new ArrayList<>(splitRows(prices.listContractUpdates()));
         for (List<ReferenceUpdate.DailyPrices> rows : splitRows(prices.listRows())) {
             parts.add(List.of(new ReferenceUpdate.SetDailyPrices(rows)));

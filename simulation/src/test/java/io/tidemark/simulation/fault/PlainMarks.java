@@ -5,25 +5,35 @@ import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Effect;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** The mark rule of docs/formats.md in its plainest form, with one element for each lot. */
+/** The mark rule of docs/formats.md in its plainest form, which keeps every trade. */
 final class PlainMarks {
-    private record Trade(long number, long price, long lots, long impliedPrice) {}
+    private static final long FULL_SHARE = 1_000_000_000;
+
+    private record Trade(
+            long number, int contract, long price, long share, boolean isLead, long impliedPrice, long basis) {}
 
     private final ReferenceData data;
 
-    /** By contract, newest first. */
-    private final List<Deque<Trade>> trades;
+    /** Newest first. */
+    private final Deque<Trade> trades = new ArrayDeque<>();
 
     private final long[] anchors;
     private final long[] anchorNumbers;
+    private final long[] bases;
     private final long[] openInterests;
     private final long[] publishedInterests;
     private long eventCount;
@@ -36,18 +46,13 @@ final class PlainMarks {
         anchorNumbers = new long[anchors.length];
         openInterests = exchange.computeOpenInterests();
         publishedInterests = openInterests.clone();
-        trades = Stream.<Deque<Trade>>generate(ArrayDeque::new)
-                .limit(anchors.length)
-                .toList();
-    }
-
-    long getAnchor(int contract) {
-        return anchors[contract];
+        bases = new long[anchors.length];
     }
 
     void setAnchor(int contract, long price) {
         anchors[contract] = price;
         anchorNumbers[contract] = ++eventCount;
+        bases[contract] = 0;
         publishedInterests[contract] = openInterests[contract];
     }
 
@@ -63,44 +68,112 @@ final class PlainMarks {
                 || (group != ReferenceData.NO_GROUP && group == data.getAccountGroup(second.account()))) {
             return;
         }
-        long impliedPrice = findLead(contract) == contract ? anchors[contract] : computeImpliedPrice(contract);
-        Deque<Trade> window = trades.get(contract);
-        window.addFirst(new Trade(++eventCount, first.price(), first.quantity(), impliedPrice));
         publishedInterests[contract] = openInterests[contract];
-        while (window.stream().mapToLong(Trade::lots).sum() - window.getLast().lots()
-                >= 2 * computeMinVolume(contract) - 1) {
-            window.removeLast();
+        boolean isLead = findLead(contract) == contract;
+        if (isLead) {
+            bases[contract] += computeBasisChange(contract, first.price());
         }
+        long volume = computeMinVolume(contract);
+        long share = (first.quantity() * FULL_SHARE + volume - 1) / volume;
+        trades.addFirst(new Trade(
+                ++eventCount, contract, first.price(), share, isLead, computeImpliedPrice(contract), bases[contract]));
     }
 
     long computeMark(int contract) {
         long implied = computeImpliedPrice(contract);
-        LongStream prices = streamLots(contract, contract)
-                .mapToLong(trade -> computeMedian(
-                        LongStream.of(trade.price(), implied, trade.price() + implied - trade.impliedPrice())));
-        return findLead(contract) == contract
-                ? implied
-                : computeMedian(LongStream.concat(prices, LongStream.generate(() -> implied))
-                        .limit(2 * computeMinVolume(contract) - 1));
+        long adjusted = averageLeadTrades(contract, bases[contract]);
+        var sharesByPrice = new TreeMap<Long, Long>();
+        long missingShare = visitLatest(
+                streamTrades(contract).filter(trade -> trade.contract() == contract),
+                2 * FULL_SHARE - 1,
+                (trade, share) -> sharesByPrice.merge(
+                        trade.isLead()
+                                ? adjusted
+                                : computeMedian(LongStream.of(
+                                        trade.price(), adjusted, trade.price() + implied - trade.impliedPrice())),
+                        share,
+                        Long::sum));
+        sharesByPrice.merge(adjusted, missingShare, Long::sum);
+        return sharesByPrice.keySet().stream()
+                .filter(price -> sharesByPrice.headMap(price, true).values().stream()
+                                .mapToLong(Long::longValue)
+                                .sum()
+                        >= FULL_SHARE)
+                .findFirst()
+                .orElseThrow();
     }
 
-    private long computeImpliedPrice(int index) {
+    long computeImpliedPrice(int contract) {
+        return averageLeadTrades(contract, 0);
+    }
+
+    private long computeBasisChange(int contract, long price) {
+        Optional<Trade> leadTrade = streamTrades(contract).filter(Trade::isLead).findFirst();
+        if (leadTrade.isEmpty() || leadTrade.get().contract() == contract) {
+            return 0;
+        }
+        // A trade that has left the median's window is no evidence.
+        List<Trade> window = new ArrayList<>();
+        visitLatest(
+                streamTrades(contract).filter(trade -> trade.contract() == contract),
+                2 * FULL_SHARE - 1,
+                (trade, share) -> window.add(trade));
+        long leadPrice = convertPrice(leadTrade.get(), contract) + bases[contract];
+        long[] differences = {
+            computeMark(contract) - averageLeadTrades(contract, bases[contract]),
+            price - leadPrice,
+            window.stream()
+                    .filter(trade -> trade.number() < leadTrade.get().number())
+                    .mapToLong(trade -> trade.price() - leadPrice)
+                    .findFirst()
+                    .orElse(0)
+        };
+        return Math.max(0, LongStream.of(differences).min().orElseThrow())
+                + Math.min(0, LongStream.of(differences).max().orElseThrow());
+    }
+
+    private long averageLeadTrades(int contract, long basis) {
+        BigInteger[] moveSum = {BigInteger.ZERO};
+        visitLatest(
+                streamTrades(contract).filter(Trade::isLead),
+                FULL_SHARE,
+                (trade, share) -> moveSum[0] =
+                        moveSum[0].add(BigInteger.valueOf(convertPrice(trade, contract) - anchors[contract])
+                                .multiply(BigInteger.valueOf(share))));
+        long move = moveSum[0].divide(BigInteger.valueOf(FULL_SHARE)).longValueExact();
+        long anchor = anchors[contract] + basis;
+        return data.getContract(contract).roundToward(anchor + move, anchor);
+    }
+
+    private long convertPrice(Trade trade, int index) {
         Contract contract = data.getContract(index);
-        Contract lead = data.getContract(findLead(index));
-        long volume = computeMinVolume(findLead(index));
-        long moveSum = streamLots(findLead(index), index)
-                .limit(volume)
-                .mapToLong(trade ->
-                        contract.followMove(contract.settlementPrice(), lead, lead.settlementPrice(), trade.price())
-                                - anchors[index])
-                .sum();
-        return anchors[index] + moveSum / volume / contract.tickSize() * contract.tickSize();
+        Contract traded = data.getContract(trade.contract());
+        long price = trade.price() - trade.basis();
+        return index == trade.contract()
+                ? price
+                : contract.clampToLimits(
+                        contract.followMove(contract.settlementPrice(), traded, traded.settlementPrice(), price),
+                        anchors[index]);
     }
 
-    private Stream<Trade> streamLots(int traded, int anchored) {
-        return trades.get(traded).stream()
-                .filter(trade -> trade.number() > anchorNumbers[anchored])
-                .flatMap(trade -> Stream.generate(() -> trade).limit(trade.lots()));
+    /** Passes each of the first trades with its part of {@code totalShare}, and returns the rest. */
+    private static long visitLatest(Stream<Trade> newestFirst, long totalShare, ObjLongConsumer<Trade> visitor) {
+        long missingShare = totalShare;
+        for (Iterator<Trade> rows = newestFirst.iterator(); missingShare > 0 && rows.hasNext(); ) {
+            Trade trade = rows.next();
+            long share = Math.min(missingShare, trade.share());
+            visitor.accept(trade, share);
+            missingShare -= share;
+        }
+        return missingShare;
+    }
+
+    /** Returns the trades of the contract's product since the contract's anchor. */
+    private Stream<Trade> streamTrades(int contract) {
+        return trades.stream()
+                .filter(trade -> trade.number() > anchorNumbers[contract]
+                        && data.getContract(trade.contract()).product()
+                                == data.getContract(contract).product());
     }
 
     private int findLead(int contract) {

@@ -10,9 +10,11 @@ import io.tidemark.protocol.wire.Side;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Keeps a model's marks, and each member's lowest profit per product since an operator's marks. It suits requests that are
@@ -24,6 +26,7 @@ final class PlainValuation {
     private final PlainMarks marks;
     private final Map<Long, List<AuditedEvent>> unappliedFillsByTrade = new TreeMap<>();
     private final long[] anchorNumbers;
+    private final LongSummaryStatistics[] marksSinceAnchors;
     private long anchorCount;
 
     /** By member and product. */
@@ -36,6 +39,8 @@ final class PlainValuation {
 
         /** Anchors up to this number confirm nothing. */
         long anchorNumber;
+
+        boolean hasFill;
 
         long computeProfit() {
             return IntStream.range(0, netLots.length)
@@ -53,18 +58,36 @@ final class PlainValuation {
             int[] held = IntStream.range(0, netLots.length)
                     .filter(contract -> netLots[contract] != 0)
                     .toArray();
-            long oldestNumber = IntStream.of(held)
-                    .mapToLong(contract -> anchorNumbers[contract])
-                    .min()
-                    .orElse(anchorCount);
-            if (oldestNumber > anchorNumber) {
-                anchorNumber = oldestNumber;
-                lowestProfit = IntStream.of(held)
-                                .mapToLong(contract ->
-                                        netLots[contract] * data.computeLotValue(contract, marks.getAnchor(contract)))
-                                .sum()
-                        - cost;
+            if (IntStream.of(held)
+                    .allMatch(contract -> anchorNumbers[contract] > anchorNumber
+                            || (!hasFill && computeGainSinceWorstMark(contract) == 0))) {
+                long remainingGain = IntStream.of(held)
+                        .mapToLong(this::computeGainSinceWorstMark)
+                        .sum();
+                anchorNumber = remainingGain == 0
+                        ? anchorCount
+                        : IntStream.of(held)
+                                .mapToLong(contract -> anchorNumbers[contract])
+                                .min()
+                                .orElseThrow();
+                hasFill = false;
+                lowestProfit = Math.max(lowestProfit, computeProfit() - remainingGain);
             }
+        }
+
+        long computeGainSinceWorstMark(int contract) {
+            LongSummaryStatistics range = marksSinceAnchors[contract];
+            long worstMark = netLots[contract] > 0 ? range.getMin() : range.getMax();
+            return netLots[contract] * (calculator.getLotValue(contract) - data.computeLotValue(contract, worstMark));
+        }
+
+        long computeLossAtImpliedPrices() {
+            return IntStream.range(0, netLots.length)
+                    .mapToLong(contract -> netLots[contract]
+                            * (calculator.getLotValue(contract)
+                                    - data.computeLotValue(contract, marks.computeImpliedPrice(contract))))
+                    .filter(loss -> loss > 0)
+                    .sum();
         }
     }
 
@@ -74,6 +97,10 @@ final class PlainValuation {
         this.calculator = calculator;
         marks = new PlainMarks(exchange);
         anchorNumbers = new long[data.getContractCount()];
+        marksSinceAnchors = new LongSummaryStatistics[data.getContractCount()];
+        Arrays.setAll(
+                marksSinceAnchors,
+                contract -> LongStream.of(calculator.getMark(contract)).summaryStatistics());
         books = new Book[data.getMemberCount()][data.getProductCount()];
         Arrays.stream(books).forEach(memberBooks -> Arrays.setAll(memberBooks, product -> new Book()));
         PositionStore carried = exchange.createPositionStore(account -> true);
@@ -89,6 +116,7 @@ final class PlainValuation {
         marks.setAnchor(contract, price);
         anchorNumbers[contract] = ++anchorCount;
         calculator.setMark(contract, price);
+        marksSinceAnchors[contract] = LongStream.of(price).summaryStatistics();
         for (Book[] memberBooks : books) {
             memberBooks[data.getContract(contract).product()].confirmProfit();
         }
@@ -107,6 +135,7 @@ final class PlainValuation {
             for (AuditedEvent fill : sides) {
                 long lots = fill.side() == Side.BUY ? fill.quantity() : -fill.quantity();
                 getBook(fill.account(), fill.contract()).addLots(fill.contract(), lots, fill.price());
+                getBook(fill.account(), fill.contract()).hasFill = true;
             }
             recordLowestProfits();
             marks.addTrade(sides.get(0), sides.get(1));
@@ -114,14 +143,16 @@ final class PlainValuation {
         unappliedFillsByTrade.clear();
         for (int contract = 0; contract < data.getContractCount(); contract++) {
             calculator.setMark(contract, marks.computeMark(contract));
+            marksSinceAnchors[contract].accept(calculator.getMark(contract));
         }
         recordLowestProfits();
     }
 
-    /** Returns, in cents, how far trades have raised the member's profits above their lowest points. */
+    /** Returns, in cents, how far the member's profits are above their lowest points, or above those at the implied prices. */
     long computeUnconfirmedGain(int member) {
         return Arrays.stream(books[member])
-                .mapToLong(book -> MarginMath.roundDownToCents(book.computeProfit() - book.lowestProfit))
+                .mapToLong(book -> MarginMath.roundDownToCents(
+                        Math.max(book.computeProfit() - book.lowestProfit, book.computeLossAtImpliedPrices())))
                 .sum();
     }
 

@@ -1,0 +1,123 @@
+package io.tidemark.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One product, settled at 100 with limits of 80 and 120. FRONT and NEXT are on engine 0, and BACK is on engine 1. A lot is worth 10
+ * times its price. Accounts C and L carry the open interest and trade with each other. Member M has 20,000.
+ */
+final class MarkFixture {
+    final TestExchange exchange;
+    final TestCluster cluster;
+
+    MarkFixture(long frontLots, long nextLots, long backLots) {
+        ReferenceData data = ReferenceData.builder()
+                .addProduct("P", "0.1", "0", 10_000_000, 10_000_000)
+                .addContract("FRONT", "P", 0, "10", "0.25", "100", "80", "120", "1", 1)
+                .addContract("NEXT", "P", 0, "10", "0.25", "100", "80", "120", "1", 1)
+                .addContract("BACK", "P", 1, "10", "0.25", "100", "80", "120", "1", 1)
+                .addMember("M", "20000")
+                .addMember("C", "10000000000")
+                .addMember("L", "10000000000")
+                .addAccount("M", "M", 0, "")
+                .addAccount("C", "C", 0, "")
+                .addAccount("L", "L", 0, "")
+                .build();
+        exchange = new TestExchange(new Exchange(
+                data,
+                CarriedPositions.builder(data)
+                        .add("C", "FRONT", frontLots, 0)
+                        .add("L", "FRONT", 0, frontLots)
+                        .add("C", "NEXT", nextLots, 0)
+                        .add("L", "NEXT", 0, nextLots)
+                        .add("C", "BACK", backLots, 0)
+                        .add("L", "BACK", 0, backLots)
+                        .build()));
+        cluster = exchange.cluster;
+    }
+
+    void openLots(String contract, long quantity, String price) {
+        executeTrade("C", "L", contract, Effect.OPEN, quantity, price);
+    }
+
+    void closeLots(String contract, long quantity, String price) {
+        executeTrade("L", "C", contract, Effect.CLOSE, quantity, price);
+    }
+
+    void executeTrade(String buyer, String seller, String contract, Effect effect, long quantity, String price) {
+        exchange.sendOrder(seller, contract, Side.SELL, effect, quantity, price);
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        long orderId = exchange.sendOrder(buyer, contract, Side.BUY, effect, quantity, price);
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        assertThat(exchange.getStatus(orderId)).isEqualTo("filled");
+    }
+
+    void completeCommand(Command command) {
+        Change change = exchange.executeCommand(command);
+        assertThat(change.status()).as("%s", change).isEqualTo(Change.Status.COMPLETED);
+    }
+
+    void setLimits(String contract, long lowerLimit, long upperLimit) {
+        completeCommand(new Command.SetPriceLimits(
+                List.of(new Command.PriceLimits(contract, lowerLimit * Prices.ONE, upperLimit * Prices.ONE))));
+    }
+
+    static Command createListing(String contract, int engine) {
+        var row = new Command.NewContract(
+                contract,
+                "P",
+                engine,
+                10 * Prices.ONE,
+                Prices.parse("0.25"),
+                100 * Prices.ONE,
+                80 * Prices.ONE,
+                120 * Prices.ONE,
+                1_00,
+                1);
+        return new Command.AddListings(List.of(), List.of(row), List.of());
+    }
+
+    static Command createMark(String contract, String price) {
+        return new Command.SetMark(contract, Prices.parse(price), /* allowOutsideLimits= */ true);
+    }
+
+    static Command createProductMark(String contract, String price) {
+        return new Command.SetProductMark(contract, Prices.parse(price));
+    }
+
+    void healChannels() {
+        cluster.healChannels();
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+    }
+
+    /** Returns the marks by contract, and checks that both shards and the gateway agree on them. */
+    List<Long> listMarks() {
+        cluster.restoreSecondReplicas();
+        return IntStream.range(0, exchange.getReferenceData().getContractCount())
+                .mapToObj(contract -> {
+                    long mark = cluster.getLedger(0).getMark(contract);
+                    assertThat(List.of(
+                                    cluster.getLedger(1).getMark(contract),
+                                    cluster.getGateway(0).getView().getMark(contract)))
+                            .as("marks of contract %d at shard 1 and the gateway", contract)
+                            .containsOnly(mark);
+                    return mark;
+                })
+                .toList();
+    }
+
+    void assertMarks(String... expectedMarks) {
+        assertThat(listMarks()).map(Prices::format).containsExactly(expectedMarks);
+    }
+}

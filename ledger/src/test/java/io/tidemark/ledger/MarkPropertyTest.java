@@ -1,0 +1,121 @@
+package io.tidemark.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.Contract;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.wire.Effect;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A mark moves only with trades and operators' marks, in their order and direction. In each phase all contracts trade at one price, among
+ * rolls, listings and changed limits. A mark may then only approach that price, and only a trade or an operator's mark may move it.
+ */
+class MarkPropertyTest {
+    private static final int PHASE_COUNT = 4;
+    private static final int ACTIONS_PER_PHASE = 30;
+
+    private SplittableRandom random;
+    private MarkFixture market;
+    private long price;
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("tidemark.seedCount", 20));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void marksOnlyApproachThePriceOfTradesAndOperatorsMarks(long seed) {
+        random = new SplittableRandom(seed);
+        long carriedLots = random.nextBoolean() ? 0 : 2_000;
+        market = new MarkFixture(carriedLots + random.nextInt(20), carriedLots + random.nextInt(20), 0);
+        for (int phase = 0; phase < PHASE_COUNT; phase++) {
+            price = random.nextLong(80, 121) * Prices.ONE;
+            for (int action = 0; action < ACTIONS_PER_PHASE; action++) {
+                List<Long> previousMarks = market.listMarks();
+                if (random.nextInt(3) == 0) {
+                    changeTerms();
+                    assertThat(market.listMarks().subList(0, previousMarks.size()))
+                            .isEqualTo(previousMarks);
+                } else {
+                    setPrice();
+                    assertMarksApproachPrice(previousMarks);
+                }
+            }
+            endPhase();
+        }
+    }
+
+    private void changeTerms() {
+        Contract contract = drawContract();
+        switch (random.nextInt(4)) {
+            case 0 -> listContract();
+            case 1 -> executeTrade(contract, "C", "C", Effect.OPEN, random.nextInt(1, 1_000));
+            default -> market.setLimits(contract.name(), random.nextInt(70, 101), random.nextInt(100, 131));
+        }
+    }
+
+    private void setPrice() {
+        Contract contract = drawContract();
+        int index = market.exchange.getReferenceData().requireContract(contract.name());
+        long quantity = random.nextInt(1, random.nextBoolean() ? 20 : 700);
+        int account = market.exchange.getReferenceData().requireAccount("L");
+        if (random.nextInt(10) == 0) {
+            market.completeCommand(new Command.SetMark(contract.name(), price, /* allowOutsideLimits= */ true));
+        } else if (random.nextBoolean()
+                && market.cluster.getLedger(0).getLots(account, index, /* longSide= */ false) >= quantity) {
+            executeTrade(contract, "L", "C", Effect.CLOSE, quantity);
+        } else {
+            executeTrade(contract, "C", "L", Effect.OPEN, quantity);
+        }
+    }
+
+    private void listContract() {
+        List<Long> previousMarks = market.listMarks();
+        market.completeCommand(MarkFixture.createListing("N" + previousMarks.size(), random.nextInt(2)));
+        if (previousMarks.stream().allMatch(mark -> mark == price)) {
+            assertThat(market.listMarks()).containsOnly(price);
+        }
+    }
+
+    private void assertMarksApproachPrice(List<Long> previousMarks) {
+        List<Long> marks = market.listMarks();
+        for (int contract = 0; contract < marks.size(); contract++) {
+            long previousMark = previousMarks.get(contract);
+            assertThat(marks.get(contract))
+                    .as("mark of contract %d", contract)
+                    .isBetween(Math.min(previousMark, price), Math.max(previousMark, price));
+        }
+    }
+
+    /** Brings every mark to the phase's price, by operators' marks or by twice the largest minimum volume. */
+    private void endPhase() {
+        boolean isMarked = random.nextBoolean();
+        for (Contract contract : market.exchange.getReferenceData().getContracts()) {
+            if (isMarked) {
+                market.completeCommand(new Command.SetMark(contract.name(), price, /* allowOutsideLimits= */ true));
+            } else {
+                market.setLimits(contract.name(), 80, 120);
+                market.openLots(contract.name(), 1_000, Prices.format(price));
+                market.closeLots(contract.name(), 1_000, Prices.format(price));
+            }
+        }
+        assertThat(market.listMarks()).containsOnly(price);
+    }
+
+    private void executeTrade(Contract contract, String buyer, String seller, Effect effect, long quantity) {
+        if (contract.isWithinDailyLimits(price)) {
+            market.executeTrade(buyer, seller, contract.name(), effect, quantity, Prices.format(price));
+        }
+    }
+
+    private Contract drawContract() {
+        List<Contract> contracts = market.exchange.getReferenceData().getContracts();
+        return contracts.get(random.nextInt(contracts.size()));
+    }
+}

@@ -1,0 +1,173 @@
+package io.tidemark.ledger;
+
+import static io.tidemark.ledger.MarkFixture.createListing;
+import static io.tidemark.ledger.MarkFixture.createMark;
+import static io.tidemark.ledger.MarkFixture.createProductMark;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.wire.Effect;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Changes of the lead, of the open interest, of the limits and of the listed contracts move no mark. */
+class MarkStabilityTest {
+    private final MarkFixture market = new MarkFixture(5_010, 5_000, 0);
+
+    @Test
+    void rollAfterAFallMovesNoMark() {
+        market.openLots("FRONT", 600, "93");
+        market.closeLots("FRONT", 610, "93");
+        market.assertMarks("93", "93", "93");
+
+        market.openLots("NEXT", 10, "93");
+        market.assertMarks("93", "93", "93");
+
+        market.openLots("NEXT", 500, "90");
+        market.assertMarks("90", "90", "90");
+    }
+
+    @Test
+    void rollKeepsABasisThatBothContractsHaveTradedAt() {
+        market.closeLots("NEXT", 500, "95");
+        market.openLots("FRONT", 10, "100");
+
+        for (int roll = 0; roll < 10; roll++) {
+            market.closeLots("FRONT", 100, "100");
+            market.openLots("NEXT", 100, "95");
+            market.assertMarks("100", "95", "100");
+        }
+        market.openLots("NEXT", 500, "97");
+        market.assertMarks("102", "97", "102");
+    }
+
+    @Test
+    void fallThatStartsInTheNextLeadIsNoBasis() {
+        market.openLots("FRONT", 10, "100");
+        market.closeLots("NEXT", 500, "93");
+        market.assertMarks("100", "93", "100");
+
+        market.openLots("NEXT", 1_000, "93");
+
+        market.assertMarks("93", "93", "93");
+    }
+
+    @Test
+    void openInterestFromTradesWithinOneMemberMovesNoMark() {
+        var thinMarket = new MarkFixture(0, 0, 0);
+        thinMarket.openLots("FRONT", 20, "93");
+        thinMarket.executeTrade("C", "C", "FRONT", Effect.OPEN, 1_000, "93");
+
+        thinMarket.openLots("FRONT", 1, "93");
+
+        thinMarket.assertMarks("93", "93", "93");
+    }
+
+    @Test
+    void narrowerLimitsMoveNoMark() {
+        market.openLots("FRONT", 500, "92");
+        market.setLimits("BACK", 97, 103);
+        market.openLots("FRONT", 500, "92");
+        market.assertMarks("92", "92", "92");
+
+        market.setLimits("FRONT", 97, 103);
+
+        market.assertMarks("92", "92", "92");
+    }
+
+    @Test
+    void widerLimitsApplyToLaterTrades() {
+        market.setLimits("FRONT", -10, 120);
+        market.openLots("FRONT", 500, "70");
+        market.assertMarks("70", "80", "80");
+
+        market.setLimits("BACK", 60, 120);
+        market.assertMarks("70", "80", "80");
+
+        market.openLots("FRONT", 250, "70");
+        market.assertMarks("70", "80", "75");
+    }
+
+    @Test
+    void fallDoesNotRaiseAMarkThatIsBelowItsLowerLimit() {
+        market.completeCommand(createMark("BACK", "70"));
+
+        market.completeCommand(createProductMark("FRONT", "99"));
+        market.assertMarks("99", "99", "70");
+
+        market.setLimits("FRONT", 60, 120);
+        market.openLots("FRONT", 500, "65");
+        market.assertMarks("65", "80", "70");
+    }
+
+    @Test
+    void listedContractFollowsAnEarlierMarkAndLaterTrades() {
+        market.openLots("FRONT", 500, "85");
+        market.completeCommand(createProductMark("FRONT", "93"));
+        market.openLots("FRONT", 250, "95");
+
+        market.completeCommand(createListing("NEW", 1));
+
+        market.assertMarks("94", "94", "94", "94");
+    }
+
+    @Test
+    void listedContractFollowsALeadThatTradedOnlyBeforeItTookOver() {
+        market.closeLots("NEXT", 500, "93");
+        market.closeLots("FRONT", 1_000, "93");
+
+        market.completeCommand(createListing("NEW", 1));
+
+        market.assertMarks("93", "93", "100", "93");
+    }
+
+    @Test
+    void listedContractFollowsAMarkThatIsStillInProgress() {
+        market.cluster.isolateGroup(market.cluster.layout.getEngineGroup(0));
+        market.exchange.sendCommand(createProductMark("FRONT", "93"));
+        market.exchange.executeCommand(createListing("NEW", 1));
+
+        market.healChannels();
+
+        market.assertMarks("93", "93", "93", "93");
+    }
+
+    @Test
+    void tradesBeforeTheCloseAreMarkedWithTodaysPricesAndLimits() {
+        var prices = Stream.of("FRONT", "NEXT", "BACK")
+                .map(contract -> new Command.ContractPrices(
+                        contract,
+                        Prices.parse(contract.equals("FRONT") ? "100" : "110"),
+                        Prices.parse("95"),
+                        Prices.parse("125")))
+                .toList();
+        market.exchange.sendCommand(new Command.Settle(prices));
+        // The probe and its responses take two steps. Shard 1 then misses the prices, so the engines keep matching.
+        market.cluster.runStep();
+        market.cluster.cutChannel(market.cluster.layout.getShardGroup(0), market.cluster.layout.getShardGroup(1));
+
+        market.openLots("FRONT", 500, "90");
+
+        assertThat(market.exchange.getReferenceData().getContract(0).lowerLimit())
+                .isEqualTo(Prices.parse("95"));
+        market.assertMarks("90", "90", "90");
+        market.healChannels();
+        market.assertMarks("100", "110", "110");
+        market.openLots("FRONT", 500, "110");
+        market.assertMarks("110", "121", "121");
+    }
+
+    @Test
+    void listedContractIgnoresAnExpiredOne() {
+        var idleMarket = new MarkFixture(0, 0, 0);
+        idleMarket.completeCommand(new Command.Settle(
+                null, List.of(), null, true, List.of(new Command.Expiry("FRONT", 100 * Prices.ONE))));
+        idleMarket.completeCommand(createProductMark("NEXT", "93"));
+
+        idleMarket.completeCommand(createListing("NEW", 0));
+
+        idleMarket.assertMarks("100", "93", "93", "93");
+    }
+}
