@@ -66,12 +66,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         this.environment = environment;
         state = createState();
         channels = new ChannelTransport(
-                config.node(),
-                config.groupCount(),
-                config.channels(),
-                environment.network(),
-                environment.clock(),
-                this::checkIsDeposed);
+                config.node(), config.groupCount(), config.channels(), environment.network(), environment.clock());
         forwardingSink = channels::forwardCommand;
         log = config.logFactory().openLog(config.node(), environment, new LogHost());
     }
@@ -283,21 +278,6 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
 
     private @Nullable EntryAppender getEstablishedAppender() {
         return appender != null && appender.isEstablished() ? appender : null;
-    }
-
-    /**
-     * {@code peerGroup} has received messages that this log lacks, so a successor has sent them. If this node can still commit,
-     * there is no successor: several disks of the group have lost data, and it must not continue from an earlier state.
-     */
-    private void checkIsDeposed(int peerGroup) {
-        addReadBarrier(isCurrent -> {
-            if (isCurrent) {
-                throw new IllegalStateException(
-                        "group " + ReplicaIds.getGroup(config.node()) + " has lost committed entries: group "
-                                + peerGroup
-                                + " has received messages that its log lacks. Restore its latest disks, or every group from one backup");
-            }
-        });
     }
 
     private void stopLeading() {

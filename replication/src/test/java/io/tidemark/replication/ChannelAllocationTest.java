@@ -47,8 +47,7 @@ class ChannelAllocationTest {
         Leader(int group) {
             this.group = group;
             command = SequenceMachine.createSendCommand(1 - group, 1, 48);
-            transport = new ChannelTransport(
-                    ReplicaIds.getNode(group, 0), 2, ChannelConfig.DEFAULT, this, () -> 0, peerGroup -> {});
+            transport = new ChannelTransport(ReplicaIds.getNode(group, 0), 2, ChannelConfig.DEFAULT, this, () -> 0);
             transport.startLeading(1, state.getChannels(), records, peerGroup -> null);
         }
 

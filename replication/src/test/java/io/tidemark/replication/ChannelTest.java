@@ -179,17 +179,53 @@ class ChannelTest {
     /** Otherwise its new messages would be dropped as duplicates of those that it has forgotten. */
     @Test
     void groupWhoseDisksAreAllOldStopsWhenItHearsFromAPeer() {
+        restoreSenderAlone(10, 8);
+
+        assertThatThrownBy(() -> cluster.runForMs(5000)).hasStackTraceContaining("has lost committed entries: group 1");
+    }
+
+    /** Otherwise each restart would add messages, until the peer's position no longer shows the loss. */
+    @Test
+    void groupThatHasFoundItsLossNeverRunsAgain() {
+        restoreSenderAlone(10, 8);
+        assertThatThrownBy(() -> cluster.runForMs(5000)).hasStackTraceContaining("has lost committed entries");
+        cluster.simulation.getNodes().forEach(node -> node.crashProcess());
+
+        assertThatThrownBy(() -> {
+                    cluster.simulation.getGroupNodes(0).forEach(node -> node.startProcess());
+                    cluster.runForMs(5000);
+                })
+                .hasStackTraceContaining("has lost committed entries");
+    }
+
+    /** The peer would log the bytes behind its position, from the middle of a message. */
+    @Test
+    void groupThatHasOvertakenItsLostMessagesStopsAndLeavesThePeerIntact() {
+        restoreSenderAlone(1, 8);
+        cluster.simulation.getGroupNodes(1).forEach(node -> node.pauseProcess());
+        cluster.runForMs(2000);
+        cluster.sendMessages(0, 1, 3, 101);
+        cluster.runForMs(100);
+        cluster.simulation.getGroupNodes(1).forEach(node -> node.resumeProcess());
+
+        assertThatThrownBy(() -> cluster.runForMs(5000)).hasStackTraceContaining("has lost committed entries: group 1");
+
+        cluster.simulation.getGroupNodes(0).forEach(node -> node.crashProcess());
+        cluster.runForMs(2000);
+        assertThat(cluster.getMachine(1).receivedCounts[0]).isOne();
+    }
+
+    /** Puts group 0 back to before the messages that it sends to group 1 here. */
+    private void restoreSenderAlone(int messageCount, int messageLength) {
         var nodes = cluster.simulation.getGroupNodes(0);
         var backups = nodes.stream().map(node -> node.getDisk().createBackup()).toList();
-        cluster.sendMessages(0, 1, 10, 8);
+        cluster.sendMessages(0, 1, messageCount, messageLength);
         cluster.runForMs(500);
         for (var node : nodes) {
             node.crashProcess();
             node.getDisk().restoreBackup(backups.get(node.getId()));
         }
         cluster.simulation.startStoppedNodes();
-
-        assertThatThrownBy(() -> cluster.runForMs(5000)).hasStackTraceContaining("group 0 has lost committed entries");
     }
 
     @Test

@@ -45,6 +45,11 @@ final class ChannelLink {
     }
 
     /** Handles a packet from {@code source}, the latest known leader of the peer group. */
+    /** See {@link ChannelSender#checkAck}. */
+    boolean checkAck(long position) {
+        return sender.checkAck(position);
+    }
+
     void onPacket(PeerLeader source, int arrivalRoute, ChannelPacket packet) {
         nextPollNs = Long.MIN_VALUE;
         silence.recordContact(packet.getReceiverTimeNs());

@@ -38,6 +38,13 @@ final class ChannelReceiver {
         int duplicateLength = (int) Math.min(acceptedPosition - packet.getPosition(), packet.getPayloadLength());
         int length = packet.getPayloadLength() - duplicateLength;
         context.counters().duplicateByteCount += duplicateLength;
+        if (length > 0
+                && duplicateLength
+                        != MessageFrames.getCompleteLength(
+                                packet.getBuffer(), ChannelPacket.HEADER_LENGTH, duplicateLength)) {
+            // The sender has lost entries, so its messages differ from those received. The acknowledgement tells it.
+            return true;
+        }
         if (length > 0) {
             int offset = ChannelPacket.HEADER_LENGTH + duplicateLength;
             context.input().addMessages(sourceGroup, acceptedPosition, packet.getBuffer(), offset, length);

@@ -14,6 +14,8 @@ final class ChannelSender {
     private long ackPosition;
     private long loggedAckPosition;
     private boolean isStallLogged;
+    private boolean isAckVerified;
+    private boolean isLossLogged;
     private long nextFlushNs = Long.MIN_VALUE;
 
     ChannelSender(int destinationGroup, LeaderContext context) {
@@ -47,6 +49,22 @@ final class ChannelSender {
 
     boolean hasUnacknowledgedMessages() {
         return ackPosition < backlog.getEndPosition();
+    }
+
+    /**
+     * Returns whether the peer can have received this log's messages up to {@code position}. If not, a successor has sent others. Or
+     * there is none, and several disks of the group have lost data: only then can the record of the loss commit, which stops the group for good.
+     */
+    boolean checkAck(long position) {
+        if (!isLossLogged && position <= backlog.getEndPosition() && (isAckVerified || isFrameBoundary(position))) {
+            isAckVerified |= position > ackPosition;
+            return true;
+        }
+        if (!isLossLogged) {
+            isLossLogged = true;
+            context.input().addAcknowledgement(destinationGroup, ChannelState.LOST_POSITION, /* isStalled= */ true);
+        }
+        return false;
     }
 
     void onAck(long position) {
@@ -110,6 +128,16 @@ final class ChannelSender {
 
     void onFlushed(long nowNs) {
         nextFlushNs = nowNs + context.config().minFlushIntervalNs();
+    }
+
+    private boolean isFrameBoundary(long position) {
+        long boundary = ackPosition;
+        while (boundary < position) {
+            ChannelBuffer segment = backlog.getSegment(boundary);
+            boundary += MessageFrames.HEADER_LENGTH
+                    + MessageFrames.getMessageLength(segment.getBuffer(), segment.getOffset(boundary));
+        }
+        return position <= ackPosition || boundary == position;
     }
 
     private void logAck() {

@@ -6,7 +6,6 @@ import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,6 @@ public final class ChannelTransport implements Network.Listener {
     private final ChannelConfig config;
     private final Network network;
     private final NanoClock clock;
-    private final IntConsumer onUnsentAcknowledged;
     private final ChannelCounters counters = new ChannelCounters();
     private final ChannelPacket receivedPacket = new ChannelPacket();
     private final ChannelPacket presencePacket = ChannelPacket.allocate(0);
@@ -48,15 +46,7 @@ public final class ChannelTransport implements Network.Listener {
     private long presenceEndNs = Long.MIN_VALUE;
     private long loopbackPosition;
 
-    /** {@code onUnsentAcknowledged} receives a group that acknowledges more than this leader's log has sent to it. */
-    public ChannelTransport(
-            int localNode,
-            int groupCount,
-            ChannelConfig config,
-            Network network,
-            NanoClock clock,
-            IntConsumer onUnsentAcknowledged) {
-        this.onUnsentAcknowledged = onUnsentAcknowledged;
+    public ChannelTransport(int localNode, int groupCount, ChannelConfig config, Network network, NanoClock clock) {
         this.localNode = localNode;
         localGroup = ReplicaIds.getGroup(localNode);
         this.config = config;
@@ -198,8 +188,7 @@ public final class ChannelTransport implements Network.Listener {
 
     private void onPacket(int node, int arrivalRoute) {
         int group = ReplicaIds.getGroup(node);
-        if (context != null && receivedPacket.getAckPosition() > context.state().getSentPosition(group)) {
-            onUnsentAcknowledged.accept(group);
+        if (context != null && !getOrCreateLink(group, context).checkAck(receivedPacket.getAckPosition())) {
             return;
         }
         PeerLeader source = peerLeaders[group];
