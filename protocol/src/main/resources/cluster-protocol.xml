@@ -37,6 +37,17 @@
     <field name="reason" id="5" type="Reason"/>
   </sbe:message>
 
+  <!-- Gateway to engine, behind the removals of mass cancels. A gateway has at most one unanswered for each engine. -->
+  <sbe:message name="RemovalProbe" id="300" sinceVersion="4"/>
+
+  <!-- The response to a RemovalProbe. No order that was removed or selected before the probe can trade any more. -->
+  <sbe:message name="RemovalAck" id="301" sinceVersion="4"/>
+
+  <!-- Gateway to engine. The order's session has enabled cancel on disconnect since its PlaceOrder. Ignored if the order has ended. -->
+  <sbe:message name="EnableCancelOnDisconnect" id="302" sinceVersion="4">
+    <field name="orderKey" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- Follows the messages of one step of a large operation. -->
   <sbe:message name="StepProbe" id="223" sinceVersion="2"/>
 

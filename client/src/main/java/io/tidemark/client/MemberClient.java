@@ -93,7 +93,7 @@ public final class MemberClient implements AutoCloseable {
         return new MemberQueries(agent);
     }
 
-    /** Cancels the account's live orders. The future gives {@code NONE} once that has begun; each order's event follows. */
+    /** Cancels the account's live orders. The future gives {@code NONE} once none of them can trade. Each has an event. */
     public CompletableFuture<Reason> cancelAllOrders(String accountName) {
         Directory.Account account = resolveTradingAccount(accountName);
         return agent.submitCommand(

@@ -66,6 +66,16 @@ final class DirectCancels {
         return Reason.NONE;
     }
 
+    /** Returns false if the order must end, because its gateway has not acknowledged its loss yet. */
+    boolean tryEnableCancelOnDisconnect(BookOrder order) {
+        if (barriers[order.getGateway()].containsScope(CancelScope.ON_DISCONNECT)) {
+            return false;
+        }
+        order.setCancelsOnDisconnect(true);
+        watched[order.getGateway()] = true;
+        return true;
+    }
+
     void onCancelAll(CancelAllDecoder command) {
         var scope = new CancelScope(command.member(), command.account());
         listGateways(scope).forEach(gateway -> barriers[gateway].addScope(scope));

@@ -39,6 +39,7 @@ import io.tidemark.protocol.wire.CommandMarkDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EnableCancelOnDisconnectDecoder;
 import io.tidemark.protocol.wire.FeedProbeDecoder;
 import io.tidemark.protocol.wire.FenceDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -54,6 +55,8 @@ import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import io.tidemark.protocol.wire.RemovalAckEncoder;
+import io.tidemark.protocol.wire.RemovalProbeDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
 import io.tidemark.protocol.wire.RemoveOrdersDecoder;
 import io.tidemark.protocol.wire.ReservationReleaseDecoder;
@@ -286,6 +289,12 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case ReservationReleaseDecoder.TEMPLATE_ID -> reservations.onRelease(sourceGroup, buffer, offset);
             case RemoveOrdersDecoder.TEMPLATE_ID ->
                 onRemoveOrders(sourceGroup, Messages.wrapDecoder(new RemoveOrdersDecoder(), buffer, offset));
+            case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(new RemovalAckEncoder()));
+            case EnableCancelOnDisconnectDecoder.TEMPLATE_ID ->
+                enableCancelOnDisconnect(
+                        sourceGroup,
+                        Messages.wrapDecoder(new EnableCancelOnDisconnectDecoder(), buffer, offset)
+                                .orderKey());
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, writer);
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);
             case FenceDecoder.TEMPLATE_ID -> onFence(Messages.wrapDecoder(fenceDecoder, buffer, offset));
@@ -519,6 +528,13 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         BookOrder order = orders.findOrder(gateway, orderKey);
         if (order != null && !matcher.cancelIfSelected(order)) {
             matcher.cancelOrder(order, Reason.NONE);
+        }
+    }
+
+    private void enableCancelOnDisconnect(int gateway, long orderKey) {
+        BookOrder order = orders.findOrder(gateway, orderKey);
+        if (order != null && !directCancels.tryEnableCancelOnDisconnect(order) && !matcher.cancelIfSelected(order)) {
+            matcher.cancelOrder(order, Reason.DISCONNECTED);
         }
     }
 

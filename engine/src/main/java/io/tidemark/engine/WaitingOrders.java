@@ -4,13 +4,12 @@ import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Orders that are off the book, by account: the first waits for a top-up, and the others wait behind it. */
@@ -19,8 +18,20 @@ final class WaitingOrders {
 
     private final BookOrderPool pool;
 
-    /** Each queue holds slots. Every new order looks its account up, which must not allocate. */
-    private final Int2ObjectHashMap<Set<Integer>> queuesByAccount = new Int2ObjectHashMap<>();
+    private static final class AccountQueue {
+        /** The order that holds the claim stays first. */
+        int firstSlot;
+
+        /** By sequence number, because an order that returns from the {@link HeldOrders} precedes some that are here. */
+        final NavigableMap<Long, Integer> laterSlots = new TreeMap<>();
+
+        AccountQueue(int firstSlot) {
+            this.firstSlot = firstSlot;
+        }
+    }
+
+    /** Every new order looks its account up, which must not allocate. */
+    private final Int2ObjectHashMap<AccountQueue> queuesByAccount = new Int2ObjectHashMap<>();
 
     /** By account, the member of the resting order whose top-up the first order waits for, if not for its own. */
     private final Map<Integer, Integer> makerMembersByAccount = new TreeMap<>();
@@ -34,18 +45,17 @@ final class WaitingOrders {
     }
 
     void appendOrder(BookOrder order) {
-        queuesByAccount
-                .computeIfAbsent(order.getAccount(), account -> new LinkedHashSet<>())
-                .add(order.getSlot());
+        AccountQueue queue = queuesByAccount.get(order.getAccount());
+        if (queue == null) {
+            queuesByAccount.put(order.getAccount(), new AccountQueue(order.getSlot()));
+        } else {
+            queue.laterSlots.put(order.getSequence(), order.getSlot());
+        }
     }
 
     /** Returns a new view of the order that holds the account's claim. The account must have a queue. */
     BookOrder getFirstOrder(int account) {
-        return new BookOrder(pool)
-                .moveTo(queuesByAccount
-                        .getOrDefault(account, Set.of())
-                        .iterator()
-                        .next());
+        return new BookOrder(pool).moveTo(Objects.requireNonNull(queuesByAccount.get(account)).firstSlot);
     }
 
     void setMakerMember(int account, int member) {
@@ -58,15 +68,24 @@ final class WaitingOrders {
     }
 
     void removeOrder(BookOrder order) {
-        Set<Integer> queue = queuesByAccount.get(order.getAccount());
-        if (queue != null && queue.remove(order.getSlot()) && queue.isEmpty()) {
+        AccountQueue queue = queuesByAccount.get(order.getAccount());
+        if (queue == null) {
+            return;
+        }
+        if (queue.firstSlot != order.getSlot()) {
+            queue.laterSlots.remove(order.getSequence(), order.getSlot());
+        } else if (queue.laterSlots.isEmpty()) {
             queuesByAccount.remove(order.getAccount());
+        } else {
+            queue.firstSlot = queue.laterSlots.pollFirstEntry().getValue();
         }
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         List<Integer> slots = new TreeMap<>(queuesByAccount)
-                .values().stream().flatMap(Collection::stream).toList();
+                .values().stream()
+                        .flatMap(queue -> Stream.concat(Stream.of(queue.firstSlot), queue.laterSlots.values().stream()))
+                        .toList();
         BookOrder order = new BookOrder(pool);
         Snapshots.writeEach(output, slots, slot -> order.moveTo(slot).writeSnapshot(output));
         Snapshots.writeEach(output, makerMembersByAccount.entrySet(), entry -> {

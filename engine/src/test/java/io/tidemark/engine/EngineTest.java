@@ -11,9 +11,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.protocol.wire.AllocationEncoder;
 import io.tidemark.protocol.wire.DenialEncoder;
+import io.tidemark.protocol.wire.EnableCancelOnDisconnectEncoder;
 import io.tidemark.protocol.wire.FenceEncoder;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
 import java.io.IOException;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class EngineTest {
@@ -21,6 +25,20 @@ class EngineTest {
     private static final int SHARD_GROUP = LAYOUT.getShardGroup(1);
 
     private final EngineFixture fixture = new EngineFixture();
+
+    @Test
+    void lossOfTheGatewayCancelsAnOrderWhoseSessionEnabledTheOptionLater() {
+        fixture.placeOrder(1, FUNDED_ACCOUNT, Side.BUY, 1, 100, TimeInForce.DAY);
+        fixture.placeOrder(2, FUNDED_ACCOUNT, Side.BUY, 1, 100, TimeInForce.DAY);
+        fixture.deliverMessage(
+                0, fixture.beginMessage(new EnableCancelOnDisconnectEncoder()).orderKey(1));
+
+        byte[] command = fixture.engine.encodeLossCommand(0);
+        fixture.engine.onCommand(new UnsafeBuffer(command), 0, command.length);
+        fixture.advanceTime(0);
+
+        assertThat(fixture.gatewayOutput).containsExactly("removed 1 disconnected");
+    }
 
     @Test
     void orderTradesOnlyAfterItsTopUpArrivesAndItsAccountWaitsBehindIt() throws IOException {

@@ -4,6 +4,10 @@ import static io.tidemark.engine.EngineFixture.FUNDED_ACCOUNT;
 import static io.tidemark.engine.EngineFixture.UNFUNDED_ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.StepPacer;
+import io.tidemark.protocol.wire.AllocationEncoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import java.io.IOException;
@@ -33,6 +37,34 @@ class RequestOrderTest {
     }
 
     @Test
+    void sweepThatWaitedAndWasHeldStillPrecedesTheAccountsLaterOrder() throws IOException {
+        var stepFixture = new EngineFixture(/* stepSize= */ 10, /* hasSecondContract= */ true);
+        stepFixture.placeOrder(1, FUNDED_ACCOUNT, Side.BUY, 1, 110, TimeInForce.DAY);
+        for (int key = 2; key <= 30; key++) {
+            stepFixture.placeOrder(key, FUNDED_ACCOUNT, Side.BUY, 1, 100, TimeInForce.DAY);
+        }
+        stepFixture.placeOrder(101, UNFUNDED_ACCOUNT, Side.SELL, 30, 100, TimeInForce.IOC);
+        stepFixture.contract = 1;
+        stepFixture.placeOrder(31, FUNDED_ACCOUNT, Side.BUY, 1, 110, TimeInForce.DAY);
+        stepFixture.placeOrder(102, UNFUNDED_ACCOUNT, Side.SELL, 1, 100, TimeInForce.IOC);
+        stepFixture.contract = 0;
+        stepFixture.placeOrder(103, UNFUNDED_ACCOUNT, Side.SELL, 1, 100, TimeInForce.IOC);
+
+        grantTopUp(stepFixture);
+        stepFixture.restartFromSnapshot();
+        grantTopUp(stepFixture);
+        for (int count = 0; count < 10; count++) {
+            stepFixture.acknowledgeProbes();
+            stepFixture.advanceTime(StepPacer.MIN_INTERVAL_NS);
+        }
+
+        assertThat(stepFixture.gatewayOutput)
+                .filteredOn(line -> line.startsWith("filled 101 "))
+                .hasSize(30);
+        assertThat(stepFixture.gatewayOutput).contains("removed 103 ioc_unfilled");
+    }
+
+    @Test
     void replaceOfAnOrderThatWaitsForATopUpFollowsTheOrdersSentBeforeIt() {
         fixture.placeOrder(1, FUNDED_ACCOUNT, Side.BUY, 1, 100, TimeInForce.DAY);
         fixture.placeOrder(2, UNFUNDED_ACCOUNT, Side.SELL, 1, 90, TimeInForce.DAY);
@@ -41,5 +73,20 @@ class RequestOrderTest {
         fixture.amendOrder(2, 1, 105);
 
         assertThat(fixture.gatewayOutput).containsExactly("amended 2", "removed 3 ioc_unfilled");
+    }
+
+    /** Grants what one lot lacks that was frozen at 100 and trades at 110. */
+    private static void grantTopUp(EngineFixture fixture) {
+        fixture.deliverMessage(
+                EngineFixture.LAYOUT.getShardGroup(1),
+                fixture.beginMessage(new AllocationEncoder())
+                        .resource(ResourceIds.getFunds(1))
+                        .amount(100)
+                        .allowance(100)
+                        .epoch(0)
+                        .trimTarget(0)
+                        .requestNumber(0)
+                        .requestAgeNs(0)
+                        .requiresReturn(Flag.FALSE));
     }
 }

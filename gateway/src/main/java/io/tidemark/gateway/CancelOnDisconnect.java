@@ -54,11 +54,10 @@ final class CancelOnDisconnect {
         return !mixedClientIds.isEmpty() && mixedClientIds.contains(KeyedHash.mixValue(clientId));
     }
 
-    void onConnected(long clientId) {
-        onConnected(clientId, 0);
-    }
-
-    void onConnected(long clientId, long detectionTimeNs) {
+    void onConnected(long clientId, long detectionTimeNs, boolean mayHaveOrders) {
+        if (mayHaveOrders && !isEnabled(clientId) && !keyBoundsByClient.containsKey(clientId)) {
+            cancellations.enableCancelOnDisconnect(clientId);
+        }
         missingClients.remove(clientId);
         connectedClients.put(clientId, detectionTimeNs);
         mixedClientIds.add(KeyedHash.mixValue(clientId));

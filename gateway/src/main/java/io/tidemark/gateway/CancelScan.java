@@ -11,14 +11,29 @@ import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Visits all orders in steps, and cancels those that the gateway can neither cancel at once nor leave to the engines. */
 final class CancelScan {
     private static final class Pass implements SlotScan.Pass {
         final SelectionTable selections = new SelectionTable();
         final Map<Long, Long> keyBoundsByClient = new TreeMap<>();
+
+        /** The clients that have enabled cancel on disconnect, which the engines must learn for their earlier orders. */
+        final Set<Long> enablingClients = new TreeSet<>();
+
+        /** The numbers of the {@link MassCancelConfirmations} that wait for this pass. */
+        final List<Long> massCancelNumbers = new ArrayList<>();
+
+        /** By member of those mass cancels, the groups of the engines at which the pass has found a selected order. */
+        final Map<Integer, BitSet> engineGroupsByMember = new TreeMap<>();
 
         @Override
         public void writeSnapshot(DataOutput output) throws IOException {
@@ -27,12 +42,27 @@ final class CancelScan {
                     output,
                     keyBoundsByClient.entrySet(),
                     entry -> Snapshots.writeLongs(output, entry.getKey(), entry.getValue()));
+            Snapshots.writeEach(output, enablingClients, output::writeLong);
+            Snapshots.writeEach(output, massCancelNumbers, output::writeLong);
+            Snapshots.writeEach(output, engineGroupsByMember.entrySet(), entry -> {
+                output.writeInt(entry.getKey());
+                Snapshots.writeEach(output, entry.getValue().stream().boxed().toList(), output::writeInt);
+            });
         }
 
         @Override
         public void readSnapshot(DataInput input) throws IOException {
             selections.readSnapshot(input);
             Snapshots.readEach(input, () -> keyBoundsByClient.put(input.readLong(), input.readLong()));
+            if (Snapshots.getVersion(input) >= 4) {
+                Snapshots.readEach(input, () -> enablingClients.add(input.readLong()));
+                Snapshots.readEach(input, () -> massCancelNumbers.add(input.readLong()));
+                Snapshots.readEach(input, () -> {
+                    var engineGroups = new BitSet();
+                    engineGroupsByMember.put(input.readInt(), engineGroups);
+                    Snapshots.readEach(input, () -> engineGroups.set(input.readInt()));
+                });
+            }
         }
     }
 
@@ -40,6 +70,8 @@ final class CancelScan {
     private final Contracts contracts;
     private final OrderTable orders;
     private final OrderLifecycle lifecycle;
+    private final EngineChannels engines;
+    private final MassCancelConfirmations confirmations;
     private final Shortfalls shortfalls;
     private final StepPacer pacer;
     private final SlotScan<Pass> scan = new SlotScan<>(Pass::new);
@@ -49,12 +81,16 @@ final class CancelScan {
             Contracts contracts,
             OrderTable orders,
             OrderLifecycle lifecycle,
+            EngineChannels engines,
+            MassCancelConfirmations confirmations,
             Shortfalls shortfalls,
             StepPacer pacer) {
         this.settings = settings;
         this.contracts = contracts;
         this.orders = orders;
         this.lifecycle = lifecycle;
+        this.engines = engines;
+        this.confirmations = confirmations;
         this.shortfalls = shortfalls;
         this.pacer = pacer;
     }
@@ -62,6 +98,17 @@ final class CancelScan {
     /** Cancels the orders of {@code selection} that exist now. */
     void addSelection(OrderSelection selection, Reason reason) {
         scan.getOrAddPass().selections.addSelection(selection, orders.getNumberBound(), reason);
+    }
+
+    /** The confirmation of the mass cancel waits until the latest selection is cancelled. */
+    void addMassCancel(long number) {
+        Pass pass = scan.getOrAddPass();
+        pass.massCancelNumbers.add(number);
+        pass.engineGroupsByMember.computeIfAbsent(confirmations.getMember(number), member -> new BitSet());
+    }
+
+    void addEnablingClient(long clientId) {
+        scan.getOrAddPass().enablingClients.add(clientId);
     }
 
     /** Cancels the orders that each client entered, if their keys are below that client's bound. */
@@ -74,7 +121,7 @@ final class CancelScan {
             advanceShortfalls();
         }
         if (scan.isActive() && pacer.tryBeginStep()) {
-            scan.runStep(pacer, orders.getUsedSlotCount(), this::visitSlot, pass -> advanceShortfalls());
+            scan.runStep(pacer, orders.getUsedSlotCount(), this::visitSlot, this::endPass);
             if (scan.isActive()) {
                 pacer.endPartialStep();
             }
@@ -97,6 +144,14 @@ final class CancelScan {
         shortfalls.readSnapshot(input);
     }
 
+    private void endPass(Pass pass) {
+        for (long number : pass.massCancelNumbers) {
+            confirmations.awaitEngines(
+                    number, Objects.requireNonNull(pass.engineGroupsByMember.get(confirmations.getMember(number))));
+        }
+        advanceShortfalls();
+    }
+
     private void advanceShortfalls() {
         shortfalls.advancePass();
         if (shortfalls.needsPass()) {
@@ -106,19 +161,42 @@ final class CancelScan {
 
     private void visitSlot(Pass pass, int slot) {
         Order order = orders.getBySlot(slot);
-        if (order.key == 0 || order.isBeingCancelled()) {
+        if (order.key == 0) {
+            return;
+        }
+        if (!pass.engineGroupsByMember.isEmpty()) {
+            recordAwaitedEngine(pass, order);
+        }
+        if (order.isBeingCancelled()) {
             return;
         }
         Reason reason = findReason(pass, order);
         if (reason != Reason.NONE) {
             pacer.spendOrder(contracts.getEngineGroup(order.contract));
             lifecycle.requestRemoval(order, reason);
+        } else if (!pass.enablingClients.isEmpty()
+                && pass.enablingClients.contains(order.clientId)
+                && engines.cancelsOnDisconnect(order)) {
+            pacer.spendOrder(contracts.getEngineGroup(order.contract));
+            engines.sendCancelOnDisconnect(order);
         }
     }
 
-    private Reason findReason(Pass pass, Order order) {
-        Reason reason = pass.selections.findReason(
+    private void recordAwaitedEngine(Pass pass, Order order) {
+        BitSet engineGroups =
+                pass.engineGroupsByMember.get(settings.getReferenceData().getAccountMember(order.account));
+        if (engineGroups != null && findSelectionReason(pass, order) != Reason.NONE) {
+            engineGroups.set(contracts.getEngineGroup(order.contract));
+        }
+    }
+
+    private Reason findSelectionReason(Pass pass, Order order) {
+        return pass.selections.findReason(
                 settings.getReferenceData(), order.account, order.contract, order.isBuy, order.getNumber());
+    }
+
+    private Reason findReason(Pass pass, Order order) {
+        Reason reason = findSelectionReason(pass, order);
         if (reason != Reason.NONE) {
             return reason;
         } else if (!pass.keyBoundsByClient.isEmpty()

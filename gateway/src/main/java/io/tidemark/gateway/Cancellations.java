@@ -49,6 +49,11 @@ final class Cancellations {
                 (account, request) -> request.clientId == disconnectedClientId, Reason.DISCONNECTED);
     }
 
+    /** Has the engines cancel the client's present orders too if they lose this gateway. */
+    void enableCancelOnDisconnect(long clientId) {
+        scan.addEnablingClient(clientId);
+    }
+
     /** Cancels the orders that each client entered, if their keys are below that client's bound. */
     void cancelDisconnectedClients(Map<Long, Long> keyBoundsByClient) {
         scan.addDisconnectedClients(keyBoundsByClient);

@@ -5,6 +5,7 @@ import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EnableCancelOnDisconnectEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.PlaceOrderEncoder;
@@ -14,7 +15,9 @@ import io.tidemark.protocol.wire.RemoveOrdersEncoder;
 import io.tidemark.protocol.wire.ReservationReleaseEncoder;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
+import java.util.BitSet;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Sends orders to the engines that own their contracts. */
 final class EngineChannels {
@@ -30,6 +33,7 @@ final class EngineChannels {
     private final FixedMessage<RemoveOrderEncoder> remove;
     private final FixedMessage<RemoveOrdersEncoder> removeSelection;
     private final FixedMessage<ReservationReleaseEncoder> release;
+    private final FixedMessage<EnableCancelOnDisconnectEncoder> enableCancelOnDisconnect;
 
     EngineChannels(GroupLayout layout, Contracts contracts, Outbox outbox, LongPredicate cancelsOnDisconnect) {
         this.layout = layout;
@@ -41,10 +45,15 @@ final class EngineChannels {
         remove = new FixedMessage<>(new RemoveOrderEncoder(), outbox);
         removeSelection = new FixedMessage<>(new RemoveOrdersEncoder(), outbox);
         release = new FixedMessage<>(new ReservationReleaseEncoder(), outbox);
+        enableCancelOnDisconnect = new FixedMessage<>(new EnableCancelOnDisconnectEncoder(), outbox);
     }
 
     boolean isResponsive(int contract) {
         return outbox.isResponsive(contracts.getEngineGroup(contract));
+    }
+
+    boolean cancelsOnDisconnect(Order order) {
+        return cancelsOnDisconnect.test(order.clientId);
     }
 
     void sendPlace(Order order, long protectionPrice, Reason refusal) {
@@ -59,7 +68,7 @@ final class EngineChannels {
                 .side(order.getSide())
                 .effect(order.getEffect())
                 .timeInForce(order.canRest() ? TimeInForce.DAY : TimeInForce.IOC)
-                .cancelOnDisconnect(cancelsOnDisconnect.test(order.clientId) ? Flag.TRUE : Flag.FALSE)
+                .cancelOnDisconnect(cancelsOnDisconnect(order) ? Flag.TRUE : Flag.FALSE)
                 .gatewayQuantity(order.gatewayQuantity)
                 .refusal(refusal)
                 .reservableRequestId(order.getReservableRequestId());
@@ -83,6 +92,11 @@ final class EngineChannels {
         remove.sendTo(contracts.getEngineGroup(order.contract));
     }
 
+    void sendCancelOnDisconnect(Order order) {
+        enableCancelOnDisconnect.getEncoder().orderKey(order.key);
+        enableCancelOnDisconnect.sendTo(contracts.getEngineGroup(order.contract));
+    }
+
     void sendRelease(LotsReservedDecoder reservation) {
         release.getEncoder()
                 .requestId(reservation.requestId())
@@ -94,8 +108,9 @@ final class EngineChannels {
         release.sendTo(contracts.getEngineGroup(reservation.contract()));
     }
 
-    /** Returns false if an engine was left out because it is unresponsive. */
-    boolean sendSelection(OrderSelection selection, Reason reason) {
+    /** Returns the groups of the receivers, or null if an engine was left out because it is unresponsive. */
+    @Nullable
+    BitSet sendSelection(OrderSelection selection, Reason reason) {
         removeSelection
                 .getEncoder()
                 .party(selection.party())
@@ -103,6 +118,7 @@ final class EngineChannels {
                 .partyType(selection.partyType())
                 .side(selection.side())
                 .reason(reason);
+        var receivers = new BitSet();
         boolean isComplete = true;
         for (int engine = 0; engine < layout.engineCount(); engine++) {
             int group = layout.getEngineGroup(engine);
@@ -111,10 +127,11 @@ final class EngineChannels {
             }
             if (outbox.isResponsive(group)) {
                 removeSelection.sendTo(group);
+                receivers.set(group);
             } else {
                 isComplete = false;
             }
         }
-        return isComplete;
+        return isComplete ? receivers : null;
     }
 }

@@ -27,9 +27,16 @@ final class FixDispatcher {
                 requests.dispatchRequest(request.getClientId(), request.getRequestId(), request.getBuffer(), 0);
             } else if (action instanceof FixAction.CancelOrders cancel) {
                 acceptor.onMassCancelResult(
-                        massCancels.cancelOrders(cancel.member(), cancel.account(), cancel.contract(), cancel.side()));
+                        cancel.requestId(),
+                        massCancels.cancelOrders(
+                                cancel.clientId(),
+                                cancel.requestId(),
+                                cancel.member(),
+                                cancel.account(),
+                                cancel.contract(),
+                                cancel.side()));
             } else if (action instanceof FixAction.ConnectClient connect) {
-                cancelOnDisconnect.onConnected(connect.clientId(), connect.detectionTimeNs());
+                cancelOnDisconnect.onConnected(connect.clientId(), connect.detectionTimeNs(), connect.hasOrders());
             } else {
                 cancelOnDisconnect.onDisconnected(((FixAction.DisconnectClient) action).clientId());
             }

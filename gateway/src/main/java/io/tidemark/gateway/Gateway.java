@@ -52,6 +52,7 @@ import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import io.tidemark.protocol.wire.RemovalAckDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.RetractOrdersDecoder;
 import io.tidemark.protocol.wire.StepAckDecoder;
@@ -98,6 +99,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
     private final MassCancels massCancels;
+    private final MassCancelConfirmations massCancelConfirmations;
     private final StepPacer pacer;
     private final Shortfalls shortfalls;
     private final CancelScan cancelScan;
@@ -160,10 +162,27 @@ public final class Gateway implements StateMachine, CommandForwarder {
         parkedRequests = new ParkedRequests(admission, credit, orders);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
         shortfalls = new Shortfalls(accounts, orders, lifecycle, pacer);
-        cancelScan = new CancelScan(settings, contracts, orders, lifecycle, shortfalls, pacer);
+        massCancelConfirmations = new MassCancelConfirmations(layout, writer, (clientId, requestId) -> {
+            if (clientId < 0) {
+                fixAcceptor.onMassCancelConfirmed(clientId, requestId);
+            } else {
+                listener.onRequestResult(clientId, requestId, Reason.NONE);
+            }
+        });
+        cancelScan = new CancelScan(
+                settings, contracts, orders, lifecycle, engines, massCancelConfirmations, shortfalls, pacer);
         cancellations = new Cancellations(cancelScan, orders, pendingRequests, parkedRequests, lifecycle, events);
         massCancels = new MassCancels(
-                settings, accounts, contracts, orders, lifecycle, parkedRequests, engines, cancelScan, pacer);
+                settings,
+                accounts,
+                contracts,
+                orders,
+                lifecycle,
+                parkedRequests,
+                engines,
+                cancelScan,
+                massCancelConfirmations,
+                pacer);
         cancelOnDisconnect = new CancelOnDisconnect(orders, cancellations);
         var missPredictor = new MissPredictor(accounts, contracts, positions, credit, leases, holder);
         forwarder = new RequestForwarder(index, deduplicator, contracts, orders, holder, missPredictor);
@@ -334,6 +353,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         fixDispatcher.dispatchActions();
         cancelOnDisconnect.endEntry(nowNs);
         cancelScan.endEntry();
+        massCancelConfirmations.sendProbes();
         lifecycle.adjustDueReserves();
         parkedRequests.endEntry();
         reserves.getExits().returnUnusedPermits();
@@ -370,6 +390,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancelOnDisconnect.writeSnapshot(output);
         fixAcceptor.writeSnapshot(output);
         cancelScan.writeSnapshot(output);
+        massCancelConfirmations.writeSnapshot(output);
         earlyRemovals.writeSnapshot(output);
         expiredPositions.writeSnapshot(output);
         shedder.writeSnapshot(output);
@@ -395,6 +416,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancelOnDisconnect.readSnapshot(input);
         fixAcceptor.readSnapshot(input);
         cancelScan.readSnapshot(input);
+        massCancelConfirmations.readSnapshot(input);
         earlyRemovals.readSnapshot(input);
         expiredPositions.readSnapshot(input);
         shedder.readSnapshot(input);
@@ -421,7 +443,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
 
     private void onClientConnected(ClientConnectedDecoder command) {
         if (deduplicator.claimClientId(command.clientId(), command.member())) {
-            cancelOnDisconnect.onConnected(command.clientId());
+            cancelOnDisconnect.onConnected(
+                    command.clientId(),
+                    /* detectionTimeNs= */ 0,
+                    /* mayHaveOrders= */ getNextRequestId(command.clientId()) != command.clientId());
         }
     }
 
@@ -468,6 +493,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 stepPermits.onReturned(wrapDecoder(new StepPermitReturnDecoder(), buffer, offset)
                         .member());
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, writer);
+            case RemovalAckDecoder.TEMPLATE_ID -> massCancelConfirmations.onAcknowledgement(sourceGroup);
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case EpochFencedDecoder.TEMPLATE_ID -> onEpochFenced(wrapDecoder(new EpochFencedDecoder(), buffer, offset));

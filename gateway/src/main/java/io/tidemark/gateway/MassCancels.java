@@ -7,8 +7,10 @@ import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cancels the orders that a mass cancel or a kill switch selects. Few orders are cancelled one by one. For many, the engines
@@ -29,6 +31,7 @@ final class MassCancels {
     private final ParkedRequests parkedRequests;
     private final EngineChannels engines;
     private final CancelScan scan;
+    private final MassCancelConfirmations confirmations;
     private final StepPacer pacer;
     private long nowNs;
 
@@ -41,6 +44,7 @@ final class MassCancels {
             ParkedRequests parkedRequests,
             EngineChannels engines,
             CancelScan scan,
+            MassCancelConfirmations confirmations,
             StepPacer pacer) {
         this.settings = settings;
         this.accounts = accounts;
@@ -50,6 +54,7 @@ final class MassCancels {
         this.parkedRequests = parkedRequests;
         this.engines = engines;
         this.scan = scan;
+        this.confirmations = confirmations;
         this.pacer = pacer;
     }
 
@@ -57,8 +62,18 @@ final class MassCancels {
         this.nowNs = nowNs;
     }
 
-    /** Returns {@code NONE}, or why nothing was cancelled. The parameters are those of {@link CancelOrders}. */
-    Reason cancelOrders(int memberIndex, int selectedAccount, int selectedContract, Side selectedSide) {
+    /**
+     * Returns the result, or null if the {@link MassCancelConfirmations} will supply it. With {@code OVERLOADED} the orders
+     * are being cancelled, but no confirmation follows. The selection is that of {@link CancelOrders}.
+     */
+    @Nullable
+    Reason cancelOrders(
+            long clientId,
+            long requestId,
+            int memberIndex,
+            int selectedAccount,
+            int selectedContract,
+            Side selectedSide) {
         GatewayMember member = accounts.findMember(memberIndex);
         AccountState account = accounts.findAccount(selectedAccount);
         if (selectedAccount != CancelOrders.ALL && (account == null || account.member != member)) {
@@ -78,11 +93,24 @@ final class MassCancels {
                 selectedSide);
         List<AccountState> candidates = account == null ? member.accounts : List.of(account);
         int orderCount = account == null ? member.orderCount : account.orderCount;
-        if (!tryCancelAtOnce(selection, candidates, orderCount, Reason.CANCEL_REQUESTED)) {
-            cancelInSteps(selection, Reason.CANCEL_REQUESTED, /* canSend= */ tryCharge(member));
+        BitSet engineGroups = tryCancelAtOnce(selection, candidates, orderCount, Reason.CANCEL_REQUESTED);
+        if (engineGroups == null) {
+            engineGroups = cancelInSteps(selection, Reason.CANCEL_REQUESTED, /* canSend= */ tryCharge(member));
         }
         rejectParkedRequests(selection, Reason.CANCEL_REQUESTED);
-        return Reason.NONE;
+        if (engineGroups != null && engineGroups.isEmpty()) {
+            return Reason.NONE;
+        }
+        if (!confirmations.hasCapacity(memberIndex)) {
+            return Reason.OVERLOADED;
+        }
+        long number = confirmations.addMassCancel(memberIndex, clientId, requestId);
+        if (engineGroups == null) {
+            scan.addMassCancel(number);
+        } else {
+            confirmations.awaitEngines(number, engineGroups);
+        }
+        return null;
     }
 
     void cancelBlockedOrders(OrderSelection selection) {
@@ -91,31 +119,37 @@ final class MassCancels {
                 .toList();
         int orderCount =
                 candidates.stream().mapToInt(account -> account.orderCount).sum();
-        if (!tryCancelAtOnce(selection, candidates, orderCount, Reason.KILL_SWITCH)) {
+        if (tryCancelAtOnce(selection, candidates, orderCount, Reason.KILL_SWITCH) == null) {
             cancelInSteps(selection, Reason.KILL_SWITCH, /* canSend= */ true);
         }
         rejectParkedRequests(selection, Reason.KILL_SWITCH);
     }
 
-    private boolean tryCancelAtOnce(
+    /** Returns the groups of the engines that have the selected orders, or null if there are too many orders. */
+    private @Nullable BitSet tryCancelAtOnce(
             OrderSelection selection, List<AccountState> candidates, int orderCount, Reason reason) {
+        var engineGroups = new BitSet();
         if (orderCount == 0) {
-            return true;
+            return engineGroups;
         } else if (!pacer.trySpend(orderCount, candidates.size())) {
-            return false;
+            return null;
         }
         for (Order order : orders.listOrders(candidates)) {
             if (selection.includesTerms(order.contract, order.isBuy)) {
+                engineGroups.set(contracts.getEngineGroup(order.contract));
                 lifecycle.requestRemoval(order, reason);
             }
         }
-        return true;
+        return engineGroups;
     }
 
-    private void cancelInSteps(OrderSelection selection, Reason reason, boolean canSend) {
-        if (!canSend || !engines.sendSelection(selection, reason)) {
+    /** Returns the groups of the engines that have received the selection, or null if the {@link CancelScan} takes it. */
+    private @Nullable BitSet cancelInSteps(OrderSelection selection, Reason reason, boolean canSend) {
+        BitSet engineGroups = canSend ? engines.sendSelection(selection, reason) : null;
+        if (engineGroups == null) {
             scan.addSelection(selection, reason);
         }
+        return engineGroups;
     }
 
     private boolean tryCharge(GatewayMember member) {

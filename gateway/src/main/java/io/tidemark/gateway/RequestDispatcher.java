@@ -85,8 +85,15 @@ final class RequestDispatcher {
             case MassCancelDecoder.TEMPLATE_ID -> {
                 if (Messages.wrapDecoder(massCancel, buffer, offset).member() != SessionProtocol.SKIPPED_OWNER) {
                     Reason reason = massCancels.cancelOrders(
-                            massCancel.member(), massCancel.account(), massCancel.contract(), massCancel.side());
-                    listener.onRequestResult(clientId, requestId, reason);
+                            clientId,
+                            requestId,
+                            massCancel.member(),
+                            massCancel.account(),
+                            massCancel.contract(),
+                            massCancel.side());
+                    if (reason != null) {
+                        listener.onRequestResult(clientId, requestId, reason);
+                    }
                 }
             }
             default -> throw Invariant.createViolation("a gateway cannot handle request template " + templateId);

@@ -61,6 +61,7 @@ class CancellationsTest extends GatewayFixture {
         sendMassCancel(MEMBER, -1, -1, Side.SELL);
         sendMassCancel(MEMBER, -1, -1, Side.NULL_VAL);
         runEngine();
+        runEngine();
 
         expectEvents(
                 "cancelled 2 x1 1.00 cancel_requested",
@@ -68,6 +69,20 @@ class CancellationsTest extends GatewayFixture {
                 "cancelled 3 x1 0.00 cancel_requested",
                 "cancelled 4 x1 10.00 cancel_requested");
         assertThat(results.values()).hasSize(4).containsOnly(Reason.NONE);
+    }
+
+    @Test
+    void massCancelIsConfirmedOnlyOnceTheEngineHasItsRemovals() {
+        placeOrder(ACCOUNT, 1, 1, 100);
+        sendCancel(ACCOUNT, 1);
+
+        long selectingRequestId = sendMassCancel(MEMBER, -1, -1, Side.BUY);
+        long emptyRequestId = sendMassCancel(MEMBER, -1, -1, Side.SELL);
+        applyEntry(Gateway::onLeaderChange);
+
+        assertThat(results).containsOnlyKeys(emptyRequestId);
+        runEngine();
+        assertThat(results).containsEntry(selectingRequestId, Reason.NONE);
     }
 
     @Test

@@ -101,6 +101,17 @@ class FixDeliveryTest extends GatewayFixture {
     }
 
     @Test
+    void logoutDuringAResendInChunksConfirmsNothing() {
+        fillOrder(-1, 1, 100);
+        FixTestConnection next = trader.reconnect().logOn("");
+        next.sendMessage("2", "7=5|16=5|");
+
+        next.completeLogout();
+
+        new FixTestConnection(this, MEMBER, "TRADER").sendLogon("141=Y|").expectMessages("35=A", "14=1", "14=2");
+    }
+
+    @Test
     void nextExpectedMsgSeqNumRequestsTheMissedMessages() {
         FixTestConnection next = trader.reconnect().logOn("789=5|");
 

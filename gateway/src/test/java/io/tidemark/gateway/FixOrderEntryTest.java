@@ -202,7 +202,7 @@ class FixOrderEntryTest extends GatewayFixture {
         runEngine();
 
         trader.expectMessages(
-                "150=0", "35=r|531=0|532=1", "35=r|531=0|58=unknown_account", "35=r|11=d|531=7", "150=4|11=a");
+                "150=0", "35=r|531=0|532=1", "35=r|531=0|58=unknown_account", "150=4|11=a", "35=r|11=d|531=7");
         expectEvents("cancelled -1 x1 10.00 cancel_requested", "cancelled 1 x1 10.00 cancel_requested");
     }
 
@@ -239,6 +239,40 @@ class FixOrderEntryTest extends GatewayFixture {
                 "150=F|38=5|44=100|31=99|14=2|151=3|6=99",
                 "150=8|58=unknown_contract",
                 "35=j|372=D|380=6");
+    }
+
+    @Test
+    void dropCopyHasTheRejectsWithoutAnAccountEventAndTheOrigClOrdId() {
+        FixTestConnection dropCopy = new FixTestConnection(this, MEMBER, "COPY").logOn("9406=Y|");
+
+        trader.sendMessage("D", "11=a|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|59=1|");
+        trader.sendMessage("D", "11=b|1=NOBODY|55=MINI|54=1|40=2|38=1|44=100|");
+        trader.sendOrder("c", 2, "100");
+        trader.sendOrder("c", 2, "100");
+        trader.sendMessage("G", "11=d|41=c|55=MINI|54=1|40=2|38=1|44=100|");
+        runEngine();
+
+        dropCopy.expectMessages(
+                "797=Y|150=8|103=11|11=a|17=#0:1",
+                "797=Y|150=8|103=15|11=b|17=#0:2",
+                "797=Y|150=0|11=c",
+                "797=Y|150=8|103=6|11=c|17=#0:3",
+                "797=Y|150=5|11=d|41=c");
+    }
+
+    @Test
+    void statusRequestDoesNotMistakeAnOrderOfAnEarlierDayForTodays() {
+        trader.sendOrder("a", 1, "100");
+        fillOrder(-1, 1, 100);
+        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+        trader.skipMessages();
+
+        trader.sendMessage("H", "11=a|55=MINI|54=1|");
+        trader.sendMessage("H", "11=a|55=MINI|54=2|");
+        trader.sendMessage("D", "11=a|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|59=1|");
+        trader.sendMessage("H", "11=a|55=MINI|54=1|");
+
+        trader.expectMessages("150=I|39=2", "150=I|39=8|14=0", "150=8|103=11", "150=I|39=8|14=0|37=NONE");
     }
 
     @Test

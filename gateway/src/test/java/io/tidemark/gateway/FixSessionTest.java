@@ -180,6 +180,18 @@ class FixSessionTest extends GatewayFixture {
     }
 
     @Test
+    void enginesLearnCancelOnDisconnectForTheOrdersOfAnEarlierConnection() {
+        trader.logOn("").sendOrder("a", 1, "100");
+        placeOrder(ACCOUNT, 1, 1, 100);
+        trader.completeLogout();
+
+        trader.reconnect().logOn("8013=Y|");
+        runEngine();
+
+        assertThat(engine.listOrders()).map(order -> order.cancelsOnDisconnect).containsExactly(true, false);
+    }
+
+    @Test
     void failoverCancelsOnlyTheOrdersOfASessionThatDoesNotReturn() {
         trader.logOn("8013=Y|").sendOrder("a", 1, "100");
         new FixTestConnection(this, MEMBER, "LOST").logOn("8013=Y|").sendOrder("a", 2, "100");

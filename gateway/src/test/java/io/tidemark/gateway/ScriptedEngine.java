@@ -7,12 +7,16 @@ import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.EnableCancelOnDisconnectDecoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.OrderAdmittedEncoder;
 import io.tidemark.protocol.wire.OrderAmendedEncoder;
 import io.tidemark.protocol.wire.OrderFilledEncoder;
 import io.tidemark.protocol.wire.OrderRemovedEncoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RemovalAckEncoder;
+import io.tidemark.protocol.wire.RemovalProbeDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
 import io.tidemark.protocol.wire.RemoveOrdersDecoder;
 import io.tidemark.protocol.wire.Side;
@@ -40,6 +44,7 @@ final class ScriptedEngine {
         int filledQuantity;
         boolean isBuy;
         boolean isOpening;
+        boolean cancelsOnDisconnect;
 
         int getEngineLots() {
             return quantity - Math.max(gatewayQuantity, filledQuantity);
@@ -127,6 +132,7 @@ final class ScriptedEngine {
         order.isBuy = place.side() == Side.BUY;
         order.isOpening = place.effect() == Effect.OPEN;
         order.gatewayQuantity = place.gatewayQuantity();
+        order.cancelsOnDisconnect = place.cancelOnDisconnectRaw() == Flag.TRUE.value();
         return order;
     }
 
@@ -162,6 +168,14 @@ final class ScriptedEngine {
                     Messages.wrapDecoder(new RemoveOrderDecoder(), message, 0).orderKey());
             if (order != null) {
                 remove(order, Reason.NONE);
+            }
+        } else if (Messages.getTemplateId(message, 0) == RemovalProbeDecoder.TEMPLATE_ID) {
+            gatewayChannel.accept(Messages.encode(new RemovalAckEncoder(), acknowledgement -> {}));
+        } else if (Messages.getTemplateId(message, 0) == EnableCancelOnDisconnectDecoder.TEMPLATE_ID) {
+            EngineOrder order = ordersByKey.get(Messages.wrapDecoder(new EnableCancelOnDisconnectDecoder(), message, 0)
+                    .orderKey());
+            if (order != null) {
+                order.cancelsOnDisconnect = true;
             }
         } else if (Messages.getTemplateId(message, 0) == StepProbeDecoder.TEMPLATE_ID) {
             gatewayChannel.accept(Messages.encode(new StepAckEncoder(), acknowledgement -> {}));

@@ -13,6 +13,7 @@ import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenEncoder;
+import io.tidemark.protocol.wire.RemovalProbeDecoder;
 import io.tidemark.protocol.wire.RemoveOrdersDecoder;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
@@ -45,7 +46,8 @@ class StepTest extends GatewayFixture {
     void largeMassCancelSendsItsSelectionToTheEngine() {
         sendMassCancel(MEMBER, -1, -1, Side.NULL_VAL);
 
-        assertThat(engine.listUnreadTemplateIds()).containsExactly(RemoveOrdersDecoder.TEMPLATE_ID);
+        assertThat(engine.listUnreadTemplateIds())
+                .containsExactly(RemoveOrdersDecoder.TEMPLATE_ID, RemovalProbeDecoder.TEMPLATE_ID);
         runEngine();
         expectCancels(Reason.CANCEL_REQUESTED, 1, ORDER_COUNT);
     }
@@ -67,14 +69,31 @@ class StepTest extends GatewayFixture {
                         new MassCancelEncoder(),
                         request ->
                                 request.member(MEMBER).account(-1).contract(-1).side(Side.SELL))));
-        sendMassCancel(MEMBER, -1, -1, Side.BUY);
+        long lastRequestId = sendMassCancel(MEMBER, -1, -1, Side.BUY);
 
-        assertThat(results.values()).hasSize(3 * burstCount + 1).containsOnly(Reason.NONE);
+        assertThat(results).doesNotContainKey(lastRequestId);
         assertThat(Collections.frequency(engine.listUnreadTemplateIds(), RemoveOrdersDecoder.TEMPLATE_ID))
                 .isEqualTo(burstCount);
         runEngine();
         runSteps();
         expectCancels(Reason.CANCEL_REQUESTED, 1, ORDER_COUNT);
+        assertThat(results.values()).hasSize(3 * burstCount + 1).containsOnly(Reason.NONE);
+    }
+
+    @Test
+    void massCancelInStepsIsConfirmedBehindItsLastRemoval() {
+        replicas.unresponsiveGroups.set(ENGINE_GROUP);
+        long requestId = sendMassCancel(MEMBER, -1, -1, Side.NULL_VAL);
+        advanceTime(Duration.ofSeconds(1));
+
+        while (engine.listOrders().size() > 1) {
+            assertThat(results).isEmpty();
+            engine.readMessage();
+            deliverEngineReports();
+        }
+
+        runEngine();
+        assertThat(results).containsEntry(requestId, Reason.NONE);
     }
 
     @Test

@@ -15,6 +15,9 @@ final class EventRouter {
     private final Reports reports;
     private final FixOrder binaryOrder = new FixOrder();
 
+    /** Of the current event, if it answers a cancel or a replace of a FIX session. */
+    private @Nullable ClOrdId origClOrdId;
+
     EventRouter(GatewayLookup lookup, AccountNames accountNames, Reports reports) {
         this.lookup = lookup;
         this.accountNames = accountNames;
@@ -30,13 +33,14 @@ final class EventRouter {
             return;
         }
         FixOrder order = null;
+        origClOrdId = null;
         for (int index = 0; index < memberSessions.size() && order == null && event.orderId() < 0; index++) {
             order = reportToOwner(memberSessions.get(index), event);
         }
         for (int index = 0; index < memberSessions.size(); index++) {
             if (memberSessions.get(index).isDropCopy) {
                 order = order != null ? order : describeBinaryOrder(event);
-                reports.sendExecution(memberSessions.get(index), order, null, event);
+                reports.sendExecution(memberSessions.get(index), order, origClOrdId, event);
             }
         }
     }
@@ -58,7 +62,6 @@ final class EventRouter {
         if (order == null || (answeredId == null && event.eventType() == EventType.REJECTED)) {
             return null;
         }
-        ClOrdId origClOrdId = null;
         if (answeredId != null && answeredId.requestId != order.orderId) {
             origClOrdId = order.getClOrdId();
             session.orders.retireId(origClOrdId);

@@ -45,7 +45,7 @@ public final class FixAcceptor {
     /** {@code connections} maps a connection id to its listener. */
     public FixAcceptor(int gateway, GatewayLookup lookup, LongFunction<ConnectionListener> connections) {
         this.connections = connections;
-        reports = new Reports(gateway, sender);
+        reports = new Reports(gateway, sessions, sender);
         var accountNames = new AccountNames(lookup);
         var rejects = new Rejects(sender);
         orderRequests = new OrderRequests(gateway, lookup, accountNames, reports, rejects, sessions.archive, actions);
@@ -97,9 +97,13 @@ public final class FixAcceptor {
         return actions.poll();
     }
 
-    /** {@code reason} is {@code NONE}, or why nothing was cancelled. */
-    public void onMassCancelResult(Reason reason) {
-        orderRequests.onMassCancelResult(Objects.requireNonNull(inputSession), reason);
+    /** {@code reason} is null if {@link #onMassCancelConfirmed} will follow. */
+    public void onMassCancelResult(long requestId, @Nullable Reason reason) {
+        orderRequests.onMassCancelResult(Objects.requireNonNull(inputSession), requestId, reason);
+    }
+
+    public void onMassCancelConfirmed(long clientId, long requestId) {
+        orderRequests.sendMassCancelReport(sessions.getByClientId(clientId), requestId, Reason.NONE);
     }
 
     private void onHeartbeatAfterLogout(int member, long connectionId) {

@@ -28,13 +28,14 @@ public sealed interface FixAction {
     }
 
     /** Its result goes to {@link FixAcceptor#onMassCancelResult}. {@code side} is {@code NULL_VAL} for both sides. */
-    record CancelOrders(int member, int account, int contract, Side side) implements FixAction {
+    record CancelOrders(long clientId, long requestId, int member, int account, int contract, Side side)
+            implements FixAction {
         /** The account or contract that selects all. */
         public static final int ALL = -1;
     }
 
     /** Registers the client for cancel on disconnect. It may need {@code detectionTimeNs} to notice a lost leader. */
-    record ConnectClient(long clientId, long detectionTimeNs) implements FixAction {}
+    record ConnectClient(long clientId, long detectionTimeNs, boolean hasOrders) implements FixAction {}
 
     /** Cancels the client's orders if it is registered. */
     record DisconnectClient(long clientId) implements FixAction {}

@@ -4,12 +4,16 @@ import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** The replicated state of one FIX session. It outlives connections and leaders. */
 final class FixSession {
     static final long NO_CONNECTION = 0;
     static final long NO_TIME = Long.MIN_VALUE;
+
+    record MassCancel(String clOrdId, char type) {}
 
     final long clientId;
     final int member;
@@ -21,6 +25,9 @@ final class FixSession {
     final InboundSequence inbound = new InboundSequence();
     final Delivery delivery = new Delivery();
     final MessageStore store;
+
+    /** The unanswered ones, by request id. */
+    final Map<Long, MassCancel> massCancels = new TreeMap<>();
 
     /** Replaced by an empty one when the session is, which releases its tables. */
     SessionOrders orders;
@@ -125,6 +132,11 @@ final class FixSession {
         history.writeSnapshot(output);
         output.writeLong(lastRequestTimeUs);
         output.writeLong(maxUntimedRequestTimeUs);
+        Snapshots.writeEach(output, massCancels.entrySet(), entry -> {
+            output.writeLong(entry.getKey());
+            output.writeUTF(entry.getValue().clOrdId());
+            output.writeChar(entry.getValue().type());
+        });
     }
 
     static FixSession readSnapshot(DataInput input, SessionPools pools) throws IOException {
@@ -150,6 +162,9 @@ final class FixSession {
         if (Snapshots.getVersion(input) >= 4) {
             session.lastRequestTimeUs = input.readLong();
             session.maxUntimedRequestTimeUs = input.readLong();
+            Snapshots.readEach(
+                    input,
+                    () -> session.massCancels.put(input.readLong(), new MassCancel(input.readUTF(), input.readChar())));
         } else if (session.lastSendingTimeUs == 0) {
             // The session has received nothing since version 2.
             session.maxUntimedRequestTimeUs = Long.MAX_VALUE;

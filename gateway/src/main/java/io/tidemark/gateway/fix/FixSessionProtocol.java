@@ -121,8 +121,9 @@ final class FixSessionProtocol {
         if (delivery.isAwaitingFirstMessage) {
             delivery.isAwaitingFirstMessage = false;
             delivery.needsRenumbering = false;
-            delivery.mayHaveGap &= delivery.firstUnsentSeqNum != 0;
-            if (message.getType() == FIX44MsgTypes.ResendRequest && seqNum > session.inbound.getExpectedSeqNum()) {
+            if (message.getType() != FIX44MsgTypes.ResendRequest) {
+                delivery.mayHaveGap &= delivery.firstUnsentSeqNum != 0;
+            } else if (seqNum > session.inbound.getExpectedSeqNum()) {
                 // The request may have rewound the inbound sequence, and then ends its gap.
                 session.inbound.addWaitingMessage(seqNum, message.copyFields());
             }

@@ -23,8 +23,10 @@ import io.tidemark.protocol.wire.TimeInForce;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates application messages to the gateway's requests. Each method reads all fields before it changes anything, so
@@ -54,10 +56,11 @@ final class OrderRequests {
     private final FixOrder receivedOrder = new FixOrder();
     private final ClOrdId clOrdId = new ClOrdId();
     private final ClOrdId origClOrdId = new ClOrdId();
-    private char massCancelType;
 
     /** Counts down from 0. The id of an order is that of the request that entered it. */
     private long lastRequestId;
+
+    private long massCancelCount;
 
     /** The wall time of the latest settlement. */
     private long dayStartTimeUs = FixSession.NO_TIME;
@@ -113,10 +116,13 @@ final class OrderRequests {
             rejectEvictedId(session, message, FIX44Tags.ClOrdID);
         } else if (unsupportedTag != UnsupportedFields.NO_TAG) {
             reports.sendUnsupportedReject(session, order, unsupportedTag);
+            supersedeEarlierOrder(session, order);
         } else if (account == ReferenceData.NOT_FOUND) {
             reports.sendOrderReject(session, order, Reason.UNKNOWN_ACCOUNT);
+            supersedeEarlierOrder(session, order);
         } else if (session.orders.getLiveOrderCount() == FixLimits.MAX_LIVE_ORDERS_PER_SESSION) {
             reports.sendOrderReject(session, order, Reason.OVERLOADED);
+            supersedeEarlierOrder(session, order);
         } else {
             long orderId = --lastRequestId;
             Messages.wrapEncoder(newOrder, request.buffer, 0)
@@ -201,18 +207,27 @@ final class OrderRequests {
         } else if (hasAccount && account == ReferenceData.NOT_FOUND) {
             reason = Reason.UNKNOWN_ACCOUNT;
         } else {
-            massCancelType = type;
-            actions.add(new FixAction.CancelOrders(session.member, account, contract, side));
+            session.massCancels.put(++massCancelCount, new FixSession.MassCancel(clOrdId.toString(), type));
+            actions.add(new FixAction.CancelOrders(
+                    session.clientId, massCancelCount, session.member, account, contract, side));
             return;
         }
         reports.sendMassCancelReport(session, clOrdId, type, reason);
     }
 
-    void onMassCancelResult(FixSession session, Reason reason) {
-        if (reason == Reason.NONE) {
+    /** Call this before the next message. {@code reason} is null if the result waits for the engines. */
+    void onMassCancelResult(FixSession session, long requestId, @Nullable Reason reason) {
+        if (reason == null || reason == Reason.NONE) {
             archive.addId(session, clOrdId);
         }
-        reports.sendMassCancelReport(session, clOrdId, massCancelType, reason);
+        if (reason != null) {
+            sendMassCancelReport(session, requestId, reason);
+        }
+    }
+
+    void sendMassCancelReport(FixSession session, long requestId, Reason reason) {
+        FixSession.MassCancel massCancel = Objects.requireNonNull(session.massCancels.remove(requestId));
+        reports.sendMassCancelReport(session, massCancel.clOrdId(), massCancel.type(), reason);
     }
 
     void onStatusRequest(FixSession session, InboundMessage message) throws InvalidFieldException {
@@ -222,6 +237,11 @@ final class OrderRequests {
         CharSequence statusRequestId =
                 message.hasField(FIX44Tags.OrdStatusReqID) ? message.getId(FIX44Tags.OrdStatusReqID) : null;
         FixOrder order = session.orders.findByClOrdId(clOrdId);
+        if (order != null
+                && order.tradingDay != archive.getTradingDay()
+                && !(order.symbol.equals(unknownOrder.symbol) && order.side == unknownOrder.side)) {
+            order = null;
+        }
         if (order == null && archive.mayContainId(session, clOrdId)) {
             rejectEvictedId(session, message, FIX44Tags.ClOrdID);
         } else {
@@ -242,12 +262,22 @@ final class OrderRequests {
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(lastRequestId);
         output.writeLong(dayStartTimeUs);
+        output.writeLong(massCancelCount);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         lastRequestId = input.readLong();
         if (Snapshots.getVersion(input) >= 4) {
             dayStartTimeUs = input.readLong();
+            massCancelCount = input.readLong();
+        }
+    }
+
+    /** Keeps an order that never reached the gateway if its id would otherwise still name one of an earlier day. */
+    private void supersedeEarlierOrder(FixSession session, FixOrder rejectedOrder) {
+        if (session.orders.findByClOrdId(clOrdId) != null) {
+            rejectedOrder.account = "";
+            session.orders.addRejectedOrder(rejectedOrder, --lastRequestId, archive.getTradingDay());
         }
     }
 

@@ -34,12 +34,14 @@ final class Reports {
     private static final String STATUS_EXEC_ID = "0";
 
     private final int gateway;
+    private final SessionTable sessions;
     private final FixSender sender;
     private final StringBuilder idText = new StringBuilder();
     private final Map<Reason, String> reasonCodes = new EnumMap<>(Reason.class);
     private long localIdCount;
 
-    Reports(int gateway, FixSender sender) {
+    Reports(int gateway, SessionTable sessions, FixSender sender) {
+        this.sessions = sessions;
         this.gateway = gateway;
         this.sender = sender;
     }
@@ -79,7 +81,7 @@ final class Reports {
         order.status = OrdStatusValues.Rejected;
         FieldWriter report = beginReport(order, ExecTypeValues.Rejected).addText(FIX44Tags.ExecID, createLocalId());
         addRejectReason(report, reason);
-        sender.send(session, FIX44MsgTypes.ExecutionReport, report);
+        sendWithCopies(session, report);
     }
 
     /** Rejects a new order that repeats {@code clOrdId}. The report has the state of the order that owns the id. */
@@ -87,7 +89,7 @@ final class Reports {
         FieldWriter report =
                 beginReport(earlierOrder, clOrdId, ExecTypeValues.Rejected).addText(FIX44Tags.ExecID, createLocalId());
         addRejectReason(report, Reason.DUPLICATE_ORDER_ID);
-        sender.send(session, FIX44MsgTypes.ExecutionReport, report);
+        sendWithCopies(session, report);
     }
 
     /** The report omits the order's terms, which a {@link FixOrder} cannot represent. */
@@ -98,7 +100,7 @@ final class Reports {
                 .addText(FIX44Tags.ExecID, createLocalId())
                 .addInteger(FIX44Tags.OrdRejReason, OrdRejReasonValues.UnsupportedOrderCharacteristic)
                 .addText(FIX44Tags.Text, "tag " + tag + " or its value is not supported");
-        sender.send(session, FIX44MsgTypes.ExecutionReport, report);
+        sendWithCopies(session, report);
     }
 
     void sendStatus(FixSession session, FixOrder order, @Nullable CharSequence statusRequestId) {
@@ -167,6 +169,17 @@ final class Reports {
         localIdCount = input.readLong();
     }
 
+    /** The member's drop copies get no account event for {@code report}. */
+    private void sendWithCopies(FixSession session, FieldWriter report) {
+        sender.send(session, FIX44MsgTypes.ExecutionReport, report);
+        report.addChar(FIX44Tags.CopyMsgIndicator, 'Y');
+        for (FixSession other : sessions.getSessions(session.member)) {
+            if (other.isDropCopy) {
+                sender.send(other, FIX44MsgTypes.ExecutionReport, report);
+            }
+        }
+    }
+
     private FieldWriter beginReport(FixOrder order, char execType) {
         return beginReport(order, order.clOrdId, execType);
     }
@@ -198,7 +211,9 @@ final class Reports {
     }
 
     private CharSequence formatOrderId(FixOrder order) {
-        return order.orderId == FixOrder.NO_ORDER_ID ? NO_ID : formatId(order.account, order.orderId);
+        return order.orderId == FixOrder.NO_ORDER_ID || order.account.isEmpty()
+                ? NO_ID
+                : formatId(order.account, order.orderId);
     }
 
     /** No account name contains '#', so the result is unique across the exchange. */

@@ -29,7 +29,7 @@ final class Resends {
         }
         long firstResentSeqNum = hasRestarted ? delivery.confirmedSeqNum + 1 : firstSeqNum;
         connections.apply(session.connectionId).onResendRequested(firstSeqNum, firstResentSeqNum, lastSeqNum);
-        delivery.mayHaveGap = false;
+        delivery.mayHaveGap &= lastSeqNum < delivery.lastReportSeqNum;
         delivery.isNewConnection = false;
         if (firstSeqNum <= delivery.firstUnsentSeqNum) {
             delivery.firstUnsentSeqNum = 0;

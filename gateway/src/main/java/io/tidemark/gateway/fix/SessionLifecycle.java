@@ -214,7 +214,9 @@ final class SessionLifecycle {
         runSessionTimers(session);
         if (cancelsOnDisconnect) {
             actions.add(new FixAction.ConnectClient(
-                    session.clientId, TIMEOUT_INTERVAL_COUNT * session.heartbeatIntervalNs));
+                    session.clientId,
+                    TIMEOUT_INTERVAL_COUNT * session.heartbeatIntervalNs,
+                    session.orders.getLiveOrderCount() > 0));
         } else {
             // Ends the grace period of a connection that had the option and was lost in a failover.
             actions.add(new FixAction.DisconnectClient(session.clientId));

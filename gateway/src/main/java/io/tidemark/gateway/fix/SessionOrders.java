@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -80,6 +81,13 @@ final class SessionOrders {
         order.quantity = receivedOrder.quantity;
         order.clOrdId = addRequest(order, receivedOrder.getClOrdId(), orderId);
         liveOrders.put(scrambleKey(orderId), order);
+    }
+
+    void addRejectedOrder(FixOrder receivedOrder, long orderId, int tradingDay) {
+        addOrder(receivedOrder, orderId, tradingDay);
+        FixOrder order = Objects.requireNonNull(takeRequest(orderId)).getOrder();
+        order.status = receivedOrder.status;
+        retireOrder(order);
     }
 
     ClOrdId addRequest(FixOrder order, CharSequence clOrdId, long requestId) {

@@ -65,6 +65,13 @@ final class SessionTable {
         return sessionsByConnection.get(connectionId);
     }
 
+    FixSession getByClientId(long clientId) {
+        return sessions.stream()
+                .filter(session -> session.clientId == clientId)
+                .findAny()
+                .orElseThrow();
+    }
+
     /**
      * Returns the session, which is created on first use. At a limit it replaces the member's session that has been idle
      * longest, and returns null if none of them is replaceable.
@@ -298,6 +305,7 @@ final class SessionTable {
         boolean awaitsFills = session.isDropCopy || session.delivery.lastFillSeqNum > session.delivery.confirmedSeqNum;
         return !session.isConnected()
                 && session.orders.getLiveOrderCount() == 0
+                && session.massCancels.isEmpty()
                 && (!awaitsFills || session.lastReceiveTradingDay + 1 < archive.getTradingDay());
     }
 

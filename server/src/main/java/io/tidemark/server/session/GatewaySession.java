@@ -38,6 +38,9 @@ final class GatewaySession implements Session {
         client.output().sendSessionOpened(intake.getFirstUnsubmittedId(), position);
         if (cancelsOnDisconnect()) {
             service.reportConnected(clientId, client.identity().primaryMember());
+        } else if (canTrade()) {
+            // Ends an earlier session of this clientId that had the option.
+            service.reportDisconnected(clientId, client.identity().primaryMember());
         }
     }
 
@@ -78,8 +81,10 @@ final class GatewaySession implements Session {
     }
 
     private boolean cancelsOnDisconnect() {
-        return client.options().cancelsOnDisconnect()
-                && !client.options().isDropCopy()
-                && client.identity().isMember();
+        return client.options().cancelsOnDisconnect() && canTrade();
+    }
+
+    private boolean canTrade() {
+        return !client.options().isDropCopy() && client.identity().isMember();
     }
 }

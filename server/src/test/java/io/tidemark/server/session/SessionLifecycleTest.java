@@ -184,6 +184,21 @@ class SessionLifecycleTest {
     }
 
     @Test
+    void sessionWithoutCancelOnDisconnectEndsTheOptionOfItsClientId() {
+        TestClient dropCopy = servers.logOn(leader, "ALPHA").openSession(session -> session.dropCopy(Flag.TRUE));
+        TestClient first = servers.logOn(leader, "ALPHA").openSession(session -> session.cancelOnDisconnect(Flag.TRUE));
+        first.sendOrders(ALPHA_ACCOUNT, 1);
+        first.awaitEvents(1);
+
+        servers.logOn(leader, "ALPHA").openSession(session -> session.clientId(first.clientId));
+        servers.runFor(Duration.ofMillis(200));
+
+        assertThat(dropCopy.events)
+                .last()
+                .isEqualTo(new Event(ALPHA_ACCOUNT, 2, 1, EventType.CANCELLED, Reason.DISCONNECTED));
+    }
+
+    @Test
     void clientIdStaysWithItsMemberAfterADisconnectAndAFailover() {
         TestClient owner = servers.openSession(GATEWAY, "BETA");
         owner.sendOrders(BETA_ACCOUNT, 1);
