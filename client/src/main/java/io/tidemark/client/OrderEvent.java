@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param quantity the order's total when accepted or replaced, the lots of a fill, or the lots cancelled
  * @param price the order's or the fill's; null if there is none
  * @param amount the margin now frozen (accepted, replaced), collected (filled) or released (cancelled)
- * @param tradeId of a fill, and the same on both sides
+ * @param tradeId of a fill, and the same on both sides. The fill that closes a position at an expiry has the trade id 0, the order id 0
+ *     and the reason {@code EXPIRED}
  * @param reason why a request was rejected or an order cancelled, otherwise {@code NONE}
  */
 public record OrderEvent(

@@ -52,6 +52,17 @@ final class EventWriter {
         emitEvent(account, EventType.FILLED, 0, Reason.NONE);
     }
 
+    /** Reports the close of a position at an expiry as a fill of no order, which a client of any release applies to its positions. */
+    void emitExpiredPosition(AccountState account, int contract, boolean isLong, long lots, long finalPrice) {
+        event.orderId(0)
+                .contract(contract)
+                .side(isLong ? Side.SELL : Side.BUY)
+                .effect(Effect.CLOSE)
+                .timeInForce(TimeInForce.DAY);
+        putValues(lots, finalPrice, 0, Messages.NO_PRICE);
+        emitEvent(account, EventType.FILLED, 0, Reason.EXPIRED);
+    }
+
     void emitCancelled(AccountState account, Order order, long requestId, Reason reason, long releasedCents) {
         putOrder(order.orderId, order);
         putValues(order.getOpenQuantity(), order.getLimitPrice(), releasedCents, Messages.NO_PRICE);

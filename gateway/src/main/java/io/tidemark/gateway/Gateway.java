@@ -187,7 +187,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         var missPredictor = new MissPredictor(accounts, contracts, positions, credit, leases, holder);
         forwarder = new RequestForwarder(index, deduplicator, contracts, orders, holder, missPredictor);
         earlyRemovals = new EarlyRemovals(orders, lifecycle);
-        expiredPositions = new PositionExpiries(settings, accounts, positions, orders, reserves, listener);
+        expiredPositions = new PositionExpiries(settings, accounts, positions, orders, reserves, events);
         shedder = new LoadShedder(index, layout, contracts, admission);
         prefetcher = new Prefetcher(accounts, contracts, positions, orders, shedder);
         dispatcher = new RequestDispatcher(

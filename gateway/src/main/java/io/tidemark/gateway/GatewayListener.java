@@ -17,9 +17,6 @@ public interface GatewayListener {
     /** Receives the response to a {@code MassCancel}, or to a request for an account of another gateway. */
     default void onRequestResult(long clientId, long requestId, Reason reason) {}
 
-    /** Reports that the expiry of {@code contract} has removed one side of a position. No account event shows that. */
-    default void onPositionExpired(int account, int contract, boolean isLong, long lots) {}
-
     /** Returns the listener of a FIX connection that this node holds. */
     default ConnectionListener getFixConnection(long connectionId) {
         return ConnectionListener.ABSENT;

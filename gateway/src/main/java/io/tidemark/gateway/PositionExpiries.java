@@ -19,7 +19,7 @@ final class PositionExpiries {
     private final Positions positions;
     private final OrderTable orders;
     private final CloseReserves reserves;
-    private final GatewayListener listener;
+    private final EventWriter events;
 
     /** The keys of the orders in expired contracts. Those that have ended are removed from the end. */
     private final LongArrayList awaitedKeys = new LongArrayList();
@@ -30,13 +30,13 @@ final class PositionExpiries {
             Positions positions,
             OrderTable orders,
             CloseReserves reserves,
-            GatewayListener listener) {
+            EventWriter events) {
         this.settings = settings;
         this.accounts = accounts;
         this.positions = positions;
         this.orders = orders;
         this.reserves = reserves;
-        this.listener = listener;
+        this.events = events;
     }
 
     void removePositions() {
@@ -89,6 +89,11 @@ final class PositionExpiries {
             // The position may have been one leg of a hedge with a live close.
             reserves.getSearches().scheduleSearch(account);
         }
-        listener.onPositionExpired(account.index, contract, isLong, lots);
+        events.emitExpiredPosition(
+                account,
+                contract,
+                isLong,
+                lots,
+                settings.getReferenceData().getContract(contract).settlementPrice());
     }
 }

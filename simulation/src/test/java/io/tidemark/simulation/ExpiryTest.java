@@ -1,7 +1,9 @@
 package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -29,6 +31,27 @@ class ExpiryTest extends ScriptedTest {
         assertThat(exchange.getGateway(0).getView().copyPositions().getEntryCount(0))
                 .isZero();
         assertWithdrawable("1100.20");
+    }
+
+    @Test
+    void eventsAloneGiveThePositionsAfterAnExpiry() {
+        assertSucceeds(createBuy(0, 4, "100"), createSell(COUNTERPARTY, 4, "100"));
+
+        assertSucceeds(createExpiry("102.505"));
+        exchange.waitUntilQuiescent();
+
+        assertThat(exchange.getEvents())
+                .filteredOn(event -> event.effect() == Effect.CLOSE)
+                .extracting(
+                        AuditedEvent::account,
+                        AuditedEvent::sequence,
+                        AuditedEvent::side,
+                        AuditedEvent::quantity,
+                        AuditedEvent::price,
+                        AuditedEvent::reason)
+                .containsExactlyInAnyOrder(
+                        tuple(0, 3L, Side.SELL, 4L, Prices.parse("102.505"), Reason.EXPIRED),
+                        tuple(COUNTERPARTY, 3L, Side.BUY, 4L, Prices.parse("102.505"), Reason.EXPIRED));
     }
 
     @Test

@@ -92,6 +92,12 @@ final class OrderCheck {
         String type = event.getText("type");
         if (type.equals("accepted")) {
             acceptOrder(account, event, request);
+        } else if (type.equals("expired")) {
+            findings.checkRule(
+                    Promise.EXACTLY_ONCE,
+                    event.getLong("quantity") == heldLots.getOrDefault(AcceptedOrder.getPosition(event, exchange), 0L),
+                    "an expiry closes the whole position",
+                    event);
         } else if (type.endsWith("rejected")) {
             findings.checkRule(
                     Promise.DURABILITY,

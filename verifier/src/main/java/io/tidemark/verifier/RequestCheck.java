@@ -35,7 +35,7 @@ final class RequestCheck {
     /** Returns whether the received {@code row} must answer a request. */
     static boolean isResponse(CsvRow row) {
         return switch (row.getText("type")) {
-            case "filled" -> false;
+            case "filled", "expired" -> false;
             case "cancelled" -> !row.hasText("scheduled_us", "");
             default -> true;
         };

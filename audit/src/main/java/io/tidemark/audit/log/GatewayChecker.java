@@ -78,11 +78,6 @@ final class GatewayChecker extends GroupChecker {
                     public void onRequestResult(long clientId, long requestId, Reason reason) {
                         listener.onRequestResult(clientId, requestId, reason);
                     }
-
-                    @Override
-                    public void onPositionExpired(int account, int contract, boolean isLong, long lots) {
-                        positions.removeExpiredLots(gateway.getReferenceData(), account, contract, isLong, lots);
-                    }
                 });
         credit = new GatewayCredit(cluster, group, gateway);
         closeFunding = new CloseFunding(gateway);
@@ -219,6 +214,13 @@ final class GatewayChecker extends GroupChecker {
                     event.contract(),
                     (event.side() == Side.BUY) == opening,
                     opening ? event.quantity() : -event.quantity());
+        } else if (event.type() == HistoryType.EXPIRED) {
+            positions.removeExpiredLots(
+                    gateway.getReferenceData(),
+                    event.account(),
+                    event.contract(),
+                    event.side() == Side.SELL,
+                    event.quantity());
         } else if (event.type() == HistoryType.ACCEPTED && opening) {
             checkOpeningAcceptance(event);
         } else if (event.type() == HistoryType.ACCEPTED) {

@@ -31,7 +31,7 @@ public record AuditedEvent(
         return new AuditedEvent(
                 event.account(),
                 event.sequence(),
-                HistoryType.fromEvent(event.eventType()),
+                HistoryType.fromEvent(event.eventType(), event.reason()),
                 event.orderId(),
                 event.tradeId(),
                 event.contract(),
@@ -89,7 +89,7 @@ public record AuditedEvent(
         Reason portableReason = reason == Reason.HALTED ? Reason.KILL_SWITCH : reason;
         long digest = mixDigest(mixDigest(type.name().hashCode(), orderId), portableReason.value());
         switch (type) {
-            case ACCEPTED, REPLACED, FILLED, CANCELLED -> {
+            case ACCEPTED, REPLACED, FILLED, CANCELLED, EXPIRED -> {
                 digest = mixDigest(mixDigest(mixDigest(digest, contractId), side.value()), effect.value());
                 digest = mixDigest(mixDigest(mixDigest(digest, tradeId), quantity), amount);
                 digest = mixDigest(digest, type == HistoryType.CANCELLED ? 0 : price);

@@ -65,6 +65,15 @@ final class FixOrder {
 
     /** Applies any event but the rejection of a cancel or a replace. {@code state} is null for a rejected order. */
     void applyEvent(AccountEventDecoder event, GatewayLookup.@Nullable OrderState state) {
+        if (event.eventType() == EventType.FILLED && event.reason() == Reason.EXPIRED) {
+            // The close of a position at an expiry has no order.
+            quantity = event.quantity();
+            filledQuantity = quantity;
+            price = event.price();
+            averagePrice = price;
+            status = OrdStatusValues.Filled;
+            return;
+        }
         if (state == null) {
             quantity = event.quantity();
             price = event.price();

@@ -65,7 +65,8 @@ final class Reports {
             report.addInteger(FIX44Tags.LastQty, event.quantity())
                     .addPrice(FIX44Tags.LastPx, event.price())
                     .addInteger(FIX44Tags.SecondaryExecID, event.tradeId());
-        } else if (event.eventType() == EventType.REJECTED) {
+        }
+        if (event.eventType() == EventType.REJECTED) {
             addRejectReason(report, event.reason());
         } else if (event.reason() != Reason.NONE) {
             report.addText(FIX44Tags.Text, getCode(event.reason()));

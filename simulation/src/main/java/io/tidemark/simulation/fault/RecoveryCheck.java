@@ -108,20 +108,8 @@ final class RecoveryCheck {
         ReferenceData data = exchange.getReferenceData();
         PositionStore positions = openingBooks.createPositionStore(account -> true);
         exchange.getEvents().stream()
-                .filter(event -> event.type() == HistoryType.FILLED)
+                .filter(event -> event.type() == HistoryType.FILLED || event.type() == HistoryType.EXPIRED)
                 .forEach(fill -> fill.applyFill(positions, data));
-        IntStream.range(0, data.getAccountCount())
-                .forEach(account -> positions.visitExpiredSides(
-                        data,
-                        account,
-                        (contract, isLong, lots) -> positions.applyFill(
-                                account,
-                                contract,
-                                /* buy= */ !isLong,
-                                /* opening= */ false,
-                                lots,
-                                data.computeLotValue(
-                                        contract, data.getContract(contract).settlementPrice()))));
         for (int account = 0; account < data.getAccountCount(); account++) {
             PositionStore atGateway = exchange.getGateway(data.getAccountGateway(account))
                     .getView()

@@ -3,17 +3,25 @@ package io.tidemark.systemtests.compatibility;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.MemberClient;
+import io.tidemark.client.Order;
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.protocol.wire.Side;
 import io.tidemark.systemtests.TestCluster;
 import io.tidemark.upgrade.FrozenRelease;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The Java client of each earlier release, from its frozen classes, against a cluster of this build. */
 class PreviousClientTest {
@@ -35,6 +43,34 @@ class PreviousClientTest {
             assertThat(listConstants("io.tidemark.protocol." + name))
                     .filteredOn(constant -> !constant.equals("HALTED"))
                     .isSubsetOf(listConstants("io.tidemark.frozen.v" + release.getDigits() + ".protocol." + name));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B49: the clients of 0.1.0 and 0.2.0 never reload the contracts",
+            withExceptions = AssertionError.class)
+    void clientOfRelease020OutlivesAnEventInANewContract(@TempDir Path workDirectory) throws Exception {
+        try (var cluster = TestCluster.start(workDirectory, FixtureRecorder.EXCHANGE, "--nodes=3")) {
+            ClientConfig config = cluster.createMemberConfig("BUYER");
+            var delivery = new CompletableFuture<Object>();
+            try (var observer = io.tidemark.frozen.v020.client.MemberClient.connect(
+                            io.tidemark.frozen.v020.client.core.ClientConfig.create(
+                                    config.seeds().get(0).toString(),
+                                    config.tokens().get(0)),
+                            delivery::complete);
+                    var trader = MemberClient.connect(config, event -> {})) {
+                cluster.runCommand("desk", "add-contract", "X2", 100, 50, 150, "--like", "X1")
+                        .assertSuccess();
+                trader.placeOrder(Order.createLimit("B", 1, "X2", Side.BUY, 1, BigDecimal.valueOf(90)))
+                        .get();
+
+                CompletableFuture.anyOf(delivery, observer.getTermination())
+                        .handle((result, error) -> true)
+                        .get();
+
+                assertThat(delivery).isCompleted();
+            }
         }
     }
 

@@ -19,6 +19,7 @@ import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.systemtests.TestCluster;
+import io.tidemark.workload.history.HistoryType;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
@@ -217,7 +218,8 @@ final class RecordingClient implements CoreListener, AutoCloseable {
         Directory.Account account = directory.findAccount(event.account());
         Directory.Contract contract =
                 event.contract() < 0 ? null : directory.getContracts().get(event.contract());
-        Map<String, Object> row = createOrderRow(event.eventType(), account, event.orderId());
+        Map<String, Object> row =
+                createOrderRow(HistoryType.fromEvent(event.eventType(), event.reason()), account, event.orderId());
         row.putAll(Map.of(
                 "sequence",
                 event.sequence(),

@@ -145,7 +145,6 @@ class TradingMonthTest {
         TestCluster.waitUntil("the drop copy has every event", () -> events.size() == client.getEventCount());
 
         assertThat(archivedFills.stream()
-                        .filter(fill -> fill.tradeId() != 0)
                         .map(fill -> List.of(
                                 fill.tradeId(),
                                 fill.account(),

@@ -1,6 +1,7 @@
 package io.tidemark.workload.history;
 
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.workload.tape.Action;
 
 /** The {@code type} column of a history: the tape actions, then what a client receives. */
@@ -21,7 +22,10 @@ public enum HistoryType {
     DEPOSITED,
     WITHDRAWN,
     WITHDRAW_REJECTED,
-    DEPOSIT_REJECTED;
+    DEPOSIT_REJECTED,
+
+    /** The close of a position at an expiry: a fill without an order or a trade. */
+    EXPIRED;
 
     public boolean isSent() {
         return compareTo(MARK) <= 0;
@@ -40,13 +44,13 @@ public enum HistoryType {
         return isSent() ? "sent" : "received";
     }
 
-    public static HistoryType fromEvent(EventType eventType) {
+    public static HistoryType fromEvent(EventType eventType, Reason reason) {
         return switch (eventType) {
             case ACCEPTED -> ACCEPTED;
             case REJECTED -> REJECTED;
             case REPLACED -> REPLACED;
             case REPLACE_REJECTED -> REPLACE_REJECTED;
-            case FILLED -> FILLED;
+            case FILLED -> reason == Reason.EXPIRED ? EXPIRED : FILLED;
             case CANCELLED -> CANCELLED;
             case CANCEL_REJECTED -> CANCEL_REJECTED;
             case NULL_VAL -> throw new IllegalArgumentException("eventType is absent");

@@ -230,7 +230,8 @@ final class HistoryRecorder implements Closeable {
                 fields[Integer.numberOfTrailingZeros(mask)] = values.readLong();
             }
             xorWithRequest(row, fields);
-            HistoryType type = HistoryType.fromEvent(EventType.get((short) fields[TYPE]));
+            HistoryType type =
+                    HistoryType.fromEvent(EventType.get((short) fields[TYPE]), Reason.get((short) fields[REASON]));
             Directory.Account account = Objects.requireNonNull(directory.findAccount((int) fields[ACCOUNT]));
             Effect effect = Effect.get((short) fields[EFFECT]);
             return new HistoryRow(

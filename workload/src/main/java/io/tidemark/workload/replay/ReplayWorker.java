@@ -101,7 +101,7 @@ final class ReplayWorker implements ReplayTarget.Listener {
         EventType type = event.eventType();
         if (row != NO_ROW) {
             recordResponse(row, type == EventType.CANCELLED ? Reason.NONE : event.reason(), nowNs);
-        } else if (type == EventType.FILLED) {
+        } else if (type == EventType.FILLED && event.reason() != Reason.EXPIRED) {
             report.addCount(Count.FILLS, 1);
         }
         if (history != null) {
