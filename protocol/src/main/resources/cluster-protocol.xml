@@ -240,7 +240,7 @@
     <field name="maxOrderCount" id="1" type="int32"/>
   </sbe:message>
 
-  <sbe:message name="TokenStatus" id="250" sinceVersion="3" description="A leader's command to its own group, from its credentials file">
+  <sbe:message name="TokenStatus" id="250" sinceVersion="3" description="A command from a credentials file. Followers send it to their leader, and groups pass revocations on">
     <field name="revoked" id="1" type="Flag"/>
     <data name="tokenHash" id="2" type="Text" description="Empty behind the last token of the file"/>
   </sbe:message>
@@ -366,6 +366,16 @@
   <sbe:message name="ArchiveProgress" id="176">
     <field name="writtenSegmentEnd" id="1" type="int32" description="It has synced all lower segments that no checkpoint covers"/>
     <field name="retentionDays" id="2" type="int32" sinceVersion="4" description="Its own archive_retention_days"/>
+  </sbe:message>
+
+  <!-- Between a follower and its leader. -->
+  <sbe:message name="ReadIndexRequest" id="280" sinceVersion="4">
+    <field name="requestId" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="ReadIndexResponse" id="281" sinceVersion="4">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="readIndex" id="2" type="int64" description="No entry that was committed before the request follows it"/>
   </sbe:message>
 
   <!-- Between the replicas of a shard. -->

@@ -248,7 +248,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case OrderCapacityDecoder.TEMPLATE_ID ->
                 orders.setCapacity(Messages.wrapDecoder(new OrderCapacityDecoder(), buffer, offset)
                         .maxOrderCount());
-            case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
+            case TokenStatusDecoder.TEMPLATE_ID ->
+                settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.ENGINE, writer);
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
             default -> requests.onCommand(buffer, offset, length);
@@ -452,6 +453,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                     cancels.cancelBlockedOrders(selection);
                 }
             }
+            case TokenStatusDecoder.TEMPLATE_ID ->
+                settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.ENGINE, writer);
             case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
             case CommandMarkDecoder.TEMPLATE_ID -> {
                 CommandMarkDecoder mark = Messages.wrapDecoder(new CommandMarkDecoder(), buffer, offset);

@@ -18,6 +18,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.base.Snapshots;
@@ -295,7 +296,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case OrderCapacityDecoder.TEMPLATE_ID ->
                 orders.setCapacity(
                         wrapDecoder(new OrderCapacityDecoder(), buffer, offset).maxOrderCount());
-            case TokenStatusDecoder.TEMPLATE_ID -> settings.getTokenRegistry().applyCommand(buffer, offset);
+            case TokenStatusDecoder.TEMPLATE_ID ->
+                settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.GATEWAY, writer);
             case AdmissionVerdictDecoder.TEMPLATE_ID -> shedder.onVerdict(wrapDecoder(verdict, buffer, offset));
             case FixInputDecoder.TEMPLATE_ID -> {
                 fixAcceptor.onInput(buffer, offset);
@@ -539,6 +541,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
                     massCancels.cancelBlockedOrders(selection);
                 }
             }
+            case TokenStatusDecoder.TEMPLATE_ID ->
+                settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.GATEWAY, writer);
             case MemberTokenDecoder.TEMPLATE_ID -> onTokenReplaced(settings.applyMemberToken(buffer, offset));
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 CloseExemptionDecoder exemption = wrapDecoder(new CloseExemptionDecoder(), buffer, offset);

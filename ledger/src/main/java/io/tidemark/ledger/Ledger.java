@@ -177,7 +177,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case LoggedCommandDecoder.TEMPLATE_ID ->
                 authority.onCommand(Messages.wrapDecoder(new LoggedCommandDecoder(), buffer, offset));
             case TokenStatusDecoder.TEMPLATE_ID ->
-                shard.settings.getTokenRegistry().applyCommand(buffer, offset);
+                shard.settings.getTokenRegistry().applyStatus(buffer, offset, shard.layout, Role.LEDGER, shard.writer);
             case ArchiveCheckpointDecoder.TEMPLATE_ID ->
                 getArchive().applyCheckpoint(Messages.wrapDecoder(new ArchiveCheckpointDecoder(), buffer, offset));
             case LoggedCommandPartDecoder.TEMPLATE_ID ->
@@ -227,6 +227,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                     receiver.onMessage(buffer, offset);
                 }
             }
+            case TokenStatusDecoder.TEMPLATE_ID ->
+                shard.settings.getTokenRegistry().applyStatus(buffer, offset, shard.layout, Role.LEDGER, shard.writer);
             case MarkDecoder.TEMPLATE_ID -> feeds.onMark(Messages.wrapDecoder(new MarkDecoder(), buffer, offset));
             case BarrierDecoder.TEMPLATE_ID ->
                 leases.onBarrier(

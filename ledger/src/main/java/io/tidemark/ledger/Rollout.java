@@ -89,11 +89,15 @@ final class Rollout {
         return startedStageCount;
     }
 
-    /** A lost gateway is not awaited: the change waits in its channel, and the outcome says so. */
+    /**
+     * A lost gateway is not awaited: the change waits in its channel, and the outcome says so. A replaced token is the exception,
+     * because that gateway still serves its queries and cancels.
+     */
     boolean isComplete(GroupLayout layout, GrantedLeases leases) {
         return areAllStagesStarted()
                 && incompleteGroups.stream()
-                        .allMatch(group -> layout.getRole(group) == Role.GATEWAY && leases.isLost(group));
+                        .allMatch(group ->
+                                !plan.replacesToken() && layout.getRole(group) == Role.GATEWAY && leases.isLost(group));
     }
 
     String describeProgress(GroupLayout layout) {

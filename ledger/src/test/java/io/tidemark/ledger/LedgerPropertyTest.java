@@ -123,7 +123,7 @@ class LedgerPropertyTest {
             case 0 -> new Command.SetMarginRate(product, random.nextInt(500, 1_500));
             case 1 -> new Command.SetPositionLimit(Scope.GROUP, null, product, random.nextInt(60));
             case 2 -> new Command.SetPositionLimit(Scope.MEMBER, member, product, random.nextInt(60));
-            case 3 -> new Command.AddMember(newName, "0".repeat(64));
+            case 3 -> new Command.AddMember(newName, "%064x".formatted(newName.hashCode()));
             case 4 ->
                 new Command.AddAccounts(List.of(new Command.NewAccount(
                         newName, member, random.nextInt(3), random.nextBoolean() ? newName : "G")));

@@ -1,9 +1,11 @@
 package io.tidemark.server;
 
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.Principal;
 import io.tidemark.replication.EntryStage;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
@@ -19,6 +21,7 @@ import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.connection.ClientRegistry;
 import io.tidemark.server.fix.FixListener;
+import io.tidemark.server.http.HttpException;
 import io.tidemark.server.http.HttpListener;
 import io.tidemark.server.http.LoopCaller;
 import io.tidemark.server.http.MonitoringRoutes;
@@ -35,10 +38,12 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.concurrent.SystemEpochMicroClock;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +72,8 @@ final class HostedReplica implements LeaderBalancer.Group {
         service = openService(loop.getRouter().createNetwork(config.id()));
         authenticator = new Authenticator(
                 process.credentials(),
-                TokenEdits.recordCredentials(process.credentials(), config.dataDirectory()),
+                TokenEdits.recordCredentials(process.credentials(), config.dataDirectory())
+                        .addRemovedHashes(process.revocationFile().readHashes()),
                 service);
         loop.getRouter().addReplica(config.id(), new AgentListener(agent, service.getReplica()));
         startListeners();
@@ -169,7 +175,11 @@ final class HostedReplica implements LeaderBalancer.Group {
             agent.addPoller(fixListener);
         }
         agent.addPoller(new CredentialsReloader(
-                settings.topology().nodeCredentialsFile(), config.dataDirectory(), authenticator, worker));
+                settings.topology().nodeCredentialsFile(),
+                config.dataDirectory(),
+                process.revocationFile(),
+                authenticator,
+                Worker.create("credentials", agent)));
         TcpListener.listen(agent, config.getBindAddress(config.address()), nodeListener);
         resources.add(new HttpListener(
                 config.getBindAddress(config.httpAddress()),
@@ -180,8 +190,7 @@ final class HostedReplica implements LeaderBalancer.Group {
 
     private Router createRouter(ClientRegistry clients) {
         LoopCaller caller = new LoopCaller(agent);
-        Router router = new Router(
-                token -> caller.readOnLoop(() -> Optional.ofNullable(authenticator.authenticateToken(token))));
+        Router router = new Router(token -> caller.awaitOnLoop(() -> authenticateBearer(token)));
         new MonitoringRoutes(
                         agent,
                         service,
@@ -194,6 +203,15 @@ final class HostedReplica implements LeaderBalancer.Group {
         ApiRouter.addRoutes(router, resources.add(new UserSessions(settings.topology(), config, process.tlsContext())));
         StaticFiles.addRoutes(router);
         return router;
+    }
+
+    private CompletableFuture<Optional<Principal>> authenticateBearer(String token) {
+        return authenticator.confirmState(List.of(token)).thenApply(isConfirmed -> {
+            if (!isConfirmed) {
+                throw new HttpException(HTTP_UNAVAILABLE, Authenticator.UNCONFIRMED_MESSAGE);
+            }
+            return Optional.ofNullable(authenticator.authenticateToken(token));
+        });
     }
 
     private Map<String, LatencyHistogram> createStageHistograms() {

@@ -10,6 +10,7 @@ import io.tidemark.server.config.Certificates;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.server.config.RevocationFile;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.http.HttpQuotas;
@@ -180,6 +181,7 @@ public final class Node implements AutoCloseable {
                 inputBudget,
                 new HttpQuotas(inputBudget),
                 NodeCredentials.read(topology.nodeCredentialsFile()),
+                new RevocationFile(topology.nodeCredentialsFile()),
                 tlsContext,
                 Optional.ofNullable(topology.tlsDirectory())
                         .map(directory -> Certificates.readExpiry(

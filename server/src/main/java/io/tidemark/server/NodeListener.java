@@ -136,14 +136,14 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
             if (isPeer) {
                 return false;
             }
-            client.onFrame(buffer, offset, length);
+            boolean isHandled = client.onFrame(buffer, offset, length);
             Principal user = client.findUser();
             hasLoggedOn = user != null;
             if (user != null && !reservation.tryAssignUser(user)) {
                 client.closeWithError(ErrorCode.LIMIT_EXCEEDED, InputBudget.EXHAUSTION_MESSAGE);
             }
             connection.setLimits(new FramedConnection.Limits(client.getMaxFrameLength(), SEND_BUFFER_LIMIT));
-            return true;
+            return isHandled;
         }
 
         long poll(long nowNs) {

@@ -3,6 +3,7 @@ package io.tidemark.server;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.server.config.NodeCredentials;
+import io.tidemark.server.config.RevocationFile;
 import io.tidemark.server.http.HttpQuotas;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.peer.SharedConnections;
@@ -26,6 +27,7 @@ record ProcessContext(
         InputBudget inputBudget,
         HttpQuotas httpQuotas,
         NodeCredentials credentials,
+        RevocationFile revocationFile,
         @Nullable SSLContext tlsContext,
         Optional<Instant> certificateExpiry,
         SharedLog sharedLog,

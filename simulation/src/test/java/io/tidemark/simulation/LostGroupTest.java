@@ -116,7 +116,8 @@ class LostGroupTest extends ScriptedTest {
     @Test
     void orderSentWithReplacedTokenDoesNotWaitForTheLeaseAndPass() {
         stopGroup(2);
-        assertResponse(createCommand(new Command.SetMemberToken("M1", TOKEN_HASH)), Reason.NONE);
+        Call change = exchange.sendRequest(createCommand(new Command.SetMemberToken("M1", TOKEN_HASH)));
+        runForMs(12_000);
         exchange.getCluster().blockGroupLink(getMemberShardGroup(), 2);
         exchange.getCluster().startStoppedNodes();
         exchange.waitUntil("gateway 2 is fenced", () -> exchange.getGateway(2).getEpoch() == 1);
@@ -125,6 +126,21 @@ class LostGroupTest extends ScriptedTest {
         healFaults();
 
         assertThat(order.getReason()).isEqualTo(Reason.CREDIT_UNAVAILABLE);
+        assertThat(change.getReason()).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    void replacementOfATokenAwaitsAFencedGatewayAndDelaysNoOtherCommand() {
+        stopGroup(2);
+        Call change = exchange.sendRequest(createCommand(new Command.SetMemberToken("M1", TOKEN_HASH)));
+        runForMs(12_000);
+        assertCompletesAtOnce(new Command.AddMember("NEW", OTHER_TOKEN_HASH));
+
+        assertThat(exchange.getGateway(0).getView().findTokenHash("M1")).isEqualTo(TOKEN_HASH);
+        assertThat(change.isAnswered()).isFalse();
+
+        healFaults();
+        assertThat(change.getReason()).isEqualTo(Reason.NONE);
     }
 
     @ParameterizedTest

@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,9 +42,9 @@ class TokenRevocationTest {
             String originalCredentials = currentCredentials.replace(
                     "[read_only]", "night-desk = \"" + Tokens.hashToken(REVOKED_TOKEN) + "\"\n[read_only]");
             ClusterFiles.writeSecretFile(file, originalCredentials.getBytes(UTF_8));
-            waitForStatusCode(cluster, 200);
+            waitForStatusCode(cluster, REVOKED_TOKEN, 200);
             ClusterFiles.writeSecretFile(file, currentCredentials.getBytes(UTF_8));
-            waitForStatusCode(cluster, 401);
+            waitForStatusCode(cluster, REVOKED_TOKEN, 401);
 
             cluster.runCommand("cluster", "stop").assertSuccess();
             ProcessConfig replacedNode = topology.processes().get(0);
@@ -80,10 +81,50 @@ class TokenRevocationTest {
         }
     }
 
-    private void waitForStatusCode(TestCluster cluster, int expectedCode) throws Exception {
-        for (NodeReport node : cluster.listNodes()) {
+    @Test
+    void editAppliesOnceItsModeIsCorrectedAndARestoreRevivesNoToken(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, EXCHANGE, "--shards=1", "--nodes=3")) {
+            Topology topology = cluster.getDirectory().topology();
+            Path file = topology.nodeCredentialsFile();
+            String memberToken = cluster.getDirectory().readCredentials().getFirstToken(UserRole.MEMBER);
+            String currentCredentials = Files.readString(file);
+            String originalCredentials = currentCredentials.replace(
+                    "[read_only]", "night-desk = \"" + Tokens.hashToken(REVOKED_TOKEN) + "\"\n[read_only]");
+            ClusterFiles.writeSecretFile(file, originalCredentials.getBytes(UTF_8));
+            waitForStatusCode(cluster, REVOKED_TOKEN, 200);
+
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+            Files.writeString(file, currentCredentials);
+            Path logFile = cluster.getDirectory()
+                    .path()
+                    .resolve("logs")
+                    .resolve(topology.processes().get(0).name() + ".log");
             TestCluster.waitUntil(
-                    "the token gets " + expectedCode, () -> readStatusCode(node, REVOKED_TOKEN) == expectedCode);
+                    "the mode is refused", () -> Files.readString(logFile).contains("chmod 600"));
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+            waitForStatusCode(cluster, REVOKED_TOKEN, 401);
+            cluster.runCommand("desk", "replace-token", "M", "--token-output", directory.resolve("m.token"))
+                    .assertSuccess();
+            cluster.runCommand("cluster", "stop").assertSuccess();
+
+            // The oldest possible backup: empty logs, and the credentials file before its edit.
+            topology.processes()
+                    .forEach(process -> IoUtil.delete(process.dataDirectory().toFile(), false));
+            topology.nodes()
+                    .forEach(replica -> IoUtil.delete(replica.dataDirectory().toFile(), false));
+            ClusterFiles.writeSecretFile(file, originalCredentials.getBytes(UTF_8));
+            cluster.startMissingNodes();
+
+            for (NodeReport node : cluster.listNodes()) {
+                assertThat(readStatusCode(node, memberToken)).isEqualTo(401);
+                assertThat(readStatusCode(node, REVOKED_TOKEN)).isEqualTo(401);
+            }
+        }
+    }
+
+    private void waitForStatusCode(TestCluster cluster, String token, int expectedCode) throws Exception {
+        for (NodeReport node : cluster.listNodes()) {
+            TestCluster.waitUntil("the token gets " + expectedCode, () -> readStatusCode(node, token) == expectedCode);
         }
     }
 

@@ -57,6 +57,10 @@ abstract class TokenCommand extends ChangeCommand {
             throw new InvalidInputException("--token-output " + tokenFile + " already exists");
         }
         String token = ApiAccess.readToken(tokenFile.toString());
+        if (!Tokens.hasGeneratedFormat(token)) {
+            throw new InvalidInputException(
+                    "--token-output " + tokenFile + " already exists, and holds no generated token");
+        }
         try {
             sendChange(client, method, path, bodyOfHash.apply(Tokens.hashToken(token)));
         } catch (InvalidInputException | CommandFailedException rejection) {

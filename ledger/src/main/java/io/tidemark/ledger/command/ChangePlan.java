@@ -1,12 +1,15 @@
 package io.tidemark.ledger.command;
 
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.MemberTokenDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * How a valid command takes effect.
@@ -30,6 +33,12 @@ public record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) 
         GAIN_RELEASE,
         /** Goes straight to the contract's engine. */
         MARK
+    }
+
+    /** The token of an added member follows the addition, and replaces none. */
+    public boolean replacesToken() {
+        return messages.size() == 1
+                && Messages.getTemplateId(new UnsafeBuffer(messages.get(0)), 0) == MemberTokenDecoder.TEMPLATE_ID;
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {

@@ -9,6 +9,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.CloseExemptionEncoder;
@@ -177,9 +178,16 @@ public final class CommandPlanner {
         return groups;
     }
 
-    private static byte[] encodeToken(int member, String tokenHash) {
+    private byte[] encodeToken(int member, String tokenHash) {
         if (!tokenHash.matches("[0-9a-f]{64}")) {
             throw new InvalidInputException("token_hash must have 64 lower-case hexadecimal digits");
+        }
+        if (tokenHash.equals(TokenRegistry.EMPTY_TOKEN_HASH)) {
+            throw new InvalidInputException("token_hash is the hash of an empty token");
+        }
+        TokenRegistry registry = settings.getTokenRegistry();
+        if (registry.isKnown(tokenHash) || !registry.listMembers(tokenHash).isEmpty()) {
+            throw new InvalidInputException("token_hash is in use or revoked; generate a new token");
         }
         return Messages.encode(
                 new MemberTokenEncoder(), token -> token.member(member).tokenHash(tokenHash));

@@ -29,8 +29,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +46,7 @@ public final class ExchangeSettings {
     private final BitSet blockedMembers = new BitSet();
     private final BitSet blockedGroups = new BitSet();
     private final BitSet blockedAccounts = new BitSet();
-    private final Map<Integer, String> tokenHashesByMember = new TreeMap<>();
+
     private final TokenRegistry tokenRegistry = new TokenRegistry();
 
     /** The updates of the parts that precede the last one of a change. */
@@ -91,7 +89,7 @@ public final class ExchangeSettings {
 
     /** Returns the token hash that a command set for {@code member}, or null. */
     public @Nullable String findTokenHash(String member) {
-        return tokenHashesByMember.get(referenceData.findMember(member));
+        return tokenRegistry.findMemberHash(referenceData.findMember(member));
     }
 
     /**
@@ -141,7 +139,7 @@ public final class ExchangeSettings {
     /** Applies a {@code MemberToken} and returns its member. */
     public int applyMemberToken(DirectBuffer buffer, int offset) {
         MemberTokenDecoder message = Messages.wrapDecoder(new MemberTokenDecoder(), buffer, offset);
-        tokenHashesByMember.put(message.member(), message.tokenHash());
+        tokenRegistry.setMemberHash(message.member(), message.tokenHash());
         return message.member();
     }
 
@@ -197,10 +195,7 @@ public final class ExchangeSettings {
             ArrayCodec.writeInts(output, blocked.stream().toArray(), blocked.cardinality());
         }
         tokenRegistry.writeSnapshot(output);
-        Snapshots.writeEach(output, tokenHashesByMember.entrySet(), entry -> {
-            output.writeInt(entry.getKey());
-            output.writeUTF(entry.getValue());
-        });
+
         Snapshots.writeEach(output, pendingUpdates, update -> update.writeTo(output));
     }
 
@@ -211,7 +206,7 @@ public final class ExchangeSettings {
             IntStream.of(ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT)).forEach(blocked::set);
         }
         tokenRegistry.readSnapshot(input);
-        Snapshots.readEach(input, () -> tokenHashesByMember.put(input.readInt(), input.readUTF()));
+
         Snapshots.readEach(input, () -> pendingUpdates.add(ReferenceUpdate.readFrom(input)));
     }
 

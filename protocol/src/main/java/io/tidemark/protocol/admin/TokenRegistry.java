@@ -1,6 +1,9 @@
 package io.tidemark.protocol.admin;
 
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
@@ -8,16 +11,27 @@ import io.tidemark.protocol.wire.TokenStatusEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** A group's replicated record of the token hashes that credentials files have listed. A revocation is permanent. */
+/** A group's replicated record of the token hashes that credentials files have listed or commands have set. A revocation is permanent. */
 public final class TokenRegistry {
     /** The hash that follows the last token of a file. */
     public static final String END_OF_LIST = "";
 
+    /** The SHA-256 hash of no bytes, which a shell computes from an unset variable. */
+    public static final String EMPTY_TOKEN_HASH = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+
     private final Map<String, Boolean> isRevokedByHash = new TreeMap<>();
+    private final Map<Integer, String> hashesByMember = new TreeMap<>();
+    private final Map<String, SortedSet<Integer>> membersByHash = new TreeMap<>();
+    private long changeCount;
 
     public static byte[] encodeCommand(String tokenHash, boolean isRevoked) {
         return Messages.encode(
@@ -25,9 +39,55 @@ public final class TokenRegistry {
                 status -> status.revoked(Messages.toFlag(isRevoked)).tokenHash(tokenHash));
     }
 
-    public void applyCommand(DirectBuffer buffer, int offset) {
+    /**
+     * Applies a {@code TokenStatus} in a group of {@code role}. A new revocation goes from each gateway or engine to all shards, and
+     * from each shard to all gateways and engines, so it reaches every group while one shard runs.
+     */
+    public void applyStatus(DirectBuffer buffer, int offset, GroupLayout layout, Role role, MessageWriter writer) {
         TokenStatusDecoder status = Messages.wrapDecoder(new TokenStatusDecoder(), buffer, offset);
-        isRevokedByHash.merge(status.tokenHash(), status.revoked() == Flag.TRUE, Boolean::logicalOr);
+        String hash = status.tokenHash();
+        boolean isNewRevocation = status.revoked() == Flag.TRUE && !isRevoked(hash);
+        isRevokedByHash.merge(hash, isNewRevocation, Boolean::logicalOr);
+        changeCount++;
+        for (int group = 0; isNewRevocation && group < layout.getGroupCount(); group++) {
+            if ((layout.getRole(group) == Role.LEDGER) != (role == Role.LEDGER)) {
+                writer.send(
+                        group,
+                        writer.begin(new TokenStatusEncoder())
+                                .revoked(Flag.TRUE)
+                                .tokenHash(hash));
+            }
+        }
+    }
+
+    /** Gives {@code member} a token, and revokes the one that an earlier command has set. */
+    public void setMemberHash(int member, String tokenHash) {
+        String previousHash = hashesByMember.put(member, tokenHash);
+        if (previousHash != null && !previousHash.equals(tokenHash)) {
+            isRevokedByHash.put(previousHash, true);
+            membersByHash.getOrDefault(previousHash, new TreeSet<>()).remove(member);
+        }
+        membersByHash.computeIfAbsent(tokenHash, unused -> new TreeSet<>()).add(member);
+        changeCount++;
+    }
+
+    /** Returns the token hash that a command set for {@code member}, or null. */
+    public @Nullable String findMemberHash(int member) {
+        return hashesByMember.get(member);
+    }
+
+    /** Returns the members for which a command set {@code tokenHash}. Only the data of an earlier release can have several. */
+    public List<Integer> listMembers(String tokenHash) {
+        return List.copyOf(membersByHash.getOrDefault(tokenHash, Collections.emptySortedSet()));
+    }
+
+    public List<String> listRevokedHashes() {
+        return isRevokedByHash.keySet().stream().filter(this::isRevoked).toList();
+    }
+
+    /** Returns a count that grows with each change of this instance. It is not replicated. */
+    public long getChangeCount() {
+        return changeCount;
     }
 
     /** Returns whether every token of at least one file has been recorded. */
@@ -48,9 +108,14 @@ public final class TokenRegistry {
             output.writeUTF(entry.getKey());
             output.writeBoolean(entry.getValue());
         });
+        Snapshots.writeEach(output, hashesByMember.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeUTF(entry.getValue());
+        });
     }
 
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> isRevokedByHash.put(input.readUTF(), input.readBoolean()));
+        Snapshots.readEach(input, () -> setMemberHash(input.readInt(), input.readUTF()));
     }
 }

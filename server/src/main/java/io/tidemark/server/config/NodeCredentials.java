@@ -3,6 +3,7 @@ package io.tidemark.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.admin.TokenRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,9 @@ public final class NodeCredentials {
         CredentialTables.readTables(root).forEach((user, hash) -> {
             if (!hash.matches("[0-9a-f]{64}")) {
                 throw root.createError("the token hash of " + user + " must be 64 lower-case hexadecimal digits");
+            }
+            if (hash.equals(TokenRegistry.EMPTY_TOKEN_HASH)) {
+                throw root.createError("the token hash of " + user + " is the hash of an empty token");
             }
             Principal previous = users.put(hash, user);
             if (previous != null) {

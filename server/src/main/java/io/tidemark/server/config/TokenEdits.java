@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How the credentials file has changed during the life of one data directory. Only such an edit expresses an operator's
@@ -22,6 +23,12 @@ public record TokenEdits(Set<String> addedHashes, Set<String> removedHashes) {
     private static final String FILE_NAME = "token-hashes";
 
     private static final Pattern LINE = Pattern.compile("(?m)^(initial|added) ([0-9a-f]{64})$");
+
+    public TokenEdits addRemovedHashes(Set<String> hashes) {
+        return new TokenEdits(
+                addedHashes,
+                Stream.concat(removedHashes.stream(), hashes.stream()).collect(Collectors.toSet()));
+    }
 
     /** Records {@code credentials} durably in {@code dataDirectory}, and returns all edits so far. Blocks. */
     public static TokenEdits recordCredentials(NodeCredentials credentials, Path dataDirectory) throws IOException {

@@ -20,6 +20,10 @@ public final class Tokens {
         return HexFormat.of().formatHex(bytes);
     }
 
+    public static boolean hasGeneratedFormat(String token) {
+        return token.matches("[0-9a-f]{" + 2 * TOKEN_BYTE_COUNT + "}");
+    }
+
     /** Returns the SHA-256 hash of {@code token} in lower-case hexadecimal. */
     public static String hashToken(String token) {
         return HexFormat.of().formatHex(createSha256().digest(token.getBytes(UTF_8)));

@@ -14,6 +14,7 @@ import io.tidemark.server.loop.Worker;
 import io.tidemark.server.session.Identity;
 import io.tidemark.server.session.RoleService;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
@@ -32,6 +33,7 @@ record AdminCall(
         Worker worker,
         NanoClock clock,
         Identity identity,
+        BooleanSupplier isTokenValid,
         QueryBudget budget,
         long correlationId,
         UnaryOperator<byte[]> resultFilter,
@@ -80,6 +82,10 @@ record AdminCall(
     }
 
     private void submitRequest(AdminRequest<?> request, List<byte[]> parts) {
+        if (!isTokenValid.getAsBoolean()) {
+            sendError(AdminStatus.NOT_AUTHORIZED, "a token of this connection has been revoked");
+            return;
+        }
         Replica<?> replica = service.getReplica();
         int count = Math.min(PARTS_PER_BARRIER, parts.size());
         boolean isSubmitted = parts.subList(0, count).stream()

@@ -1,8 +1,8 @@
 package io.tidemark.server.connection;
 
-import io.tidemark.margin.Member;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.NodeCredentials;
@@ -14,6 +14,7 @@ import io.tidemark.server.session.RoleService;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +22,15 @@ import org.jspecify.annotations.Nullable;
  * credentials file. Only hashes are compared, so timing reveals nothing about a token. Event-loop thread only.
  */
 public final class Authenticator {
+    public static final String UNCONFIRMED_MESSAGE =
+            "this replica cannot check the token, because it may be behind its group or the ledger; try again, or use another";
+
     private final RoleService service;
     private NodeCredentials credentials;
     private TokenReplicator replicator;
+    private @Nullable TokenRegistry observedRegistry;
+    private long observedChangeCount;
+    private long version;
 
     public Authenticator(NodeCredentials credentials, TokenEdits edits, RoleService service) {
         this.credentials = credentials;
@@ -34,11 +41,47 @@ public final class Authenticator {
     public void setCredentials(NodeCredentials credentials, TokenEdits edits) {
         this.credentials = credentials;
         replicator = new TokenReplicator(service, credentials, edits);
+        version++;
     }
 
-    /** Returns whether it has submitted a command to the log. */
-    boolean replicateTokens() {
-        return replicator.submitUpdates();
+    /** Returns a positive number that changes whenever a token may have become invalid. Does not allocate. */
+    public long getVersion() {
+        TokenRegistry registry = service.getView().getTokenRegistry();
+        if (registry != observedRegistry || registry.getChangeCount() != observedChangeCount) {
+            observedRegistry = registry;
+            observedChangeCount = registry.getChangeCount();
+            version++;
+        }
+        return version;
+    }
+
+    public List<String> listRevokedHashes() {
+        return service.getView().getTokenRegistry().listRevokedHashes();
+    }
+
+    /** Returns when to call again. */
+    long replicateTokens(long nowNs) {
+        return replicator.submitUpdates(getVersion(), nowNs);
+    }
+
+    /**
+     * Completes with whether this replica can now decide on {@code tokens}, which it cannot while it may lack a completed
+     * command. No command changes the token of an operator or a read-only user, who need a replica most when its group is down.
+     */
+    public CompletableFuture<Boolean> confirmState(List<String> tokens) {
+        List<String> hashes = tokens.stream().map(Tokens::hashToken).toList();
+        if (hashes.stream().anyMatch(this::isRevoked)
+                || hashes.stream()
+                        .map(this::findPrincipal)
+                        .allMatch(user -> user != null && user.role() != UserRole.MEMBER)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        // A member's addition completes without a fenced gateway, which is not ready.
+        return service.getLeaderLink()
+                .startCatchUp()
+                .thenApply(isCurrent -> isCurrent
+                        && (service.isReady()
+                                || hashes.stream().allMatch(hash -> isRevoked(hash) || findPrincipal(hash) != null)));
     }
 
     /** Returns the holder of {@code token}, or null if it is not valid. */
@@ -82,20 +125,27 @@ public final class Authenticator {
         return true;
     }
 
+    private boolean isRevoked(String hash) {
+        return hash.equals(TokenRegistry.EMPTY_TOKEN_HASH) || replicator.isRevoked(hash);
+    }
+
+    /** A token that a command has set cannot become another user's through the file. One that members share is nobody's. */
     private @Nullable Principal findPrincipal(String hash) {
-        Principal configured = credentials.findUser(hash);
-        if (configured != null && hasTokenHash(configured, hash)) {
-            return configured;
-        }
-        for (Member member : service.getReferenceData().getMembers()) {
-            if (hash.equals(service.getView().findTokenHash(member.name()))) {
-                return new Principal(member.name(), UserRole.MEMBER);
-            }
-        }
-        return null;
+        List<Integer> members = service.getView().getTokenRegistry().listMembers(hash);
+        Principal user = switch (members.size()) {
+            case 0 -> credentials.findUser(hash);
+            case 1 ->
+                new Principal(
+                        service.getReferenceData().getMember(members.get(0)).name(), UserRole.MEMBER);
+            default -> null;
+        };
+        return user != null && hasTokenHash(user, hash) ? user : null;
     }
 
     private boolean hasTokenHash(Principal principal, String hash) {
+        if (isRevoked(hash)) {
+            return false;
+        }
         if (principal.role() == UserRole.MEMBER) {
             if (service.getReferenceData().findMember(principal.name()) == ReferenceData.NOT_FOUND) {
                 return false;

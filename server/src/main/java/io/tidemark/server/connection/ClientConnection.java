@@ -17,6 +17,7 @@ import io.tidemark.server.loop.Poller;
 import io.tidemark.server.session.ClientOutput;
 import io.tidemark.server.session.FrameChecks;
 import io.tidemark.server.session.ProtocolViolationException;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class ClientConnection implements FrameHandler, Poller {
     private final NanoClock clock;
     private final long idleTimeoutNs;
     private @Nullable AuthenticatedConnection authenticated;
+    private @Nullable CompletableFuture<Boolean> confirmation;
     private long lastActiveNs;
     private long closeTimeNs = NO_DEADLINE;
     private long progressCount;
@@ -53,6 +55,7 @@ public final class ClientConnection implements FrameHandler, Poller {
 
     @Override
     public boolean onFrame(UnsafeBuffer buffer, int offset, int length) {
+        registry.closeRevokedConnections();
         if (isClosing()) {
             return true;
         }
@@ -160,6 +163,16 @@ public final class ClientConnection implements FrameHandler, Poller {
         if (templateId != LogonDecoder.TEMPLATE_ID) {
             throw ProtocolViolationException.createUnexpected(
                     "the first frame must be a Logon, but its templateId is " + templateId);
+        }
+        if (confirmation == null) {
+            confirmation = registry.confirmState(LogonParser.parseTokens(buffer, offset, length));
+        }
+        if (!confirmation.isDone()) {
+            return false;
+        }
+        if (!confirmation.join()) {
+            // Released clients know no other code after which they connect again later.
+            throw new ProtocolViolationException(ErrorCode.LIMIT_EXCEEDED, Authenticator.UNCONFIRMED_MESSAGE);
         }
         authenticated = registry.logOn(this, output, LogonParser.parseTokens(buffer, offset, length));
         return true;

@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
 /** The logged-on connections of a node, and what they share. It is polled after the replica and before them. */
 public final class ClientRegistry implements Poller {
     private static final Logger LOG = LoggerFactory.getLogger(ClientRegistry.class);
-    private static final long TOKEN_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Topology topology;
     private final int node;
@@ -42,7 +41,7 @@ public final class ClientRegistry implements Poller {
     private final ThrottledLog violationLog;
     private final List<AuthenticatedConnection> connections = new ArrayList<>();
     private final Map<Principal, QueryBudget> queryBudgets = new HashMap<>();
-    private long nextTokenCheckNs;
+    private long checkedTokenVersion;
     private long protocolErrorCount;
 
     /** {@code worker} encodes directories and the JSON of admin calls. */
@@ -72,16 +71,12 @@ public final class ClientRegistry implements Poller {
     @Override
     public long poll(long nowNs) {
         if (statusReporter.detectChange()) {
-            // A replica that has just caught up may have learned of a revocation.
-            nextTokenCheckNs = nowNs;
+
             connections.forEach(AuthenticatedConnection::onStatusChange);
             LOG.info("{} in {}", topology.nodes().get(node).name(), statusReporter);
         }
-        if (nowNs >= nextTokenCheckNs) {
-            nextTokenCheckNs = nowNs + TOKEN_CHECK_INTERVAL_NS;
-            closeRevokedConnections();
-        }
-        return service.submitDeferredCommands() || authenticator.replicateTokens() ? nowNs : NO_DEADLINE;
+        closeRevokedConnections();
+        return service.submitDeferredCommands() ? nowNs : authenticator.replicateTokens(nowNs);
     }
 
     public int getConnectionCount() {
@@ -98,6 +93,10 @@ public final class ClientRegistry implements Poller {
 
     int getIdleTimeoutMs() {
         return idleTimeoutMs;
+    }
+
+    CompletableFuture<Boolean> confirmState(List<String> tokens) {
+        return authenticator.confirmState(tokens);
     }
 
     /** Authenticates {@code tokens}, applies the connection limits and sends {@code LogonAccepted}. */
@@ -149,6 +148,7 @@ public final class ClientRegistry implements Poller {
                         worker,
                         clock,
                         identity,
+                        () -> authenticator.isValid(identity),
                         getQueryBudget(identity),
                         correlationId,
                         resultFilter,
@@ -186,7 +186,12 @@ public final class ClientRegistry implements Poller {
         }
     }
 
-    private void closeRevokedConnections() {
+    /** Runs before each frame is handled and before any output, so a token does nothing once its revocation is applied. */
+    void closeRevokedConnections() {
+        if (checkedTokenVersion == authenticator.getVersion()) {
+            return;
+        }
+        checkedTokenVersion = authenticator.getVersion();
         for (int i = connections.size() - 1; i >= 0; i--) {
             if (!authenticator.isValid(connections.get(i).getIdentity())) {
                 connections.get(i).onTokenRevoked();

@@ -20,7 +20,6 @@ import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.RateLimiter;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * log, and sends what the replicated acceptor has stored for the session.
  */
 public final class FixConnection implements ConnectionListener {
-    private static final long TOKEN_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** A FIX message takes a replica about as long as this many binary requests, and is charged as much. */
     private static final int REQUESTS_PER_MESSAGE = 8;
@@ -57,7 +55,7 @@ public final class FixConnection implements ConnectionListener {
     private @Nullable SessionOutput sessionOutput;
     private final ByteBuffer output;
     private boolean hasSubmittedLogon;
-    private long nextTokenCheckNs;
+    private long checkedTokenVersion;
     private long remainderLength;
     private boolean isClosing;
     private int remainingHeartbeatCount;
@@ -103,6 +101,7 @@ public final class FixConnection implements ConnectionListener {
 
     /** Consumes the complete messages of {@code input}. Returns false if one has to wait, which is back pressure. */
     public boolean readMessages(ByteBuffer input, long nowNs) {
+        closeIfRevoked();
         try {
             while (!isClosing || remainingHeartbeatCount > 0) {
                 int discardedCount = (int) Math.min(remainderLength, input.remaining());
@@ -135,12 +134,7 @@ public final class FixConnection implements ConnectionListener {
 
     /** Fills the output, and returns whether more messages wait for room. */
     public boolean writeMessages(long nowNs) {
-        if (user != null && !isClosing && nowNs >= nextTokenCheckNs) {
-            nextTokenCheckNs = nowNs + TOKEN_CHECK_INTERVAL_NS;
-            if (!user.principal().equals(authenticator.authenticateToken(user.token()))) {
-                onRefused("the token has been revoked");
-            }
-        }
+        closeIfRevoked();
         if (sessionOutput == null) {
             return false;
         }
@@ -211,6 +205,17 @@ public final class FixConnection implements ConnectionListener {
             remainingHeartbeatCount--;
             fields.maskSecrets();
             service.getReplica().submit(command, 0, encodeInput(requireNonNull(user), fields.getLength()));
+        }
+    }
+
+    /** The acceptor responds to a Logon only once it is committed, so a deposed leader needs no other proof of its state. */
+    private void closeIfRevoked() {
+        if (user != null && checkedTokenVersion != authenticator.getVersion()) {
+            checkedTokenVersion = authenticator.getVersion();
+            if (!user.principal().equals(authenticator.authenticateToken(user.token()))) {
+                remainingHeartbeatCount = 0;
+                onRefused("the token has been revoked");
+            }
         }
     }
 

@@ -15,8 +15,14 @@ public record LoopCaller(Executor loop) {
 
     /** Runs {@code reader} on the loop and waits for its result, or ends the request with status 503. */
     public <T> T readOnLoop(Supplier<T> reader) {
+        return awaitOnLoop(() -> CompletableFuture.completedFuture(reader.get()));
+    }
+
+    /** Like {@link #readOnLoop}, for a result that the loop completes later. */
+    public <T> T awaitOnLoop(Supplier<CompletableFuture<T>> starter) {
         try {
-            return CompletableFuture.supplyAsync(reader, loop)
+            return CompletableFuture.completedFuture(starter)
+                    .thenComposeAsync(Supplier::get, loop)
                     .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .join();
         } catch (CompletionException e) {

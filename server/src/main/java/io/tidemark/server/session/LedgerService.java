@@ -58,7 +58,7 @@ final class LedgerService extends RoleService {
                 () -> replica.getStateMachine().getArchive(),
                 archiveDisk,
                 context.environment());
-        replica.setExtension(archiver);
+        addExtension(archiver);
         archiveReader = new ArchiveReader(
                 archiver,
                 replica::getStateMachine,

@@ -1,5 +1,7 @@
 package io.tidemark.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
@@ -7,6 +9,7 @@ import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaExtension;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.config.Tuning;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A node's replica of a gateway, an engine or a ledger shard, as its clients see it. Event-loop thread only. */
 public abstract sealed class RoleService permits GatewayService, EngineService, LedgerService {
@@ -22,6 +26,8 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     private final Role role;
     private final Tuning tuning;
     private final List<BatchIntake> intakes = new ArrayList<>();
+    private final ReplicaExtensions extensions = new ReplicaExtensions();
+    private @Nullable LeaderLink leaderLink;
     private final RecentResults recentResults = new RecentResults();
 
     RoleService(ServiceContext context) {
@@ -32,11 +38,15 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
 
     /** Opens the replica. A gateway regenerates old events on {@code archiveWorker}, and a shard keeps its archive on {@code archiveDisk}. */
     public static RoleService open(ServiceContext context, Worker archiveWorker, Disk archiveDisk) {
-        return switch (context.layout().getRole(context.getGroup())) {
+        RoleService service = switch (context.layout().getRole(context.getGroup())) {
             case GATEWAY -> new GatewayService(context, archiveWorker);
             case ENGINE -> new EngineService(context);
             case LEDGER -> new LedgerService(context, archiveDisk);
         };
+        service.leaderLink = new LeaderLink(service.getReplica(), context);
+        service.addExtension(service.leaderLink);
+        service.getReplica().setExtension(service.extensions);
+        return service;
     }
 
     public abstract Replica<?> getReplica();
@@ -64,6 +74,14 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
 
     public final Tuning getTuning() {
         return tuning;
+    }
+
+    public final LeaderLink getLeaderLink() {
+        return requireNonNull(leaderLink);
+    }
+
+    final void addExtension(ReplicaExtension extension) {
+        extensions.addExtension(extension);
     }
 
     /** Returns the gate of a new connection of {@code sender}. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.fix.MessageFields;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.protocol.wire.UserRole;
@@ -169,6 +170,15 @@ class FixConnectionTest {
         assertThat(client.exchangeText("")).isEmpty();
         assertThat(client.connection.isClosing()).isTrue();
         assertThat(refusals).singleElement().asString().contains("revoked");
+    }
+
+    @Test
+    void orderAfterTheReplacementOfItsTokenIsNotLogged() {
+        Client client = logOn();
+        servers.executeCommand(new Command.SetMemberToken("ALPHA", Tokens.hashToken("new-token")));
+
+        assertThat(client.exchangeText(formatOrder(2))).isEmpty();
+        assertThat(client.leader.service().getEventPosition()).isZero();
     }
 
     static Stream<String> listUnusualFields() {

@@ -6,6 +6,12 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
@@ -112,6 +118,19 @@ public final class SimulatedServers {
 
     public void resumeNodes() {
         cluster.getNodes().forEach(SimulatedNode::resumeProcess);
+    }
+
+    /** Returns the result of {@code command} once it is no longer in progress. */
+    public Change executeCommand(Command command) {
+        String key = "key-" + clients.size();
+        TestClient operator = logOn(awaitLeader(LEDGER), "admin");
+        operator.send(AdminCodec.encodeCall(1, new LedgerRequest.Submit(key, command)));
+        operator.awaitFrame(new AdminReplyDecoder());
+        var ledger =
+                (GroupView.LedgerView) getServer(awaitLeader(LEDGER)).service().getView();
+        runUntil(() -> ledger.getChange(key).status() != Change.Status.IN_PROGRESS);
+        operator.connection.onDisconnected();
+        return ledger.getChange(key);
     }
 
     TestClient connect(int node) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.LogonAcceptedDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
@@ -51,8 +52,9 @@ class UncommittedEntryTest {
     @Test
     void uncommittedRequestsThatANewSessionRepeatsApplyOnce() throws IOException {
         startServers(Map.of());
-        sendUncommittedRequests();
         TestClient successor = servers.logOn(leader, "ALPHA");
+        successor.awaitFrame(new LogonAcceptedDecoder());
+        sendUncommittedRequests();
         successor.send(encodeOpenSession(client.clientId, session -> {}));
         long firstRequestId = successor.awaitFrame(new SessionOpenedDecoder()).nextRequestId();
         assertThat(firstRequestId).isEqualTo(client.clientId);

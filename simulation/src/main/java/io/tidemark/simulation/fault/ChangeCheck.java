@@ -67,6 +67,7 @@ final class ChangeCheck implements CommitListener {
         if (exchange.getLayout().getRole(group) != Role.GATEWAY) {
             return;
         }
+        verifyReplacedTokens(group);
         // An entry may accept an order and then end its epoch. The entry that starts an epoch cannot confirm it.
         int orderEpoch = epochs[group];
         epochs[group] = exchange.getGateway(group).getEpoch();
@@ -102,6 +103,17 @@ final class ChangeCheck implements CommitListener {
             }
         }
         return ordersById.size();
+    }
+
+    /** Even a fenced gateway serves queries and cancels, so it must have every completed replacement of a token. */
+    private void verifyReplacedTokens(int group) {
+        for (SettingChange change : settingChanges.values()) {
+            if (getCommand(change.call()) instanceof Command.SetMemberToken
+                    && isComplete(change.call())
+                    && !change.setting().isAppliedAt(exchange, group)) {
+                throw Invariant.createViolation("gateway " + group + " has the completed " + getCommand(change.call()));
+            }
+        }
     }
 
     private void onCommand(Call call, Command command) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
@@ -93,7 +94,8 @@ final class ProgressCheck {
                 .allMatch(shard -> isConverged(shard) && topology.isConnected(authorityGroup, shard))) {
             // A scheduled command can join the calls during a wait.
             List.copyOf(cluster.calls).stream()
-                    .filter(call -> call.getRequest() instanceof SimulatedRequest.OperatorCommand)
+                    .filter(call -> call.getRequest() instanceof SimulatedRequest.OperatorCommand request
+                            && canComplete(request.command()))
                     .forEach(call -> waitUntil(call.getRequest() + " finishes", call::isAnswered));
             cluster.addCount("checks of commands during a fault", 1);
         }
@@ -109,6 +111,12 @@ final class ProgressCheck {
                 verifyRequestIsDecided(order, "orders");
             }
         }
+    }
+
+    /** The replacement of a token awaits even a fenced gateway. */
+    private boolean canComplete(Command command) {
+        return !(command instanceof Command.SetMemberToken)
+                || layout.listGroups(Role.GATEWAY).allMatch(gateway -> topology.isConnected(authorityGroup, gateway));
     }
 
     private void verifySettingIsApplied(SimulatedRequest.OperatorCommand request) {
