@@ -146,4 +146,18 @@
   <sbe:message name="RelayedVote" id="15" sinceVersion="3">
     <field name="destination" id="1" type="int32"/>
   </sbe:message>
+
+  <!-- Asks for a part of an older file, which the sender's log lacks. -->
+  <sbe:message name="HistoryRequest" id="16" sinceVersion="4">
+    <field name="nonce" id="1" type="int64"/>
+    <field name="minIndex" id="2" type="int64" description="The segment with this entry, unless a snapshot is in the range"/>
+    <field name="maxIndex" id="3" type="int64" description="The latest snapshot from minIndex up to this index"/>
+    <field name="fileOffset" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Bytes of the file fill the rest of the message. A chunk of less than 64 KiB is the last, and a missing file is empty. -->
+  <sbe:message name="HistoryChunk" id="17" sinceVersion="4">
+    <field name="nonce" id="1" type="int64"/>
+    <field name="snapshotIndex" id="2" type="int64" description="0 for a segment"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -12,6 +12,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
@@ -199,6 +200,16 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     /** See {@link ReplicatedLog#isLagging}. */
     public boolean isLagging() {
         return log.isLagging();
+    }
+
+    /** See {@link ReplicatedLog#isHistoryIncomplete}. */
+    public boolean isHistoryIncomplete() {
+        return log.isHistoryIncomplete();
+    }
+
+    /** See {@link ReplicatedLog#requestHistoryRepair}. */
+    public BooleanSupplier requestHistoryRepair() {
+        return log.requestHistoryRepair();
     }
 
     /** Returns whether this replica leads, and has measured that a hop to its followers outlasts a sync. */

@@ -1,6 +1,5 @@
 package io.tidemark.server;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
@@ -33,9 +32,6 @@ public final class MemoryBudget {
 
     /** The share of the spare heap that connections get besides {@link #MIN_INPUT_BYTES}. */
     private static final double INPUT_SHARE = 1.0 / 6;
-
-    /** The other file descriptors are for logs, snapshots and peers. */
-    private static final double CONNECTION_DESCRIPTOR_SHARE = 2.0 / 3;
 
     /** The rest of the spare heap is for connections, new positions, waiting requests, snapshots being loaded and garbage. */
     private static final double ORDER_SHARE = 2.0 / 3;
@@ -83,8 +79,8 @@ public final class MemoryBudget {
     }
 
     InputBudget createInputBudget() {
-        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        return new InputBudget(inputBytes, (long) (CONNECTION_DESCRIPTOR_SHARE * system.getMaxFileDescriptorCount()));
+        return new InputBudget(
+                inputBytes, FileDescriptorBudget.getMaxConnectionCount(FileDescriptorBudget.readLimit()));
     }
 
     /** Returns the live orders that one replica of {@code role} may hold. */

@@ -4,6 +4,7 @@ import io.tidemark.replication.io.Network;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 
 /**
@@ -61,6 +62,15 @@ public interface ReplicatedLog extends Network.Listener {
 
     /** Returns whether committed entries wait for about 2 s or longer until this replica applies them. */
     boolean isLagging();
+
+    /** Returns whether this replica is still copying entries before its latest snapshot that its peers retain. */
+    boolean isHistoryIncomplete();
+
+    /**
+     * Starts to verify the retained log, and to replace missing or damaged parts with a peer's. Damage behind the latest snapshot
+     * stops the replica. The result tells whether the repair has finished.
+     */
+    BooleanSupplier requestHistoryRepair();
 
     /** Returns whether this replica leads, and has measured that a network hop outlasts a sync. */
     boolean isNetworkSlow();

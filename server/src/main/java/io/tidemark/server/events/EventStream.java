@@ -9,9 +9,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers a gateway's events to its clients. A client is only a position in the stream, so a slow one holds no memory
@@ -23,6 +26,9 @@ public final class EventStream {
     private static final int MIN_CHUNK_BYTES = 64 << 10;
     private static final long ARCHIVE_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** The archive reads segments, which are at most 2 s behind the log. A longer stall indicates damage. */
+    private static final int MAX_FAILED_READ_COUNT = 60;
+
     /** Sees each event that a subscription sends from the ring. */
     @FunctionalInterface
     public interface EventObserver {
@@ -32,6 +38,7 @@ public final class EventStream {
     private final EventRing ring;
     private final EventArchive archive;
     private final Worker worker;
+    private final Supplier<BooleanSupplier> repairStarter;
     private final EventBatchWriter batch = new EventBatchWriter();
 
     /**
@@ -43,7 +50,9 @@ public final class EventStream {
     private int reservedChunkBytes;
     private int archiveReaderCount;
 
-    public EventStream(EventRing ring, EventArchive archive, Worker worker) {
+    /** {@code repairStarter} starts a repair of the log that {@code archive} reads, and its result tells whether that has finished. */
+    public EventStream(EventRing ring, EventArchive archive, Worker worker, Supplier<BooleanSupplier> repairStarter) {
+        this.repairStarter = repairStarter;
         this.ring = ring;
         this.archive = archive;
         this.worker = worker;
@@ -65,6 +74,11 @@ public final class EventStream {
         private long sentPosition;
         private long earliestArchiveReadNs;
         private int chunkBytes;
+        private int failedReadCount;
+
+        /** Of the repair that was started at the current position, if any. */
+        private @Nullable BooleanSupplier isRepairFinished;
+
         private boolean isArchiveReader;
         private boolean isAwaitingChunk;
         private boolean needsOversizeChunk;
@@ -147,6 +161,9 @@ public final class EventStream {
             }
             earliestArchiveReadNs = nowNs + ARCHIVE_RETRY_INTERVAL_NS;
             releaseChunk();
+            if (isRepairFinished != null && !isRepairFinished.getAsBoolean()) {
+                return earliestArchiveReadNs;
+            }
             if (reservedChunkBytes >= 2 * CHUNK_BUDGET_BYTES || (needsOversizeChunk && !tryClaimOversizeChunk())) {
                 return earliestArchiveReadNs;
             }
@@ -166,6 +183,9 @@ public final class EventStream {
             isAwaitingChunk = false;
             if (isClosed) {
                 leaveArchive();
+            } else if (chunk.isGap() && isRepairFinished == null) {
+                // A peer may retain the events.
+                isRepairFinished = repairStarter.get();
             } else if (chunk.countBytes() > 2L * chunkBytes && !tryClaimOversizeChunk()) {
                 needsOversizeChunk = true;
                 releaseChunk();
@@ -175,6 +195,10 @@ public final class EventStream {
                 position = chunk.nextPosition();
                 sentPosition = position;
                 earliestArchiveReadNs = 0;
+                failedReadCount = 0;
+                isRepairFinished = null;
+            } else if (++failedReadCount % MAX_FAILED_READ_COUNT == 0) {
+                isRepairFinished = repairStarter.get();
             }
         }
 

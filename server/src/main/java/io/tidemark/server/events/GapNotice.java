@@ -40,7 +40,7 @@ final class GapNotice {
                         gap -> gap.firstMissedPosition(firstMissedPosition)
                                 .nextPosition(gateway.getEventPosition())
                                 .accountCount(frames.size())));
-        return new EventChunk(frames, gateway.getEventPosition());
+        return new EventChunk(frames, gateway.getEventPosition(), /* isGap= */ true);
     }
 
     private static byte[] encodeAccount(

@@ -55,7 +55,7 @@ public final class LogEventArchive implements EventArchive {
             // Expected when the log is trimmed under the replayer. The retry then starts from a later snapshot.
             log.logWarning("cannot regenerate the events from position {}: {}", position, e.getMessage());
             releaseCache();
-            return new EventChunk(List.of(), position);
+            return new EventChunk(List.of(), position, /* isGap= */ false);
         } finally {
             eventSink = idleSink;
         }
@@ -146,7 +146,7 @@ public final class LogEventArchive implements EventArchive {
         EventChunk finishChunk(long replayedPosition) {
             long nextPosition = Math.max(firstPosition, replayedPosition);
             frames.add(batch.finishAndCopyFrame(nextPosition));
-            return new EventChunk(frames, nextPosition);
+            return new EventChunk(frames, nextPosition, /* isGap= */ false);
         }
     }
 }

@@ -63,9 +63,9 @@ public final class GatewayService extends RoleService {
                 listener -> context.previousReleases().createFactory(getGroup(), listener::onAccountEvent);
         var archive = new LogEventArchive(
                 context.environment().disk(), context.layout().getGroupCount(), factory, predecessors);
-        eventStream = new EventStream(ring, archive, archiveWorker);
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
+        eventStream = new EventStream(ring, archive, archiveWorker, replica::requestHistoryRepair);
         admissionControl = new AdmissionControl(
                 replica,
                 () -> getGateway().hasShedRecently(),

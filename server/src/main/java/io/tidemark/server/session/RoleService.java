@@ -60,6 +60,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         Replica<?> replica = getReplica();
         return !replica.isReplaying()
                 && !replica.isLagging()
+                && !replica.isHistoryIncomplete()
                 && replica.canGroupCommit()
                 && replica.getAppliedIndex() > 0;
     }

@@ -26,7 +26,7 @@ class EventStreamTest {
     private final List<Client> clients = new ArrayList<>();
     private final EventRing ring = new EventRing(16);
     private final EventStream stream =
-            new EventStream(ring, new GapArchive(), new Worker(Runnable::run, completions::add));
+            new EventStream(ring, new GapArchive(), new Worker(Runnable::run, completions::add), () -> () -> true);
     private long nowNs;
 
     @Test
@@ -64,7 +64,7 @@ class EventStreamTest {
     private static final class GapArchive implements EventArchive {
         @Override
         public EventChunk readChunk(long position, IntPredicate memberFilter, int maxByteCount) {
-            return new EventChunk(Collections.nCopies(STATE_FRAME_COUNT, FRAME), RING_POSITION);
+            return new EventChunk(Collections.nCopies(STATE_FRAME_COUNT, FRAME), RING_POSITION, /* isGap= */ false);
         }
 
         @Override

@@ -4,6 +4,7 @@ import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.store.LogHistory;
 import io.tidemark.replication.log.store.SegmentStore;
 import io.tidemark.replication.log.store.SnapshotStore;
 import io.tidemark.replication.log.store.TermStore;
@@ -39,6 +40,7 @@ final class RaftContext {
     final TermStore terms;
     final SnapshotStore snapshots;
     final SegmentStore log;
+    final LogHistory logHistory;
     private long commitIndex;
 
     RaftContext(int node, LogConfig config, NodeEnvironment environment) {
@@ -54,6 +56,7 @@ final class RaftContext {
         terms = new TermStore(environment.disk());
         snapshots = new SnapshotStore(environment.disk());
         log = new SegmentStore(environment.disk(), snapshots, config, environment.walWriter());
+        logHistory = new LogHistory(environment.disk(), log, snapshots);
         terms.raiseTerm(log.getLastTerm());
         commitIndex = log.getRecoveredCommitIndex();
     }

@@ -15,6 +15,8 @@ import io.tidemark.replication.log.raft.wire.AppendDecoder;
 import io.tidemark.replication.log.raft.wire.AppendRejectedDecoder;
 import io.tidemark.replication.log.raft.wire.ExclusionSyncedDecoder;
 import io.tidemark.replication.log.raft.wire.ExclusionUpdateDecoder;
+import io.tidemark.replication.log.raft.wire.HistoryChunkDecoder;
+import io.tidemark.replication.log.raft.wire.HistoryRequestDecoder;
 import io.tidemark.replication.log.raft.wire.ProbeDecoder;
 import io.tidemark.replication.log.raft.wire.RelayedVoteDecoder;
 import io.tidemark.replication.log.raft.wire.ResignationDecoder;
@@ -26,6 +28,7 @@ import io.tidemark.replication.log.raft.wire.TermResponseDecoder;
 import io.tidemark.replication.log.raft.wire.VoteKind;
 import io.tidemark.replication.log.raft.wire.VoteRequestDecoder;
 import io.tidemark.replication.log.raft.wire.VoteResponseDecoder;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,8 @@ public final class RaftLog implements ReplicatedLog {
     private final Election election;
     private final Applier applier;
     private final SnapshotTransfer snapshotTransfer;
+    private final HistorySource historySource;
+    private final HistoryRepair historyRepair;
     private final LocalDelays localDelays;
     private final PeerMonitor peerMonitor;
     private final ProbeDecoder probeDecoder = new ProbeDecoder();
@@ -71,9 +76,11 @@ public final class RaftLog implements ReplicatedLog {
         recovery = new Recovery(context, clock.nanoTime());
         election = new Election(context, recovery);
         applier = new Applier(context, disk, host);
-        snapshotTransfer = new SnapshotTransfer(context, clock);
         localDelays = new LocalDelays(context.log, environment.threadCpuClock(), clock.nanoTime());
         peerMonitor = new PeerMonitor(context, localDelays, clock.nanoTime());
+        historySource = new HistorySource(context);
+        historyRepair = new HistoryRepair(context, peerMonitor, clock);
+        snapshotTransfer = new SnapshotTransfer(context, historyRepair, clock);
         if (context.log.getLastIndex() < context.log.getObservedCommitIndex()) {
             context.logger.warn(
                     "The log in {} is damaged after entry {}. The committed entries up to {} must come from a peer",
@@ -114,6 +121,9 @@ public final class RaftLog implements ReplicatedLog {
             deadlineNs = leader.poll(clock.nanoTime());
         }
         localDelays.recordSyncProgress(nowNs);
+        if (recovery.isComplete()) {
+            historyRepair.poll(nowNs);
+        }
         // The peers and the disk work while this replica applies.
         context.sender.flushMessages();
         scheduleCheckpoint(nowNs);
@@ -166,6 +176,17 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public boolean isLagging() {
         return context.applyLag.isLagging();
+    }
+
+    @Override
+    public boolean isHistoryIncomplete() {
+        return historyRepair.isIncomplete();
+    }
+
+    @Override
+    public BooleanSupplier requestHistoryRepair() {
+        long passNumber = historyRepair.requestPass();
+        return () -> historyRepair.getFinishedPassCount() >= passNumber;
     }
 
     @Override
@@ -270,6 +291,10 @@ public final class RaftLog implements ReplicatedLog {
             case SnapshotChunkDecoder.TEMPLATE_ID ->
                 snapshotTransfer.onSnapshotChunk(
                         peer, wrapDecoder(new SnapshotChunkDecoder(), buffer, offset), bodyLength);
+            case HistoryRequestDecoder.TEMPLATE_ID ->
+                historySource.onRequest(peer, wrapDecoder(new HistoryRequestDecoder(), buffer, offset));
+            case HistoryChunkDecoder.TEMPLATE_ID ->
+                historyRepair.onChunk(wrapDecoder(new HistoryChunkDecoder(), buffer, offset), bodyLength);
             default ->
                 throw Invariant.createViolation("replica " + peer + " sent the unknown message type " + templateId);
         }

@@ -22,6 +22,7 @@ final class SnapshotTransfer {
     private static final int SOURCE_TIMEOUT_FACTOR = 3;
 
     private final RaftContext context;
+    private final HistoryRepair historyRepair;
     private final NanoClock clock;
     private final SnapshotRequestEncoder requestEncoder = new SnapshotRequestEncoder();
     private final SnapshotChunkEncoder chunkEncoder = new SnapshotChunkEncoder();
@@ -36,7 +37,8 @@ final class SnapshotTransfer {
     private long progressTimeNs;
     private boolean isWriting;
 
-    SnapshotTransfer(RaftContext context, NanoClock clock) {
+    SnapshotTransfer(RaftContext context, HistoryRepair historyRepair, NanoClock clock) {
+        this.historyRepair = historyRepair;
         this.context = context;
         this.clock = clock;
         for (int peer : context.peers) {
@@ -145,6 +147,7 @@ final class SnapshotTransfer {
             // Entries up to the snapshot are covered by it, and later ones conflict with a committed entry.
             context.logger.info("Installing the snapshot at index {} from replica {}", snapshot.index(), source);
             context.log.resetTo(snapshot);
+            historyRepair.onLogReplaced();
         }
         context.raiseCommitIndex(snapshot.index());
     }

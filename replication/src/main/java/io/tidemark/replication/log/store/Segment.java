@@ -4,7 +4,9 @@ import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * records of a recycled file. A <em>position</em> counts record bytes across all segments since the process started.
  */
 final class Segment {
-    static final NumberedFiles FILE_NAMES = new NumberedFiles("segment-");
+    private static final NumberedFiles FILE_NAMES = new NumberedFiles("segment-");
+
+    /** A copy of a peer's segment is named after its first index. Its sequence is the negated index, and it precedes all others. */
+    private static final NumberedFiles COPY_NAMES = new NumberedFiles("segment-copy-");
 
     private final long sequence;
     private final long preparedSize;
@@ -28,9 +33,21 @@ final class Segment {
         this.preparedSize = preparedSize;
     }
 
+    /** Returns the sequences of the existing files, in the order of the log. */
+    static List<Long> listSequences(Disk disk) throws IOException {
+        return Stream.concat(
+                        COPY_NAMES.listNumbers(disk).stream().map(index -> -index),
+                        FILE_NAMES.listNumbers(disk).stream())
+                .toList();
+    }
+
+    static String formatName(long sequence) {
+        return sequence < 0 ? COPY_NAMES.formatName(-sequence) : FILE_NAMES.formatName(sequence);
+    }
+
     /** Reads the header and the first record of a file. Returns null unless both are intact. */
     static @Nullable Segment inspectFile(Disk disk, long sequence, RecordBatch records) throws IOException {
-        try (DiskFile file = disk.openReadOnlyFile(FILE_NAMES.formatName(sequence))) {
+        try (DiskFile file = disk.openReadOnlyFile(formatName(sequence))) {
             if (FileHeader.readFields(file)
                     .filter(fields -> fields[0] == sequence)
                     .isEmpty()) {
@@ -126,7 +143,7 @@ final class Segment {
     }
 
     String getName() {
-        return FILE_NAMES.formatName(sequence);
+        return formatName(sequence);
     }
 
     long getFirstIndex() {

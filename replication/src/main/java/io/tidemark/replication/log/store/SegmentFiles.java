@@ -21,6 +21,7 @@ final class SegmentFiles {
     private final long segmentSize;
     private final List<Segment> segments;
     private long nextSequence;
+    private long trimmedSegmentCount;
     private Segment spareSegment;
 
     /** Adopts {@code existingSegments} and deletes the other segment files, which hold no records. */
@@ -32,9 +33,9 @@ final class SegmentFiles {
         segmentSize = config.getSegmentSize();
         segments = new ArrayList<>(existingSegments);
         List<String> usedNames = segments.stream().map(Segment::getName).toList();
-        for (long sequence : Segment.FILE_NAMES.listNumbers(disk)) {
-            nextSequence = sequence + 1;
-            String name = Segment.FILE_NAMES.formatName(sequence);
+        for (long sequence : Segment.listSequences(disk)) {
+            nextSequence = Math.max(nextSequence, sequence + 1);
+            String name = Segment.formatName(sequence);
             if (!usedNames.contains(name)) {
                 disk.deleteFile(name);
             }
@@ -64,11 +65,7 @@ final class SegmentFiles {
      */
     Segment startSegment(RecordBatch firstRecord, int unsyncedSegmentCount) {
         int syncedSegmentCount = segments.size() - unsyncedSegmentCount;
-        for (Segment syncedSegment : segments.subList(0, syncedSegmentCount)) {
-            if (syncedSegment.isWritable()) {
-                disk.submitTask(Disk.Queue.MAINTENANCE, syncedSegment.detachFile()::close);
-            }
-        }
+        closeSegments(segments.subList(0, syncedSegmentCount));
         Segment recycledSegment = trimSegments(syncedSegmentCount);
         Segment segment = spareSegment;
         segment.setFirstRecord(firstRecord);
@@ -80,6 +77,52 @@ final class SegmentFiles {
     /** Returns the lowest index in any segment, or {@link Long#MAX_VALUE}. */
     long findFirstIndex() {
         return SegmentScanner.findEndIndex(segments, -1);
+    }
+
+    /** Returns the only segment that can hold the entry {@code index}, or null. */
+    @Nullable
+    Segment findSegmentIfPresent(long index) {
+        int segmentIndex = SegmentScanner.findSegmentIndex(segments, index);
+        return segmentIndex < 0 ? null : segments.get(segmentIndex);
+    }
+
+    /** Returns whether {@code segment} is in the list, and can hold entries from {@code index} on. */
+    boolean holdsEntriesFrom(Segment segment, long index) {
+        return segments.indexOf(segment) >= Math.max(0, SegmentScanner.findSegmentIndex(segments, index));
+    }
+
+    /** Deletes {@code segment}, if it is in the list, and all earlier ones. Returns false if one of them is unsynced. */
+    boolean tryDiscardSegments(Segment segment, int unsyncedSegmentCount) {
+        List<Segment> prefix = segments.subList(0, segments.indexOf(segment) + 1);
+        if (prefix.size() > segments.size() - unsyncedSegmentCount) {
+            return false;
+        }
+        List<Segment> removedSegments = List.copyOf(prefix);
+        prefix.clear();
+        closeSegments(removedSegments);
+        disk.submitTask(Disk.Queue.MAINTENANCE, () -> deleteSegments(removedSegments));
+        return true;
+    }
+
+    /** Adds a copied segment that the oldest one continues. */
+    void prependSegment(Segment segment) {
+        segments.add(0, segment);
+    }
+
+    long getTrimmedSegmentCount() {
+        return trimmedSegmentCount;
+    }
+
+    boolean hasFreeBudget() {
+        return computeUsedBytes() < retentionBytes;
+    }
+
+    private void closeSegments(List<Segment> syncedSegments) {
+        for (Segment segment : syncedSegments) {
+            if (segment.isWritable()) {
+                disk.submitTask(Disk.Queue.MAINTENANCE, segment.detachFile()::close);
+            }
+        }
     }
 
     private boolean isBudgetExceeded() {
@@ -94,6 +137,7 @@ final class SegmentFiles {
         List<Segment> removedSegments = new ArrayList<>();
         while (removedSegments.size() < obsoleteCount && isBudgetExceeded()) {
             removedSegments.add(segments.remove(0));
+            trimmedSegmentCount++;
             snapshots.deleteSnapshotsBefore(findFirstIndex() - 1);
         }
         if (removedSegments.isEmpty()) {

@@ -24,7 +24,7 @@ final class SegmentScanner {
 
     SegmentScanner(Disk disk) throws IOException {
         this.disk = disk;
-        for (long sequence : Segment.FILE_NAMES.listNumbers(disk)) {
+        for (long sequence : Segment.listSequences(disk)) {
             try {
                 Segment segment = Segment.inspectFile(disk, sequence, records);
                 if (segment != null) {

@@ -48,7 +48,7 @@ public final class SegmentStore {
     }
 
     public static String formatSegmentName(long sequence) {
-        return Segment.FILE_NAMES.formatName(sequence);
+        return Segment.formatName(sequence);
     }
 
     /** Returns the lowest readable index, which is {@code getLastIndex() + 1} if there is none. */
@@ -200,8 +200,31 @@ public final class SegmentStore {
         return endIndex - 1;
     }
 
+    /** Returns whether the entry {@code index}, unless it has been trimmed, is in its segment and not only in the shared log. */
+    public boolean isCheckpointed(long index) {
+        return index < firstIndex || (index <= lastIndex && getEndPosition(index) <= writer.getFilePosition());
+    }
+
     public ReadAhead createReadAhead() {
         return new ReadAhead(disk, this);
+    }
+
+    SegmentFiles getFiles() {
+        return files;
+    }
+
+    /**
+     * Deletes {@code segment} and all earlier ones, and raises the first index to at least {@code newFirstIndex}. Returns false, with nothing
+     * changed, while one of them is being written.
+     */
+    boolean tryDiscardSegments(Segment segment, long newFirstIndex) {
+        if (!files.tryDiscardSegments(segment, writer.getUnsyncedSegmentCount())) {
+            return false;
+        }
+        activeSegment = activeSegment == segment ? null : activeSegment;
+        firstIndex = Math.max(firstIndex, newFirstIndex);
+        syncedIndex = Math.max(syncedIndex, firstIndex - 1);
+        return true;
     }
 
     boolean isBuffered(long index) {

@@ -133,6 +133,10 @@ final class SegmentWriter implements Disk.Task {
         return endPosition;
     }
 
+    long getFilePosition() {
+        return filePosition;
+    }
+
     long getSyncedPosition() {
         return Math.max(filePosition, sharedSyncedPosition);
     }

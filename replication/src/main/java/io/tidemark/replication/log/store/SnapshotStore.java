@@ -5,6 +5,7 @@ import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.io.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -32,6 +33,7 @@ public final class SnapshotStore {
         try {
             disk.deleteFile(SAVED_NAME);
             disk.deleteFile(RECEIVED_NAME);
+            disk.deleteFile(LogHistory.RECEIVED_NAME);
             List<Long> indexes = SnapshotFile.FILE_NAMES.listNumbers(disk);
             for (int i = indexes.size() - 1; i >= 0; i--) {
                 recoverSnapshot(SnapshotFile.FILE_NAMES.formatName(indexes.get(i)));
@@ -89,12 +91,16 @@ public final class SnapshotStore {
 
     /** Writes the next part of another replica's file in the background. Offset 0 starts a new file. */
     public void receiveChunk(long offset, ByteBuffer chunk, Runnable completion) {
+        receiveChunk(RECEIVED_NAME, offset, chunk, completion);
+    }
+
+    void receiveChunk(String fileName, long offset, ByteBuffer chunk, Runnable completion) {
         long endOffset = offset + chunk.remaining();
         Disk.Task write = () -> {
             if (offset == 0) {
-                disk.deleteFile(RECEIVED_NAME);
+                disk.deleteFile(fileName);
             }
-            try (DiskFile file = disk.openFile(RECEIVED_NAME)) {
+            try (DiskFile file = disk.openFile(fileName)) {
                 file.write(offset, chunk);
                 if (offset / SnapshotFile.SYNC_INTERVAL_BYTES != endOffset / SnapshotFile.SYNC_INTERVAL_BYTES) {
                     file.sync();
@@ -106,10 +112,19 @@ public final class SnapshotStore {
 
     /** Adds the received file to the snapshots if it is intact. Runs {@code completion} in either case. */
     public void publishReceivedFile(Runnable completion) {
+        publishReceivedFile(RECEIVED_NAME, completion);
+    }
+
+    void publishReceivedFile(String fileName, Runnable completion) {
         publishFile(
-                RECEIVED_NAME,
+                fileName,
                 file -> SnapshotFile.isIntact(file) ? SnapshotFile.readHeader(file) : Optional.empty(),
                 completion);
+    }
+
+    /** Returns a view of the snapshots by index. */
+    NavigableMap<Long, Snapshot> getSnapshots() {
+        return Collections.unmodifiableNavigableMap(snapshots);
     }
 
     long computeUsedBytes() {

@@ -110,6 +110,26 @@ class RaftReplicationTest {
     }
 
     @Test
+    void wipedReplicaCopiesTheRetainedLogUnderLoadDespiteACrash() throws IOException {
+        var node = group.getNode(2);
+        node.crashProcess();
+        node.getDisk().wipe();
+        group.runLoad(2000, 2000);
+        node.startProcess();
+        group.waitUntil(() -> node.getDisk().listFiles().stream().anyMatch(name -> name.startsWith("segment-copy-")));
+        node.losePower();
+        node.startProcess();
+
+        while (node.getReplica().isHistoryIncomplete()) {
+            group.runLoad(10, 100);
+        }
+
+        assertThat(new CommittedLogReader(node.getDisk()).getSnapshotIndex())
+                .isLessThanOrEqualTo(new CommittedLogReader(group.getLeader().getDisk()).getSnapshotIndex());
+        assertThat(countRetainedBytes(node)).isLessThan(RETENTION_BYTES + 300_000);
+    }
+
+    @Test
     void replicaFollowsItsLeaderWhileItLoadsSnapshot() {
         var node = group.getNode(2);
         group.runLoad(2000, 2000);

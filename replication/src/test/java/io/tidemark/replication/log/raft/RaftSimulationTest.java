@@ -51,6 +51,16 @@ class RaftSimulationTest {
         });
     }
 
+    /** The final replay of each disk verifies the copied files. */
+    @Test
+    void committedEntriesSurviveAllFaultsDuringRepairsOfOldSegments() {
+        runSeeds(20, seed -> {
+            var run = new Run(seed, /* isMembershipVolatile= */ false, /* sharesProcesses= */ seed % 2 == 0);
+            run.scheduleHistoryRepair();
+            return run;
+        });
+    }
+
     private static void runSeeds(int defaultSeedCount, boolean isMembershipVolatile) {
         runSeeds(defaultSeedCount, seed -> new Run(seed, isMembershipVolatile, /* sharesProcesses= */ false));
     }
@@ -109,6 +119,16 @@ class RaftSimulationTest {
             for (var node : group.cluster.getNodes()) {
                 node.getDisk().setApplyLatency(random.nextLong(MILLISECONDS.toNanos(1L << random.nextInt(8, 14))));
             }
+        }
+
+        void scheduleHistoryRepair() {
+            var node = group.getNode(random.nextInt(ReplicaIds.REPLICA_COUNT));
+            if (node.isRunning()) {
+                node.getReplica().requestHistoryRepair();
+            }
+            group.cluster
+                    .getScheduler()
+                    .schedule(random.nextLong(MILLISECONDS.toNanos(200)), this::scheduleHistoryRepair);
         }
 
         private void runFaults() {
