@@ -43,7 +43,8 @@ final class CongestionMonitor {
         long length = endPosition - ackPosition;
         long limit = Math.max(MIN_LIMIT_BYTES, drainRate.computeQueueLength(MAX_DELAY_NS));
         isAckUrgent = length > limit / 2;
-        if (length <= limit || wasCongested) {
+        // A catch-up has not ended at the limit, which one late acknowledgement would exceed again.
+        if (length <= limit / 2 || wasCongested) {
             catchUpLimit = 0;
         }
         if (length <= Math.max(limit, catchUpLimit)) {
