@@ -88,8 +88,15 @@ public final class MessageRouter implements Network.Listener {
 
     /** Delivers what the loops of this process have queued. Call it before the replicas are polled. */
     public void drainInbox() {
-        // A read ends at the end of the buffer.
-        while (inbox.size() > 0 && inbox.read(inboxHandler) > 0) {}
+        // A read ends at the end of the buffer, and may consume only padding. It also ends at a record that is still
+        // being written, whose producer wakes this loop afterwards.
+        while (inbox.size() > 0) {
+            long position = inbox.consumerPosition();
+            inbox.read(inboxHandler);
+            if (inbox.consumerPosition() == position) {
+                break;
+            }
+        }
     }
 
     /** Wakes each loop that this iteration has queued messages for, once. Call it after the replicas are polled. */

@@ -67,6 +67,21 @@ class MessageRouterTest {
         }
     }
 
+    /** A message that does not fit before the end of the inbox follows a padding record, which a read consumes alone. */
+    @Test
+    void oneDrainDeliversAMessageThatWrapsAroundTheInbox() {
+        int destination = topology.getProcessOf(0).listReplicaIds().get(1);
+        var message = new UnsafeBuffer("x".repeat(50_000).getBytes(UTF_8));
+        for (int count = 0; count < 200; count++) {
+            events.clear();
+            getRouter(0).createNetwork(0).send(destination, message, 0, message.capacity());
+
+            getRouter(destination).drainInbox();
+
+            assertThat(events).hasSize(1);
+        }
+    }
+
     @Test
     void brokenConnectionIsReportedForThePeerOfEachGroup() {
         getRouter(0).onDisconnected(getAddress(1));
