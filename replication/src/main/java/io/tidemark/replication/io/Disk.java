@@ -39,7 +39,9 @@ public interface Disk {
 
     /** The tasks of one queue run one at a time, in submission order. Different queues run concurrently. */
     enum Queue {
-        /** Short writes and syncs that a commit or an election waits for. */
+        /** The sync that an election waits for. A checkpoint may wait for those of all other replicas of the process. */
+        TERM,
+        /** Checkpoints, which a commit waits for only if the write-ahead log is full. */
         COMMIT,
         /** Preparation and deletion of files. */
         MAINTENANCE,

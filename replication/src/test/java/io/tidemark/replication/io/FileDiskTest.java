@@ -84,6 +84,26 @@ class FileDiskTest {
         }
     }
 
+    @Test
+    void termIsSyncedWhileACheckpointWaitsForTheSyncLock() throws Exception {
+        var syncLock = new ReentrantLock();
+        try (var disk = new FileDisk(directory, wakeUps::release, syncLock, Thread::new, Runnable::run)) {
+            var terms = new TermStore(disk);
+            DiskFile segment = disk.openFile("segment");
+            syncLock.lock();
+            try {
+                disk.submitTask(Disk.Queue.COMMIT, segment::sync);
+                terms.raiseTerm(1);
+                waitForTasks(1);
+            } finally {
+                syncLock.unlock();
+            }
+
+            disk.pollCompletions();
+            assertThat(terms.isSynced()).isTrue();
+        }
+    }
+
     /** Each apply starts on the other thread as soon as the completion of the previous one is visible. */
     @Test
     void appliesOnAlternatingThreadsLoseNoCompletion() throws Exception {

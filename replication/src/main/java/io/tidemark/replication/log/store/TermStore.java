@@ -91,7 +91,7 @@ public final class TermStore {
         void start() {
             savedTerm = term;
             savedExclusion = exclusion;
-            disk.submitTask(Disk.Queue.COMMIT, this);
+            disk.submitTask(Disk.Queue.TERM, this);
         }
 
         @Override
