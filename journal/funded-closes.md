@@ -1,5 +1,8 @@
 # Funding closes, far prices and resting orders
 
+This is the design of release 0.3.0. The files of [B2](b02-reserve-lent-before-fill.md), [B10](b10-close-bound-explodes.md), [B12](b12-unfunded-reserve.md),
+[B13](b13-unreported-hedge.md) and [B15](b15-missed-subset.md) record what replaced its window, its search and its rate limit.
+
 ## The problems
 
 - A member bought and sold 50 lots of one contract, which need no margin, withdrew everything and closed the shorts. It was long 50

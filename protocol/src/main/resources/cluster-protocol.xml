@@ -112,6 +112,38 @@
     <field name="engineQuantity" id="12" type="int32" sinceVersion="2" description="The lots that the engine's limit slices covered. Null means none"/>
   </sbe:message>
 
+  <!-- Gateway to the shard of the account's member: lots of the OrderFilled messages of version 4 or later that it has
+       applied. It precedes the return of what they have freed. While an account holds only one side, its fills add up
+       and wait. -->
+  <sbe:message name="FillAck" id="260" sinceVersion="4">
+    <field name="lots" id="1" type="int64" description="Negative for closed lots"/>
+    <field name="frozenAmount" id="2" type="int64" description="The sum over the fills"/>
+    <field name="requestedReserve" id="3" type="int64" description="What the last fill adds to the close reserve, if the slice lacks it"/>
+    <field name="account" id="4" type="int32"/>
+    <field name="contract" id="5" type="int32"/>
+    <field name="epoch" id="6" type="int32" description="The gateway epoch of the last fill's order"/>
+    <field name="longSide" id="7" type="Flag"/>
+    <field name="complete" id="8" type="Flag" description="FALSE if a further FillAck of the account follows at once"/>
+  </sbe:message>
+
+  <!-- Gateway to shard, ahead of the CreditReturn: the secured loss of one side of a trade. -->
+  <sbe:message name="LossReturn" id="262" sinceVersion="4">
+    <field name="tradeId" id="1" type="int64"/>
+    <field name="amount" id="2" type="int64"/>
+    <field name="member" id="3" type="int32"/>
+    <field name="contract" id="4" type="int32"/>
+    <field name="side" id="5" type="Side"/>
+  </sbe:message>
+
+  <!-- Shard to gateway: the response to one or more requestedReserve of an account. -->
+  <sbe:message name="ReserveGrant" id="261" sinceVersion="4">
+    <field name="resource" id="1" type="int64"/>
+    <field name="requestedAmount" id="2" type="int64"/>
+    <field name="amount" id="3" type="int64" description="Less than requestedAmount only if the loans would exceed the recorded equity"/>
+    <field name="account" id="4" type="int32"/>
+    <field name="epoch" id="5" type="int32"/>
+  </sbe:message>
+
   <!-- Holder to shard. It replaces the holder's previous request. Unless a smaller claim starts to wait or the
        demand quadruples, one is in flight for each resource, until an Allocation with its number or a Denial. -->
   <sbe:message name="CreditRequest" id="120">

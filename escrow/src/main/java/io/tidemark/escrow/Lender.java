@@ -242,6 +242,23 @@ public final class Lender {
         }
     }
 
+    /** Changes what is kept from grants and withdrawals by {@code amount}. Claims that need it wait instead of being denied. */
+    public void addWithheld(Pool pool, long amount) {
+        if (amount != 0) {
+            pool.withheld = Math.addExact(pool.withheld, amount);
+            markDirty(pool);
+        }
+    }
+
+    /**
+     * Lends up to {@code amount} of funds that the holder freezes at once, ahead of all requests and holds, and returns how much.
+     * The caller tells the holder. What the pool lacks becomes pending margin.
+     */
+    public long lendReserve(Pool pool, int holder, int epoch, long amount) {
+        markDirty(pool);
+        return pool.lendSettled(getOrAddLoan(pool, holder, epoch), amount);
+    }
+
     /** Stops lending to {@code epoch} of {@code holder} and to its older epochs. */
     public void fenceEpoch(int holder, int epoch) {
         if (epoch >= firstUnfencedEpoch[holder]) {
@@ -264,6 +281,10 @@ public final class Lender {
 
     public int getFirstUnfencedEpoch(int holder) {
         return firstUnfencedEpoch[holder];
+    }
+
+    public int getFirstUnreclaimedEpoch(int holder) {
+        return firstUnreclaimedEpoch[holder];
     }
 
     /** Is true for epoch 0, which has the derived slices. */

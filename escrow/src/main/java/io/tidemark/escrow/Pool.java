@@ -33,6 +33,9 @@ public final class Pool {
     /** The amount that a withdrawal keeps from being granted. */
     long hold;
 
+    /** What is neither granted nor withdrawn until the shard and a gateway have the same fills. It causes no sweep. */
+    long withheld;
+
     /** The largest recent claim of all holders. It decays with each request. */
     long claimSize;
 
@@ -71,6 +74,10 @@ public final class Pool {
     /** Returns the credit that is at the ledger and not settled. */
     public long getFree() {
         return free;
+    }
+
+    public long getWithheld() {
+        return withheld;
     }
 
     /** Returns the collected margin, or the weighted lots held. */
@@ -150,7 +157,7 @@ public final class Pool {
         if (!isRecallComplete()) {
             return HoldStatus.WAITING;
         }
-        if (free >= hold) {
+        if (free >= hold + withheld) {
             return HoldStatus.COVERED;
         }
         return hold > getAvailableBound() ? HoldStatus.UNCOVERED : HoldStatus.WAITING;
@@ -225,7 +232,7 @@ public final class Pool {
 
     /** Is 0 during a deficit, because a deficit absorbs all free credit. */
     long getGrantable() {
-        return Math.max(0, free - hold);
+        return Math.max(0, free - hold - withheld);
     }
 
     @Nullable
@@ -245,6 +252,16 @@ public final class Pool {
         free = Math.subtractExact(free, amount);
         Invariant.check(free >= 0, "a pool lends only what is free", resource, free);
         followTargets();
+    }
+
+    /** Like {@link #lendCredit}, but what is not free comes out of the collected margin. Returns the amount that this covers. */
+    long lendSettled(Loan loan, long amount) {
+        long lentAmount = Math.min(amount, free + settled);
+        long settledAmount = Math.max(0, lentAmount - free);
+        settled -= settledAmount;
+        free += settledAmount;
+        lendCredit(loan, lentAmount);
+        return lentAmount;
     }
 
     void settleFill(Loan loan, long amount) {
@@ -312,6 +329,7 @@ public final class Pool {
         output.writeLong(capacityTarget);
         output.writeLong(settledTarget);
         output.writeLong(hold);
+        output.writeLong(withheld);
         output.writeLong(claimSize);
         output.writeLong(lastReleaseTimeNs);
         output.writeLong(exhaustedUntilNs);
@@ -337,6 +355,7 @@ public final class Pool {
         pool.capacityTarget = input.readLong();
         pool.settledTarget = input.readLong();
         pool.hold = input.readLong();
+        pool.withheld = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
         pool.claimSize = input.readLong();
         pool.lastReleaseTimeNs = input.readLong();
         pool.exhaustedUntilNs = input.readLong();

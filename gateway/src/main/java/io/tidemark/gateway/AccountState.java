@@ -44,6 +44,18 @@ final class AccountState {
     int closeReserveEpoch;
     long claimedCloseReserve;
 
+    /** The margin that fills have freed, and that the shard will grant for the reserve. Owned by {@link CloseReserves}. */
+    long requestedReserve;
+
+    /** What the live closes needed beyond the frozen and the requested cents, at the latest search. */
+    long unfundedReserve;
+
+    /** The part of the reserve that a shortfall is releasing, and that funds no further close. */
+    long revokedReserve;
+
+    /** A cache: the latest epoch in which the account had no order of an earlier one. */
+    int checkedEpoch;
+
     // Owned by CloseReserves. While the reserve is an estimate: the bounds of the live closes, and of those filled
     // since the search.
     boolean isReserveEstimated;
@@ -54,10 +66,15 @@ final class AccountState {
     long liveCloseBound;
     long filledCloseBound;
 
+    /** Of an estimate: the gross margin less the requirement, or {@code Long.MAX_VALUE} after a fill. */
+    long maxReserve;
+
+    /** Owned by {@link FillAcks}: what the fills that the shard was not told of have collected from their freezes. */
+    long unsentFrozen;
+
     // Owned by CloseSearches.
     boolean isSearchScheduled;
     long nextSearchNs;
-    long searchChargeEndNs;
 
     /** Owned by {@link SpreadExits}. */
     boolean isExitingSpread;

@@ -65,9 +65,10 @@ final class Admission {
         return true;
     }
 
-    /** Decides a request whose claim has failed with {@code denial}. Only a close can still pass. Returns false if it waits for a step's permit. */
+    /** Decides a request whose claim has failed with {@code denial}. Only a close can still pass. Returns false if it waits again. */
     boolean tryDecideWithoutCredit(Request request, AccountState account, Reason denial) {
         credit.abandonClaim(request, account);
+        request.stepDenial = Reason.NONE;
         Reason outcome = denial == Reason.INSUFFICIENT_FUNDS || isClose(request, account)
                 ? evaluateRequest(request, account, denial)
                 : denial;
@@ -170,6 +171,7 @@ final class Admission {
     private Reason evaluateRequest(Request request, AccountState account, Reason denial) {
         request.lotLoss = 0;
         request.addedReserve = 0;
+        request.wasCreditUnavailable = false;
         return request.isReplace
                 ? evaluateReplace(request, account, denial)
                 : evaluateNewOrder(request, account, denial);
@@ -211,6 +213,7 @@ final class Admission {
         Reason outcome = fundClose(request, account, request.contract, request.isBuy, lots, lossCents, denial);
         if (lossCents > 0 && outcome != Reason.NONE && outcome != Request.PARKED) {
             request.lotLoss = 0;
+            request.wasCreditUnavailable = outcome == Reason.CREDIT_UNAVAILABLE;
             outcome = fundClose(request, account, request.contract, request.isBuy, lots, /* lossCents= */ 0, outcome);
         }
         if (request.lotLoss < excess) {
@@ -243,36 +246,69 @@ final class Admission {
         long increase = 0;
         boolean isEstimated = false;
         if (extraLots > 0 && !reserves.getExits().isExempt(account.member)) {
-            boolean isDeferred = reserves.getSearches().isDeferred(account);
-            long bound = isDeferred ? reserves.computeEstimatedIncrease(account, contract, extraLots) : 0;
-            isEstimated = isDeferred
-                    && ((denial == Reason.NONE
-                                    && credit.hasIdleFunds(account, bound + CloseReserves.capCents(lossCents)))
-                            || !reserves.getSearches().allowsUrgentSearch(account));
-            increase = isEstimated ? bound : reserves.computeAddedIncrease(account, contract, isLong, extraLots);
-        }
-        if (increase == 0 && lossCents == 0) {
-            return Reason.NONE;
+            if (hasFencedHedge(account)) {
+                return Reason.CREDIT_UNAVAILABLE;
+            }
+            // An estimate takes only idle funds, so it refuses nothing and recalls no slice.
+            if (reserves.allowsEstimate(account)) {
+                increase = reserves.computeEstimatedIncrease(account, contract, extraLots);
+                isEstimated = denial == Reason.NONE
+                        && credit.hasIdleFunds(account, increase + CloseReserves.capCents(lossCents));
+            }
+            if (!isEstimated) {
+                increase = reserves.computeAddedReserve(account, contract, isLong, extraLots);
+            }
         }
         long cents = CloseReserves.capCents(lossCents) + increase;
         if (cents > Money.MAX_CENTS) {
             return Reason.INVALID_QUANTITY;
         }
-        Reason outcome = denial != Reason.NONE
-                ? denial
-                : credit.acquireCredit(request, account, contracts.getContract(contract), isBuy, /* lots= */ 0, cents);
+        Reason outcome = cents == 0 ? Reason.NONE : acquireCloseFunds(request, account, contract, cents, denial);
         if (outcome == Reason.NONE) {
             request.addedReserve = increase;
             if (isEstimated) {
                 reserves.addEstimatedClose(account, contract, extraLots);
             }
-        } else if (outcome != Request.PARKED && !isEstimated && lossCents == 0) {
+        } else if (outcome != Request.PARKED && lossCents == 0) {
             credit.abandonClaim(request, account);
             Reason stepOutcome = reserves.judgeStep(request, account, contract, isLong, extraLots, increase, outcome);
             request.stepDenial = stepOutcome == Request.PARKED && !request.isOvertaking ? outcome : Reason.NONE;
             return stepOutcome;
         }
         return outcome;
+    }
+
+    /** A {@code denial} holds only for the amount that was refused, and for larger ones. */
+    private Reason acquireCloseFunds(Request request, AccountState account, int contract, long cents, Reason denial) {
+        if (denial != Reason.NONE && cents >= request.deniedCents) {
+            return denial;
+        }
+        Reason outcome = credit.acquireCredit(
+                request, account, contracts.getContract(contract), /* isLong= */ false, /* lots= */ 0, cents);
+        if (outcome == Request.PARKED) {
+            request.stepDenial = denial;
+        } else if (outcome != Reason.NONE) {
+            request.deniedCents = cents;
+        }
+        return outcome;
+    }
+
+    /**
+     * Returns whether orders of a fenced epoch may have changed a hedge of the account. The shard has freed their margin, and the
+     * reports of their last fills may still be in a channel.
+     */
+    private boolean hasFencedHedge(AccountState account) {
+        int epoch = credit.getEpoch();
+        if (account.checkedEpoch == epoch) {
+            return false;
+        }
+        if (orders.streamOrders(account).allMatch(order -> order.epoch == epoch)) {
+            account.checkedEpoch = epoch;
+            return false;
+        }
+        return account.holdsBothSides()
+                || orders.streamOrders(account)
+                        .anyMatch(order -> order.epoch != epoch && (order.isOpening || order.firstPending != null));
     }
 
     /** Sets the request's freeze price and secured loss, and returns the cents that each lot freezes. */
@@ -403,7 +439,8 @@ final class Admission {
         request.lotLoss =
                 computeClosingLoss(account, order.contract, order.isBuy, openLots, order.heldLots, request.price);
         long extraCents = exposure.computeCentsWith((int) request.quantity, request.lotLoss) - order.frozen;
-        if (extraLots == 0
+        // A close's loss per lot depends on its quantity, so that of the latest version holds for no larger one.
+        if (!exposure.exceedsLatestQuantity(request.quantity)
                 && !exposure.isMoreAggressive(order.isBuy, request.price)
                 && exposure.computeCentsWith((int) request.quantity, exposure.getLatestLotMargin()) == order.frozen) {
             passReducingReplace(request, account, order, request.lotLoss, extraCents);

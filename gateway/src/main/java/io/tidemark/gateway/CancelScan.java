@@ -73,6 +73,7 @@ final class CancelScan {
     private final EngineChannels engines;
     private final MassCancelConfirmations confirmations;
     private final Shortfalls shortfalls;
+    private final CloseCancels closeCancels;
     private final StepPacer pacer;
     private final SlotScan<Pass> scan = new SlotScan<>(Pass::new);
 
@@ -84,7 +85,9 @@ final class CancelScan {
             EngineChannels engines,
             MassCancelConfirmations confirmations,
             Shortfalls shortfalls,
+            CloseCancels closeCancels,
             StepPacer pacer) {
+        this.closeCancels = closeCancels;
         this.settings = settings;
         this.contracts = contracts;
         this.orders = orders;
@@ -120,16 +123,21 @@ final class CancelScan {
         if (!scan.isActive() && shortfalls.needsPass()) {
             advanceShortfalls();
         }
-        if (scan.isActive() && pacer.tryBeginStep()) {
-            scan.runStep(pacer, orders.getUsedSlotCount(), this::visitSlot, this::endPass);
+        if (isActive() && pacer.tryBeginStep()) {
+            if (closeCancels.isActive()) {
+                closeCancels.runStep();
+            }
             if (scan.isActive()) {
+                scan.runStep(pacer, orders.getUsedSlotCount(), this::visitSlot, this::endPass);
+            }
+            if (isActive()) {
                 pacer.endPartialStep();
             }
         }
     }
 
     long getNextDeadlineNs() {
-        return scan.isActive() ? pacer.getNextStepNs() : StateMachine.NO_DEADLINE;
+        return isActive() ? pacer.getNextStepNs() : StateMachine.NO_DEADLINE;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -150,6 +158,10 @@ final class CancelScan {
                     number, Objects.requireNonNull(pass.engineGroupsByMember.get(confirmations.getMember(number))));
         }
         advanceShortfalls();
+    }
+
+    private boolean isActive() {
+        return scan.isActive() || closeCancels.isActive();
     }
 
     private void advanceShortfalls() {

@@ -5,10 +5,12 @@ import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.Slice;
 import io.tidemark.margin.CloseCalculator;
+import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReserveGrantDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -18,8 +20,9 @@ import java.util.List;
  * Keeps each account's <em>close reserve</em>: the funds for the largest increase of its requirement that its live closes can
  * cause. The reserve belongs to the account, because closes of opposite legs share it.
  *
- * <p>A fill can raise the need, as when it opens a hedge of a position that has a resting close. The reserve then claims the
- * difference, and the caller cancels the closes if the claim fails.
+ * <p>A fill that lowers the requirement can raise the need by as much, as when it opens a hedge of a position that has a resting close.
+ * The shard withholds that margin until it has the {@link FillAcks acknowledgement}, and then grants what the slice lacked. Any other
+ * deficit is claimed, and {@link CloseCancels} cancels closes if the claim fails.
  *
  * <p>The exact reserve takes a search of the portfolio. While {@link CloseSearches} defers that, the reserve is an estimate: it
  * grows by a bound for each lot that is ordered or filled, and once by the portfolio's slack. It never exceeds the sum of that slack
@@ -35,9 +38,16 @@ final class CloseReserves {
     private final Holder holder;
     private final SpreadExits exits;
     private final CloseSearches searches;
+    private final CloseCancels cancels;
 
     CloseReserves(
-            AccountStates accounts, Contracts contracts, Positions positions, Holder holder, StepPermits permits) {
+            AccountStates accounts,
+            Contracts contracts,
+            Positions positions,
+            Holder holder,
+            StepPermits permits,
+            CloseCancels cancels) {
+        this.cancels = cancels;
         this.accounts = accounts;
         this.contracts = contracts;
         this.positions = positions;
@@ -70,30 +80,49 @@ final class CloseReserves {
                         .sum();
     }
 
-    /** Returns exactly what a further close of {@code lots} adds to the need of the reserve. */
-    long computeAddedIncrease(AccountState account, int contract, boolean isLong, int lots) {
-        if (!account.holdsBothSides()) {
-            return 0;
-        }
+    /**
+     * Returns what a further close of {@code lots} adds to the need of the reserve. A close that can raise the requirement also
+     * funds what the live closes lack, because it may fill in their place.
+     */
+    long computeAddedReserve(AccountState account, int contract, boolean isLong, int lots) {
+        CloseCalculator calculator = contracts.getCloseCalculator();
+        PositionStore held = positions.getHeldLots();
         if (account.isReserveEstimated) {
             releaseExcess(account);
         }
-        long increase = capCents(contracts
-                .getCloseCalculator()
-                .computeAddedIncrease(
-                        positions.getHeldLots(), positions.getClosingLots(), account.index, contract, isLong, lots));
-        // Any number of closes that need nothing must pass.
-        if (increase > 0 && searches.isDeferred(account)) {
-            searches.tryChargeUrgentSearch(account);
+        if (!account.holdsBothSides()) {
+            return 0;
         }
         searches.recordSearch(account);
-        return increase;
+        if (!calculator.isHedged(held, account.index, contract)) {
+            return 0;
+        }
+        PositionStore closing = positions.getClosingLots();
+        long liveNeed = computeNeed(account);
+        long need = capCents(calculator.computeIncreaseWith(held, closing, account.index, contract, isLong, lots));
+        long fundedCents = account.closeReserve + account.requestedReserve - account.revokedReserve;
+        boolean fundsDeficit = liveNeed > fundedCents
+                && !exits.tryKeepCloses(account, liveNeed - fundedCents)
+                && calculator.computeRelease(held, closing, account.index, contract, isLong, lots) < 0;
+        return Math.max(0, need - (fundsDeficit ? fundedCents : liveNeed));
+    }
+
+    /** Returns whether the next change of the reserve may do without a search. An estimate starts only from a funded reserve. */
+    boolean allowsEstimate(AccountState account) {
+        return searches.isDeferred(account)
+                && account.requestedReserve == 0
+                && account.unfundedReserve == 0
+                && account.revokedReserve == 0;
     }
 
     /** Returns what an estimate must add for a further close of {@code lots}. */
     long computeEstimatedIncrease(AccountState account, int contract, int lots) {
+        dropFencedReserve(account);
         long slack = account.isReserveEstimated ? account.unfundedSlack : computeUnfundedSlack(account);
-        return capCents(contracts.getCloseCalculator().computeBound(contract, lots) + slack);
+        long maxReserve = account.isReserveEstimated ? account.maxReserve : computeMaxReserve(account);
+        return Math.min(
+                capCents(contracts.getCloseCalculator().computeBound(contract, lots) + slack),
+                Math.max(0, maxReserve - account.closeReserve));
     }
 
     /** Follows the funding of {@link #computeEstimatedIncrease}, before the positions count the lots as closing. */
@@ -104,24 +133,40 @@ final class CloseReserves {
                 capCents(account.liveCloseBound + contracts.getCloseCalculator().computeBound(contract, lots));
     }
 
-    /** Releases what the estimates of a member that is short of funds hold in excess. Returns whether there was any. */
-    boolean releaseEstimates(GatewayMember member) {
-        boolean hasReleased = false;
+    /** Releases what the estimates of a member that is short of funds hold in excess. */
+    void releaseEstimates(GatewayMember member) {
         List<AccountState> scheduledAccounts = searches.getScheduledAccounts();
         for (int index = 0; member.scheduledSearchCount > 0 && index < scheduledAccounts.size(); index++) {
             AccountState account = scheduledAccounts.get(index);
-            if (account.member == member && account.isReserveEstimated && searches.tryChargeUrgentSearch(account)) {
-                hasReleased |= releaseExcess(account) > 0;
+            if (account.member == member && account.isReserveEstimated) {
+                releaseExcess(account);
             }
         }
-        return hasReleased;
     }
 
-    /** A new spread can turn positions with a live close into a hedge. */
-    void scheduleHedgeSearches() {
-        accounts.getAccounts().stream()
-                .filter(account -> account.closingLots > 0 && account.holdsBothSides())
-                .forEach(searches::scheduleSearch);
+    /** Replaces the estimates that are due by exact reserves. */
+    void adjustDueReserves() {
+        for (AccountState account = searches.pollDueAccount(); account != null; account = searches.pollDueAccount()) {
+            adjustReserve(account);
+        }
+    }
+
+    /** Returns whether the account has closes that are neither funded nor allowed without funds. */
+    boolean awaitsFunding(AccountState account) {
+        return account.unfundedReserve > 0
+                && account.closeReserveEpoch == holder.getEpoch()
+                && !exits.tryKeepCloses(account, account.unfundedReserve);
+    }
+
+    /** Cancels closes of the account, so that its reserve falls by at least {@code cents}. */
+    void revokeReserve(AccountState account, long cents) {
+        long maxCents = Math.max(0, account.closeReserve - cents);
+        // The marks may have moved so that the closes need less.
+        releaseExcess(account);
+        if (account.closeReserve > maxCents) {
+            account.revokedReserve = Math.max(account.revokedReserve, account.closeReserve - maxCents);
+            cancels.cancelExcess(account, maxCents, Reason.SHORTFALL);
+        }
     }
 
     /** Follows an {@code Allocation} that the holder has applied. A sweep must find all that the closes do not need. */
@@ -154,17 +199,8 @@ final class CloseReserves {
         return lotLoss;
     }
 
-    /** Returns whether the closes of the hedge that includes {@code contract} can raise the requirement. */
-    boolean canRaiseRequirement(AccountState account, int contract) {
-        return contracts
-                        .getCloseCalculator()
-                        .computeHedgeIncrease(
-                                positions.getHeldLots(), positions.getClosingLots(), account.index, contract)
-                > 0;
-    }
-
     /**
-     * Judges a close that adds {@code increase}, and whose funds were refused with {@code denial}, as a step out of a spread.
+     * Judges a close for which {@link #computeAddedReserve} is {@code addedCents}, and whose funds were refused with {@code denial}, as a step out of a spread.
      *
      * @return {@code NONE} if it is recorded as one, {@link Request#PARKED} while it waits for the permit, or {@code denial}
      */
@@ -174,31 +210,48 @@ final class CloseReserves {
             int contract,
             boolean isLong,
             int lots,
-            long increase,
+            long addedCents,
             Reason denial) {
         if (!exits.canTakeStep(account)) {
             return denial;
         }
-        return switch (exits.addStep(account, contract, isLong, lots, Math.max(0, computeDeficit(account)), increase)) {
-            case ADDED -> Reason.NONE;
+        long deficit = Math.max(0, computeDeficit(account));
+        long increase = deficit == 0
+                ? addedCents
+                : capCents(contracts
+                        .getCloseCalculator()
+                        .computeAddedIncrease(
+                                positions.getHeldLots(),
+                                positions.getClosingLots(),
+                                account.index,
+                                contract,
+                                isLong,
+                                lots));
+        return switch (exits.addStep(account, contract, isLong, lots, deficit, increase)) {
+            case ADDED -> {
+                account.unfundedReserve = deficit + increase;
+                yield Reason.NONE;
+            }
             case AWAITS_PERMIT ->
                 searches.getNowNs() < request.arrivalNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS ? Request.PARKED : denial;
             case REFUSED -> denial;
         };
     }
 
-    /** Adds {@code cents} that the caller has taken from the slice. */
+    /** Adds {@code cents} that the caller has taken from the slice, for closes that the positions already count. */
     void addReserve(AccountState account, long cents) {
         if (cents > 0) {
             dropFencedReserve(account);
             changeReserve(account, cents);
+            if (account.unfundedReserve > 0) {
+                account.unfundedReserve = Math.max(0, computeDeficit(account));
+            }
         }
     }
 
     /** Follows the end of {@code lots} of a close without a fill, and returns the cents that this releases. */
     long onCloseReduced(AccountState account, int contract, int lots) {
-        if (!canEstimate(account)
-                || (account.member.getFundsSlice().getIdle() == 0 && searches.tryChargeUrgentSearch(account))) {
+        if (!canEstimate(account) || account.member.getFundsSlice().getIdle() == 0) {
             return releaseExcess(account);
         }
         removeBound(account, contracts.getCloseCalculator().computeBound(contract, lots));
@@ -208,65 +261,79 @@ final class CloseReserves {
         return excess;
     }
 
-    /** Releases exactly what the reserve does not need, and returns that amount. */
-    long releaseExcess(AccountState account) {
-        if (!hasReserve(account) && !account.isExitingSpread) {
-            return 0;
-        }
-        long deficit = computeDeficit(account);
-        long excess = Math.max(0, -deficit);
-        freeExcess(account, excess);
-        if (deficit <= 0) {
-            abandonClaim(account);
-        }
-        if (account.isExitingSpread) {
-            exits.reviewExit(account, Math.max(0, deficit));
-        }
-        return excess;
-    }
-
-    /** Follows a fill that the positions already include. Returns the reason to cancel the closes, or {@code NONE}. */
-    Reason onFilled(AccountState account, Order order, int lots, long price) {
+    /**
+     * Follows a fill that the positions already include. Returns the cents to request from the shard.
+     *
+     * @param isWithheld whether the shard withholds the margin that the fill frees, for the current epoch
+     */
+    long onFilled(AccountState account, Order order, int lots, long price, boolean isWithheld) {
         if (account.isExitingSpread) {
             exits.onFilled(account, order, lots, price);
         } else if (account.closingLots == 0 && !hasReserve(account)) {
-            return Reason.NONE;
+            return 0;
         }
-        if (canEstimate(account)) {
-            return tryEstimateFill(account, order, lots) ? Reason.NONE : adjustReserve(account);
+        if (!canEstimate(account)) {
+            if (account.isExitingSpread) {
+                // The trade may move the marks, which arrive later.
+                searches.scheduleSearch(account);
+            }
+        } else if (tryEstimateFill(account, order, lots)) {
+            return 0;
         }
-        if (account.isExitingSpread || (account.closingLots > 0 && account.holdsBothSides())) {
-            // The trade may move the marks, which arrive later.
-            searches.scheduleSearch(account);
+        long deficit = computeDeficit(account);
+        long freedCents =
+                isWithheld && !exits.isExempt(account.member) ? Math.max(0, deficit - account.unfundedReserve) : 0;
+        long requestedCents = freedCents;
+        if (freedCents > 0 && holder.tryTake(account.member.getFundsSlice(), freedCents)) {
+            changeReserve(account, freedCents);
+            requestedCents = 0;
         }
+        account.requestedReserve += requestedCents;
         account.filledCloseBound = account.closeReserve;
-        return adjustReserve(account);
+        coverDeficit(account, deficit - freedCents);
+        return requestedCents;
     }
 
-    /** Returns the reason to cancel the closes, or {@code NONE}. */
-    Reason onClaimResolved(AccountState account, ClaimResult result) {
+    void onGrant(ReserveGrantDecoder grant) {
+        if (grant.epoch() == holder.getEpoch()) {
+            AccountState account = accounts.getAccount(grant.account());
+            account.requestedReserve -= grant.requestedAmount();
+            changeReserve(account, grant.amount());
+            // Closes may have filled on the requested amount.
+            account.filledCloseBound = account.closeReserve;
+            adjustReserve(account);
+        }
+    }
+
+    void onClaimResolved(AccountState account, ClaimResult result) {
         long claimedCents = account.claimedCloseReserve;
         account.claimedCloseReserve = 0;
         if (result == ClaimResult.GRANTED) {
-            addReserve(account, claimedCents);
-            return adjustReserve(account);
+            dropFencedReserve(account);
+            changeReserve(account, claimedCents);
         }
         long deficit = computeDeficit(account);
         // A cancel may have lowered the deficit to an amount that the member has.
-        return deficit < claimedCents && result == ClaimResult.DENIED
-                ? adjustReserve(account)
-                : judgeDeficit(account, deficit, result);
+        if (result == ClaimResult.GRANTED || (deficit < claimedCents && result == ClaimResult.DENIED)) {
+            coverDeficit(account, deficit);
+        } else {
+            cancelUnfundedCloses(account, deficit, result);
+        }
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         List<AccountState> holdingAccounts = accounts.getAccounts().stream()
-                .filter(account -> account.closeReserve > 0 || account.claimedCloseReserve > 0)
+                .filter(account -> account.closeReserve > 0
+                        || account.claimedCloseReserve > 0
+                        || account.requestedReserve > 0
+                        || account.unfundedReserve > 0)
                 .toList();
         Snapshots.writeEach(output, holdingAccounts, account -> {
             output.writeInt(account.index);
             output.writeLong(account.closeReserve);
             output.writeLong(account.claimedCloseReserve);
             output.writeInt(account.closeReserveEpoch);
+            Snapshots.writeLongs(output, account.requestedReserve, account.unfundedReserve, account.revokedReserve);
         });
         exits.writeSnapshot(output);
         searches.writeSnapshot(output, accounts);
@@ -278,53 +345,78 @@ final class CloseReserves {
             account.closeReserve = input.readLong();
             account.claimedCloseReserve = input.readLong();
             account.closeReserveEpoch = input.readInt();
+            if (Snapshots.getVersion(input) >= 4) {
+                account.requestedReserve = input.readLong();
+                account.unfundedReserve = input.readLong();
+                account.revokedReserve = input.readLong();
+            }
         });
         exits.readSnapshot(input, accounts);
         searches.readSnapshot(input, accounts);
     }
 
-    /** Makes the reserve exact. Returns the reason to cancel the closes, or {@code NONE}. */
-    Reason adjustReserve(AccountState account) {
-        long deficit = computeDeficit(account);
-        freeExcess(account, Math.max(0, -deficit));
-        if (account.isExitingSpread) {
-            exits.reviewExit(account, Math.max(0, deficit));
+    /** Makes the reserve exact, or cancels the closes that it cannot fund. */
+    void adjustReserve(AccountState account) {
+        coverDeficit(account, computeDeficit(account));
+    }
+
+    /** Releases exactly what the reserve does not need, and returns that amount. */
+    private long releaseExcess(AccountState account) {
+        if (!hasReserve(account) && !account.isExitingSpread) {
+            return 0;
         }
+        long deficit = computeDeficit(account);
+        long excess = applySearch(account, deficit);
+        if (deficit <= 0) {
+            abandonClaim(account);
+        }
+        return excess;
+    }
+
+    private void coverDeficit(AccountState account, long deficit) {
+        applySearch(account, deficit);
         if (account.claimedCloseReserve > 0 && deficit >= account.claimedCloseReserve) {
-            return Reason.NONE;
+            return;
         }
         abandonClaim(account);
         if (deficit <= 0) {
-            return Reason.NONE;
+            return;
         }
         Slice funds = account.member.getFundsSlice();
-        // The fill has freed margin at the ledger, which an earlier denial does not include.
+        // A fill may have freed margin at the ledger, which an earlier denial does not include.
         holder.expireDenial(funds);
         ClaimResult result =
                 holder.claimCredit(funds, deficit, FIRST_CLAIM_ID + account.index, holder.getParkDeadlineNs());
         switch (result) {
-            case GRANTED -> changeReserve(account, deficit);
-            case PENDING -> account.claimedCloseReserve = deficit;
-            default -> {
-                return judgeDeficit(account, deficit, result);
+            case GRANTED -> {
+                changeReserve(account, deficit);
+                account.unfundedReserve = 0;
             }
+            case PENDING -> account.claimedCloseReserve = deficit;
+            default -> cancelUnfundedCloses(account, deficit, result);
         }
-        return Reason.NONE;
     }
 
     private static boolean hasReserve(AccountState account) {
-        return account.closeReserve > 0 || account.claimedCloseReserve > 0 || account.isReserveEstimated;
+        return account.closeReserve > 0
+                || account.claimedCloseReserve > 0
+                || account.unfundedReserve > 0
+                || account.isReserveEstimated;
     }
 
     private boolean canEstimate(AccountState account) {
-        return account.closingLots > 0 && searches.isDeferred(account);
+        return account.closingLots > 0 && allowsEstimate(account);
     }
 
-    /** Returns false if the slice lacks what the fill adds to the estimate. */
+    /** Returns false if the slice lacks what the fill adds to the estimate, or the estimate is at its cap, which a fill moves. */
     private boolean tryEstimateFill(AccountState account, Order order, int lots) {
+        if (account.isReserveEstimated && account.closeReserve >= account.maxReserve) {
+            return false;
+        }
         long bound = contracts.getCloseCalculator().computeBound(order.contract, lots);
         long closedBound = order.isOpening ? 0 : bound;
         removeBound(account, closedBound);
+        account.maxReserve = Long.MAX_VALUE;
         account.filledCloseBound = capCents(account.filledCloseBound + closedBound);
         if (order.isOpening) {
             account.liveCloseBound = capCents(
@@ -354,13 +446,13 @@ final class CloseReserves {
             account.isReserveEstimated = true;
             account.unfundedSlack = computeUnfundedSlack(account);
             account.liveCloseBound = Math.max(account.closeReserve, computeMaxNeed(account));
+            account.maxReserve = computeMaxReserve(account);
             searches.scheduleSearch(account);
         }
     }
 
     /** The worst and the current requirement can each exceed the bounds of later fills by the slack. */
     private long computeUnfundedSlack(AccountState account) {
-        dropFencedReserve(account);
         long slack = contracts.getCloseCalculator().computeSlack(positions.getHeldLots(), account.index);
         return Math.max(0, Math.min(2 * slack, computeMaxNeed(account) - account.closeReserve));
     }
@@ -371,45 +463,66 @@ final class CloseReserves {
                 + calculator.computeSlack(positions.getHeldLots(), account.index));
     }
 
-    /** Ends the estimate after a search. */
-    private void freeExcess(AccountState account, long excess) {
+    private long computeMaxReserve(AccountState account) {
+        return contracts.getPortfolio().computeOffsetMargin(positions.getHeldLots(), account.index);
+    }
+
+    /** Ends the estimate after a search that found {@code deficit}, frees any excess and returns its amount. */
+    private long applySearch(AccountState account, long deficit) {
+        long excess = Math.max(0, -deficit - account.requestedReserve);
         if (excess > 0) {
             // The ledger collects the increase that fills have caused, so no order may reuse those funds first.
-            long filledCents = Math.min(excess, account.filledCloseBound);
+            long slack = account.isReserveEstimated && account.filledCloseBound > 0
+                    ? contracts.getCloseCalculator().computeSlack(positions.getHeldLots(), account.index)
+                    : 0;
+            long filledCents = Math.min(excess, account.filledCloseBound + slack);
             changeReserve(account, -excess);
             holder.returnCredit(account.member.getFundsSlice(), filledCents, holder.getEpoch());
             holder.releaseCredit(account.member.getFundsSlice(), excess - filledCents, holder.getEpoch());
         }
+        account.unfundedReserve = Math.max(0, deficit);
         account.isReserveEstimated = false;
         account.unfundedSlack = 0;
         account.liveCloseBound = 0;
         account.filledCloseBound = 0;
-    }
-
-    private Reason judgeDeficit(AccountState account, long deficit, ClaimResult failure) {
-        if (deficit <= 0 || exits.tryKeepCloses(account, deficit)) {
-            return Reason.NONE;
+        account.maxReserve = 0;
+        if (account.isExitingSpread) {
+            exits.reviewExit(account, account.unfundedReserve);
         }
-        return failure == ClaimResult.DENIED ? Reason.INSUFFICIENT_FUNDS : Reason.CREDIT_UNAVAILABLE;
+        return excess;
     }
 
-    /** Returns what the live closes need beyond the reserve, which is negative for an excess. */
+    private void cancelUnfundedCloses(AccountState account, long deficit, ClaimResult failure) {
+        if (deficit > 0 && !exits.tryKeepCloses(account, deficit)) {
+            cancels.cancelExcess(
+                    account,
+                    account.closeReserve + account.requestedReserve,
+                    failure == ClaimResult.DENIED ? Reason.INSUFFICIENT_FUNDS : Reason.CREDIT_UNAVAILABLE);
+        }
+    }
+
+    /** Returns what the live closes need beyond the frozen and the requested cents, which may be negative. */
     private long computeDeficit(AccountState account) {
+        return computeNeed(account) - account.closeReserve - account.requestedReserve;
+    }
+
+    private long computeNeed(AccountState account) {
         dropFencedReserve(account);
         if (account.closingLots == 0 || !account.holdsBothSides()) {
-            return -account.closeReserve;
+            return 0;
         }
         searches.recordSearch(account);
-        long increase = contracts
+        return capCents(contracts
                 .getCloseCalculator()
-                .computeIncrease(positions.getHeldLots(), positions.getClosingLots(), account.index);
-        return capCents(increase) - account.closeReserve;
+                .computeIncrease(positions.getHeldLots(), positions.getClosingLots(), account.index));
     }
 
     /** The ledger reclaims the credit of a fenced epoch itself. */
     private void dropFencedReserve(AccountState account) {
         if (account.closeReserveEpoch != holder.getEpoch()) {
             changeReserve(account, -account.closeReserve);
+            account.requestedReserve = 0;
+            account.unfundedReserve = 0;
             account.closeReserveEpoch = holder.getEpoch();
         }
     }
@@ -423,6 +536,7 @@ final class CloseReserves {
 
     private static void changeReserve(AccountState account, long cents) {
         account.closeReserve += cents;
+        account.revokedReserve = Math.max(0, account.revokedReserve + Math.min(0, cents));
         account.member.frozen = Math.addExact(account.member.frozen, cents);
     }
 }

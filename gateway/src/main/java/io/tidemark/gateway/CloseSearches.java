@@ -11,15 +11,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits how often the exact close reserve of a large portfolio is searched for: once in an interval, and within a rate limit
- * while its member is short of funds. In between, {@link CloseReserves} estimates the reserve.
+ * Limits how often the exact close reserve of a large portfolio is searched for: once in an interval, unless its member is
+ * short of funds. In between, {@link CloseReserves} estimates the reserve.
  */
 final class CloseSearches {
     private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    // Each account has 250 urgent searches a second, in bursts of as many.
-    private static final long URGENT_SEARCH_CHARGE_NS = TimeUnit.MILLISECONDS.toNanos(4);
-    private static final long MAX_CHARGE_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Positions positions;
 
@@ -41,7 +37,7 @@ final class CloseSearches {
         return nowNs;
     }
 
-    /** Returns whether only an urgent search is allowed now. */
+    /** Returns whether a search is allowed only for lack of funds. */
     boolean isDeferred(AccountState account) {
         return (account.isSearchScheduled || nowNs < account.nextSearchNs)
                 && account.holdsBothSides()
@@ -52,18 +48,6 @@ final class CloseSearches {
         if (!account.isSearchScheduled && isLarge(account)) {
             account.nextSearchNs = nowNs + INTERVAL_NS;
         }
-    }
-
-    boolean allowsUrgentSearch(AccountState account) {
-        return account.searchChargeEndNs < nowNs + MAX_CHARGE_NS;
-    }
-
-    boolean tryChargeUrgentSearch(AccountState account) {
-        if (!allowsUrgentSearch(account)) {
-            return false;
-        }
-        account.searchChargeEndNs = Math.max(account.searchChargeEndNs, nowNs) + URGENT_SEARCH_CHARGE_NS;
-        return true;
     }
 
     void scheduleSearch(AccountState account) {
@@ -99,7 +83,6 @@ final class CloseSearches {
         Snapshots.writeEach(output, searchedAccounts, account -> {
             output.writeInt(account.index);
             output.writeLong(account.nextSearchNs);
-            output.writeLong(account.searchChargeEndNs);
         });
         Snapshots.writeEach(output, scheduledAccounts, account -> {
             output.writeInt(account.index);
@@ -107,6 +90,7 @@ final class CloseSearches {
             output.writeLong(account.unfundedSlack);
             output.writeLong(account.liveCloseBound);
             output.writeLong(account.filledCloseBound);
+            output.writeLong(account.maxReserve);
         });
     }
 
@@ -114,7 +98,10 @@ final class CloseSearches {
         Snapshots.readEach(input, () -> {
             AccountState account = accounts.getAccount(input.readInt());
             account.nextSearchNs = input.readLong();
-            account.searchChargeEndNs = input.readLong();
+            if (Snapshots.getVersion(input) < 4) {
+                // The state of a rate limit.
+                input.readLong();
+            }
         });
         Snapshots.readEach(input, () -> {
             AccountState account = accounts.getAccount(input.readInt());
@@ -122,6 +109,7 @@ final class CloseSearches {
             account.unfundedSlack = input.readLong();
             account.liveCloseBound = input.readLong();
             account.filledCloseBound = input.readLong();
+            account.maxReserve = Snapshots.getVersion(input) >= 4 ? input.readLong() : Long.MAX_VALUE;
             addScheduledAccount(account);
         });
     }

@@ -66,7 +66,14 @@ final class CreditCheck {
         if (lots > 0 && limits.exceedMemberLimit(account, contract.product(), isLong, weightedLots)) {
             return Reason.MEMBER_POSITION_LIMIT;
         }
-        Reason outcome = leases.areHeld(account) ? takeFunds(request, account, cents) : waitForLeases(request, account);
+        // A member must be able to close while its shard is stopped, and no money depends on a lease.
+        boolean isCoveredClose = !request.isOpening
+                && cents
+                        <= request.reservedCents
+                                + account.member.getFundsSlice().getIdle();
+        Reason outcome = isCoveredClose || leases.areHeld(account)
+                ? takeFunds(request, account, cents)
+                : waitForLeases(request, account);
         request.hasLots = outcome == Reason.NONE
                 && (lots == 0 || limits.tryTakeLots(account, contract.product(), isLong, weightedLots));
         if (!request.hasWaitedForLedger) {
@@ -120,6 +127,8 @@ final class CreditCheck {
     Reason completeClaim(Request request, ClaimResult result) {
         if (result == ClaimResult.GRANTED) {
             request.reservedCents = request.claimedCents;
+        } else if (result != ClaimResult.PENDING) {
+            request.deniedCents = request.claimedCents;
         }
         if (result != ClaimResult.PENDING) {
             request.claimedCents = 0;

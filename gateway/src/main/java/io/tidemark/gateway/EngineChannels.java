@@ -87,9 +87,13 @@ final class EngineChannels {
         amend.sendTo(contracts.getEngineGroup(order.contract));
     }
 
-    void sendRemove(Order order) {
-        remove.getEncoder().orderKey(order.key);
-        remove.sendTo(contracts.getEngineGroup(order.contract));
+    /** Sends nothing if the order is being cancelled already. */
+    void requestRemoval(Order order, Reason reason) {
+        if (!order.isBeingCancelled()) {
+            order.setCancelReason(reason);
+            remove.getEncoder().orderKey(order.key);
+            remove.sendTo(contracts.getEngineGroup(order.contract));
+        }
     }
 
     void sendCancelOnDisconnect(Order order) {

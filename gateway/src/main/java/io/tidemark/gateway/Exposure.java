@@ -91,6 +91,10 @@ final class Exposure {
         return isBuy ? price > latestPrice : price < latestPrice;
     }
 
+    boolean exceedsLatestQuantity(long quantity) {
+        return quantity > latestQuantity;
+    }
+
     /** Returns whether one more version would only lower the quantity. */
     boolean isReduction(long quantity, long price) {
         return quantity < latestQuantity && price == latestPrice;

@@ -55,6 +55,7 @@ import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RemovalAckDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.protocol.wire.ReserveGrantDecoder;
 import io.tidemark.protocol.wire.RetractOrdersDecoder;
 import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseDecoder;
@@ -95,6 +96,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final OrderTable orders;
     private final CreditCheck credit;
     private final CloseReserves reserves;
+    private final CloseCancels closeCancels;
+    private final ReserveReviews reserveReviews;
+    private final FillAcks fillAcks;
     private final StepPermits stepPermits;
     private final OrderLifecycle lifecycle;
     private final ParkedRequests parkedRequests;
@@ -124,6 +128,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
     private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
     private final AllocationDecoder allocation = new AllocationDecoder();
+    private final ReserveGrantDecoder reserveGrant = new ReserveGrantDecoder();
     private final AdmissionVerdictDecoder verdict = new AdmissionVerdictDecoder();
 
     private long nowNs;
@@ -151,18 +156,21 @@ public final class Gateway implements StateMachine, CommandForwarder {
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
         stepPermits = new StepPermits(layout, writer);
-        reserves = new CloseReserves(accounts, contracts, positions, holder, stepPermits);
-        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, reserves, counters);
         var engines = new EngineChannels(layout, contracts, outbox, this::cancelsOnDisconnect);
+        pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
+        closeCancels = new CloseCancels(contracts, positions, orders, holder, pacer, engines);
+        reserves = new CloseReserves(accounts, contracts, positions, holder, stepPermits, closeCancels);
+        reserveReviews = new ReserveReviews(accounts, reserves, writer);
+        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, reserves, counters);
         fixAcceptor = new FixAcceptor(index, new FixLookup(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
+        fillAcks = new FillAcks(layout, accounts, outbox);
         lifecycle = new OrderLifecycle(
-                accounts, contracts, positions, orders, pendingRequests, holder, reserves, engines, events);
+                accounts, contracts, positions, orders, pendingRequests, holder, reserves, engines, fillAcks, events);
         var admission = new Admission(
                 contracts, positions, orders, pendingRequests, credit, reserves, engines, lifecycle, events);
         parkedRequests = new ParkedRequests(admission, credit, orders);
-        pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
-        shortfalls = new Shortfalls(accounts, orders, lifecycle, pacer);
+        shortfalls = new Shortfalls(accounts, orders, lifecycle, reserves, pacer);
         massCancelConfirmations = new MassCancelConfirmations(layout, writer, (clientId, requestId) -> {
             if (clientId < 0) {
                 fixAcceptor.onMassCancelConfirmed(clientId, requestId);
@@ -171,7 +179,15 @@ public final class Gateway implements StateMachine, CommandForwarder {
             }
         });
         cancelScan = new CancelScan(
-                settings, contracts, orders, lifecycle, engines, massCancelConfirmations, shortfalls, pacer);
+                settings,
+                contracts,
+                orders,
+                lifecycle,
+                engines,
+                massCancelConfirmations,
+                shortfalls,
+                closeCancels,
+                pacer);
         cancellations = new Cancellations(cancelScan, orders, pendingRequests, parkedRequests, lifecycle, events);
         massCancels = new MassCancels(
                 settings,
@@ -269,6 +285,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         parkedRequests.beginEntry(logTimeNs);
         massCancels.beginEntry(logTimeNs);
         reserves.getSearches().beginEntry(logTimeNs);
+        reserveReviews.beginEntry(logTimeNs);
         pacer.beginEntry(logTimeNs);
         shedder.beginEntry(logTimeNs);
         fixAcceptor.beginEntry(logTimeNs, wallTimeUs);
@@ -326,7 +343,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case OrderAdmittedDecoder.TEMPLATE_ID -> lifecycle.onAdmitted(wrapDecoder(admitted, buffer, offset));
             case LotsReservedDecoder.TEMPLATE_ID -> lifecycle.onLotsReserved(wrapDecoder(reserved, buffer, offset));
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
-            case MarkDecoder.TEMPLATE_ID -> contracts.onMark(sourceGroup, buffer, offset);
+            case MarkDecoder.TEMPLATE_ID -> {
+                contracts.onMark(sourceGroup, buffer, offset);
+                reserveReviews.schedulePass();
+            }
+            case ReserveGrantDecoder.TEMPLATE_ID -> reserves.onGrant(wrapDecoder(reserveGrant, buffer, offset));
             case AllocationDecoder.TEMPLATE_ID -> {
                 holder.onMessage(buffer, offset);
                 reserves.onAllocation(wrapDecoder(allocation, buffer, offset));
@@ -356,10 +377,12 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancelOnDisconnect.endEntry(nowNs);
         cancelScan.endEntry();
         massCancelConfirmations.sendProbes();
-        lifecycle.adjustDueReserves();
+        reserves.adjustDueReserves();
+        reserveReviews.runPassStep();
         parkedRequests.endEntry();
         reserves.getExits().returnUnusedPermits();
         holder.endEntry();
+        reserveReviews.sendDueAcks();
     }
 
     @Override
@@ -367,8 +390,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         long creditDeadlineNs = Math.min(holder.getNextDeadlineNs(), parkedRequests.getNextDeadlineNs());
         long sessionDeadlineNs = Math.min(cancelOnDisconnect.getNextDeadlineNs(), fixAcceptor.getNextDeadlineNs());
         long controlDeadlineNs = Math.min(leases.getNextDeadlineNs(), earlyRemovals.getNextDeadlineNs());
-        long scanDeadlineNs =
-                Math.min(cancelScan.getNextDeadlineNs(), reserves.getSearches().getNextDeadlineNs());
+        long reserveDeadlineNs =
+                Math.min(reserves.getSearches().getNextDeadlineNs(), reserveReviews.getNextDeadlineNs());
+        long scanDeadlineNs = Math.min(cancelScan.getNextDeadlineNs(), reserveDeadlineNs);
         return Math.min(Math.min(controlDeadlineNs, scanDeadlineNs), Math.min(creditDeadlineNs, sessionDeadlineNs));
     }
 
@@ -389,6 +413,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         pendingRequests.writeSnapshot(output, orders);
         parkedRequests.writeSnapshot(output);
         reserves.writeSnapshot(output);
+        closeCancels.writeSnapshot(output);
+        reserveReviews.writeSnapshot(output);
+        fillAcks.writeSnapshot(output);
         cancelOnDisconnect.writeSnapshot(output);
         fixAcceptor.writeSnapshot(output);
         cancelScan.writeSnapshot(output);
@@ -415,6 +442,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         pendingRequests.readSnapshot(input, orders);
         parkedRequests.readSnapshot(input, accounts);
         reserves.readSnapshot(input);
+        closeCancels.readSnapshot(input, accounts);
+        reserveReviews.readSnapshot(input);
+        fillAcks.readSnapshot(input);
         cancelOnDisconnect.readSnapshot(input);
         fixAcceptor.readSnapshot(input);
         cancelScan.readSnapshot(input);
@@ -462,7 +492,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         if (claimId < CloseReserves.FIRST_CLAIM_ID) {
             parkedRequests.onClaimResolved(accounts.getAccount(Math.toIntExact(claimId)), result);
         } else {
-            lifecycle.onReserveClaimResolved(
+            reserves.onClaimResolved(
                     accounts.getAccount(Math.toIntExact(claimId - CloseReserves.FIRST_CLAIM_ID)), result);
         }
     }
@@ -527,12 +557,13 @@ public final class Gateway implements StateMachine, CommandForwarder {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case ReferenceChangeDecoder.TEMPLATE_ID -> {
-                if (settings.applyReferenceChange(buffer, offset).stream()
-                        .anyMatch(ReferenceUpdate.AddSpread.class::isInstance)) {
-                    reserves.scheduleHedgeSearches();
-                }
+                boolean changesMargin =
+                        settings.applyReferenceChange(buffer, offset).stream().anyMatch(Gateway::changesMargin);
                 contracts.applySettings();
                 accounts.applySettings();
+                if (changesMargin) {
+                    reserveReviews.reviewAccounts(accounts.getAccounts());
+                }
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {
                 OrderSelection selection = settings.applyKillSwitch(buffer, offset);
@@ -547,12 +578,24 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 CloseExemptionDecoder exemption = wrapDecoder(new CloseExemptionDecoder(), buffer, offset);
                 reserves.getExits().setExempt(exemption.member(), exemption.exempt() == Flag.TRUE);
+                GatewayMember member = accounts.findMember(exemption.member());
+                if (member != null && exemption.exempt() != Flag.TRUE) {
+                    reserveReviews.reviewAccounts(member.accounts);
+                }
             }
             case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
             case ChangeEndDecoder.TEMPLATE_ID ->
-                ExchangeSettings.acknowledgeChange(sourceGroup, buffer, offset, writer);
+                reserveReviews.onChangeEnd(
+                        sourceGroup,
+                        wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber());
             default -> throw Invariant.createViolation("a gateway cannot handle message template " + templateId);
         }
+    }
+
+    private static boolean changesMargin(ReferenceUpdate update) {
+        return update instanceof ReferenceUpdate.AddSpread
+                || update instanceof ReferenceUpdate.SetMarginRate
+                || update instanceof ReferenceUpdate.SetMinMargin;
     }
 
     /** No request that was sent with the old token may pass later, since the change may be reported as complete. */

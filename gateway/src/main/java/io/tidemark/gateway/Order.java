@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import io.tidemark.gateway.fix.GatewayLookup;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -63,6 +64,9 @@ final class Order implements GatewayLookup.OrderState {
 
     /** Whether the engine has a price nearer to the mark than {@link #price}, whose loss is not secured. */
     boolean isProtected;
+
+    /** Whether a close is protected because the funds for its loss did not arrive, rather than being denied. */
+    boolean wasCreditUnavailable;
 
     boolean isImmediateOrCancel;
 
@@ -220,6 +224,7 @@ final class Order implements GatewayLookup.OrderState {
             output.writeLong(requestId);
         }
         output.writeBoolean(securesLoss);
+        output.writeBoolean(wasCreditUnavailable);
         if (filledQuantity > 0) {
             output.writeLong(averagePriceFloor);
             output.writeInt(averagePriceRemainder);
@@ -252,6 +257,7 @@ final class Order implements GatewayLookup.OrderState {
         isUndecided = input.readBoolean();
         requestId = isUndecided ? input.readLong() : 0;
         securesLoss = input.readBoolean();
+        wasCreditUnavailable = Snapshots.getVersion(input) >= 4 && input.readBoolean();
         if (filledQuantity > 0) {
             averagePriceFloor = input.readLong();
             averagePriceRemainder = input.readInt();

@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
@@ -10,7 +9,6 @@ import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.Reason;
-import java.util.Comparator;
 
 /** Every change to a live order, from its departure for the engine to its end, with the credit and the lots that move with it. */
 final class OrderLifecycle {
@@ -23,6 +21,7 @@ final class OrderLifecycle {
     private final LimitSlices limits;
     private final CloseReserves reserves;
     private final EngineChannels engines;
+    private final FillAcks fillAcks;
     private final EventWriter events;
     private final Exposure exposure = new Exposure();
 
@@ -35,6 +34,7 @@ final class OrderLifecycle {
             Holder holder,
             CloseReserves reserves,
             EngineChannels engines,
+            FillAcks fillAcks,
             EventWriter events) {
         this.accounts = accounts;
         this.contracts = contracts;
@@ -45,6 +45,7 @@ final class OrderLifecycle {
         limits = accounts.getLimitSlices();
         this.reserves = reserves;
         this.engines = engines;
+        this.fillAcks = fillAcks;
         this.events = events;
     }
 
@@ -73,6 +74,7 @@ final class OrderLifecycle {
         order.isMarket = request.price == Messages.NO_PRICE;
         order.price = contracts.getWorstPrice(request.contract, request.isBuy, request.price);
         order.isProtected = protectionPrice != order.price;
+        order.wasCreditUnavailable = request.wasCreditUnavailable;
         order.freezePrice = request.freezePrice;
         order.lotMargin = lotMargin;
         order.securesLoss = request.lotLoss > 0;
@@ -135,42 +137,7 @@ final class OrderLifecycle {
 
     /** Asks the engine to remove the order. It keeps what it holds until the engine confirms, as it may still fill. */
     void requestRemoval(Order order, Reason reason) {
-        if (!order.isBeingCancelled()) {
-            order.setCancelReason(reason);
-            engines.sendRemove(order);
-        }
-    }
-
-    /** Cancels the closes of {@code account} in each hedge whose requirement can rise. */
-    void cancelHedgeCloses(AccountState account, Reason reason) {
-        int reviewedContract = -1;
-        boolean canRaiseRequirement = false;
-        for (Order order : orders.streamOrders(account)
-                .filter(order -> !order.isOpening && order.epoch == holder.getEpoch())
-                .sorted(Comparator.comparingInt(order -> order.contract))
-                .toList()) {
-            if (order.contract != reviewedContract) {
-                reviewedContract = order.contract;
-                canRaiseRequirement = reserves.canRaiseRequirement(account, order.contract);
-            }
-            if (canRaiseRequirement) {
-                requestRemoval(order, reason);
-            }
-        }
-        // The marks may have moved so that no close needs the reserve any more.
-        reserves.releaseExcess(account);
-    }
-
-    /** Replaces the estimated close reserves that are due by exact ones. */
-    void adjustDueReserves() {
-        CloseSearches searches = reserves.getSearches();
-        for (AccountState account = searches.pollDueAccount(); account != null; account = searches.pollDueAccount()) {
-            cancelUnfundedCloses(account, reserves.adjustReserve(account));
-        }
-    }
-
-    void onReserveClaimResolved(AccountState account, ClaimResult result) {
-        cancelUnfundedCloses(account, reserves.onClaimResolved(account, result));
+        engines.requestRemoval(order, reason);
     }
 
     void onAdmitted(OrderAdmittedDecoder report) {
@@ -223,9 +190,10 @@ final class OrderLifecycle {
         order.addFill(lots, fill.price());
         order.heldLots -= lots;
         addFrozen(order, account, -fill.frozenAmount());
+        boolean heldBothSides = account.holdsBothSides();
         positions.applyFill(order, lots);
         if (order.securesLoss) {
-            returnSecuredLoss(order, account);
+            returnSecuredLoss(order, account, fill);
         }
         releaseExcess(order, account);
         if (!order.isOpening) {
@@ -233,12 +201,16 @@ final class OrderLifecycle {
             holder.expireDenial(account.member.getFundsSlice());
         }
         events.emitFilled(account, order, fill);
-        Reason cancelReason = reserves.onFilled(account, order, lots, fill.price());
+        boolean isAckAwaited = FillAcks.isAwaited(fill);
+        long requestedCents =
+                reserves.onFilled(account, order, lots, fill.price(), isAckAwaited && order.epoch == holder.getEpoch());
+        if (isAckAwaited) {
+            fillAcks.acknowledgeFill(account, order, fill, heldBothSides, requestedCents);
+        }
         if (order.getOpenQuantity() == 0) {
             releaseAll(order, account);
             endOrder(order, account);
         }
-        cancelUnfundedCloses(account, cancelReason);
     }
 
     void onRemoved(OrderRemovedDecoder report) {
@@ -255,8 +227,8 @@ final class OrderLifecycle {
         } else {
             boolean isUnfunded =
                     order.isProtected && report.reason() == Reason.IOC_UNFILLED && !order.isImmediateOrCancel;
-            events.emitCancelled(
-                    account, order, 0, isUnfunded ? Reason.INSUFFICIENT_FUNDS : report.reason(), releasedCents);
+            Reason denial = order.wasCreditUnavailable ? Reason.CREDIT_UNAVAILABLE : Reason.INSUFFICIENT_FUNDS;
+            events.emitCancelled(account, order, 0, isUnfunded ? denial : report.reason(), releasedCents);
         }
         endOrder(order, account);
     }
@@ -280,17 +252,14 @@ final class OrderLifecycle {
         holder.addProvisional(account.member.getFundsSlice(), cents, order.epoch);
     }
 
-    private void cancelUnfundedCloses(AccountState account, Reason reason) {
-        if (reason != Reason.NONE) {
-            cancelHedgeCloses(account, reason);
-        }
-    }
-
     /** The ledger records the loss of a fill out of its pool, so no order may reuse what the filled lots had frozen. */
-    private void returnSecuredLoss(Order order, AccountState account) {
+    private void returnSecuredLoss(Order order, AccountState account, OrderFilledDecoder fill) {
         long cents = order.frozen - exposure.computeFigures(order).getCents();
         addFrozen(order, account, -cents);
         holder.returnCredit(account.member.getFundsSlice(), cents, order.epoch);
+        if (cents > 0 && FillAcks.isAwaited(fill)) {
+            fillAcks.sendLossReturn(account, order, fill, cents);
+        }
     }
 
     /** Returns the released cents, with those of the account's close reserve. */

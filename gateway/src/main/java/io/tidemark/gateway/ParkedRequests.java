@@ -91,6 +91,7 @@ final class ParkedRequests {
         Reason outcome = credit.completeClaim(queue.getFirst(), result);
         if (outcome != Reason.NONE) {
             Request request = queue.getFirst();
+            request.creditDeadlineNs = computeCreditDeadlineNs(request, queue);
             if (!admission.tryDecideWithoutCredit(request, account, outcome)) {
                 scheduleLeaseTimeout(account);
                 return;

@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -45,6 +46,9 @@ final class Request {
 
     long addedReserve;
 
+    /** Of the latest evaluation: whether a close secures no loss because the funds for it did not arrive. */
+    boolean wasCreditUnavailable;
+
     /** The log time until which the current evaluation may wait for credit. */
     long creditDeadlineNs;
 
@@ -58,8 +62,11 @@ final class Request {
     /** The amount of the pending claim, or 0. */
     long claimedCents;
 
-    /** While a close waits for the permit of an unfunded step, the reason for which its funds were refused. Otherwise {@code NONE}. */
+    /** While a close waits for a smaller claim or a step's permit, the reason for which its funds were refused. Otherwise {@code NONE}. */
     Reason stepDenial = Reason.NONE;
+
+    /** The smallest amount that was refused. A close that needs less tries again. */
+    long deniedCents;
 
     /** What a granted claim has taken. It is 0 between entries. */
     long reservedCents;
@@ -100,6 +107,7 @@ final class Request {
         output.writeBoolean(hasWaitedForLedger);
         output.writeShort(stepDenial.value());
         output.writeLong(claimedCents);
+        output.writeLong(deniedCents);
         output.writeInt(contract);
         if (!isReplace) {
             output.writeBoolean(isBuy);
@@ -122,6 +130,7 @@ final class Request {
         hasWaitedForLedger = input.readBoolean();
         stepDenial = Reason.get(input.readShort());
         claimedCents = input.readLong();
+        deniedCents = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
         contract = input.readInt();
         if (!isReplace) {
             isBuy = input.readBoolean();
@@ -138,5 +147,6 @@ final class Request {
         freezePrice = Messages.NO_PRICE;
         hasWaitedForLedger = false;
         stepDenial = Reason.NONE;
+        deniedCents = 0;
     }
 }

@@ -19,6 +19,7 @@ final class Shortfalls {
     private final AccountStates accounts;
     private final OrderTable orders;
     private final OrderLifecycle lifecycle;
+    private final CloseReserves reserves;
     private final StepPacer pacer;
 
     /** By member. */
@@ -27,7 +28,13 @@ final class Shortfalls {
     /** The latest cap of each member that has not started. It does not restart a running one, which might then never end. */
     private final Map<Integer, ShortfallCancels> queued = new TreeMap<>();
 
-    Shortfalls(AccountStates accounts, OrderTable orders, OrderLifecycle lifecycle, StepPacer pacer) {
+    Shortfalls(
+            AccountStates accounts,
+            OrderTable orders,
+            OrderLifecycle lifecycle,
+            CloseReserves reserves,
+            StepPacer pacer) {
+        this.reserves = reserves;
         this.accounts = accounts;
         this.orders = orders;
         this.lifecycle = lifecycle;
@@ -99,8 +106,9 @@ final class Shortfalls {
         }
         for (AccountState account : holders) {
             if (reserveCents > shortfall.getMaxFrozen()) {
+                long excessCents = reserveCents - shortfall.getMaxFrozen();
                 reserveCents -= account.closeReserve;
-                lifecycle.cancelHedgeCloses(account, Reason.SHORTFALL);
+                reserves.revokeReserve(account, excessCents);
             }
         }
         return false;

@@ -54,6 +54,10 @@ final class SpreadExits {
         long singleLotCents;
 
         boolean isLastStepLong;
+
+        // The leg whose step limits the exit. The contract is NOT_FOUND before the first step.
+        int stepContract = ReferenceData.NOT_FOUND;
+        boolean isStepLong;
     }
 
     SpreadExits(Contracts contracts, Positions positions, StepPermits permits) {
@@ -90,11 +94,16 @@ final class SpreadExits {
         if (awaitsOtherLeg && exit.isLastStepLong == isLong) {
             return StepResult.REFUSED;
         }
-        if (!account.isExitingSpread && lots == 1 && deficit == 0) {
-            exit.singleLotCents = increase;
-        }
-        long stepCents = Math.max(computeStepCents(account, contract, isLong), computeLiveStepCents(account));
-        if (!isWithinStep(account, exit, deficit + increase, stepCents)) {
+        boolean continuesExit = exit.stepContract != ReferenceData.NOT_FOUND
+                && contracts
+                        .getCloseCalculator()
+                        .areInOneHedge(exit.baseline, BASELINE_ACCOUNT, contract, exit.stepContract);
+        long firstLotCents = !account.isExitingSpread && lots == 1 && deficit == 0 ? increase : 0;
+        long singleLotCents = continuesExit ? exit.singleLotCents : firstLotCents;
+        long ownStepCents = computeStepCents(account, contract, isLong);
+        long liveStepCents = continuesExit ? computeLiveStepCents(account, exit) : 0;
+        long maxCents = Math.max(singleLotCents, Math.max(ownStepCents, liveStepCents));
+        if (!isWithinStep(account, exit, deficit + increase, maxCents)) {
             return StepResult.REFUSED;
         }
         if (!permits.isHeld(account.member.index)) {
@@ -102,14 +111,21 @@ final class SpreadExits {
         }
         addExit(account, exit);
         exit.isLastStepLong = isLong;
+        exit.singleLotCents = singleLotCents;
+        if (ownStepCents >= liveStepCents) {
+            exit.stepContract = contract;
+            exit.isStepLong = isLong;
+        }
         return StepResult.ADDED;
     }
 
     /** Returns whether the live closes may stay although they need {@code deficit} beyond the account's reserve. */
     boolean tryKeepCloses(AccountState account, long deficit) {
-        return isExempt(account.member)
-                || (account.isExitingSpread
-                        && isWithinStep(account, getOrCreateExit(account), deficit, computeLiveStepCents(account)));
+        if (isExempt(account.member) || !account.isExitingSpread) {
+            return isExempt(account.member);
+        }
+        Exit exit = getOrCreateExit(account);
+        return isWithinStep(account, exit, deficit, Math.max(exit.singleLotCents, computeLiveStepCents(account, exit)));
     }
 
     /** Must be called for each fill of an account that is exiting a spread. */
@@ -164,6 +180,8 @@ final class SpreadExits {
             output.writeLong(entry.getValue().lossCents);
             output.writeLong(entry.getValue().singleLotCents);
             output.writeBoolean(entry.getValue().isLastStepLong);
+            output.writeInt(entry.getValue().stepContract);
+            output.writeBoolean(entry.getValue().isStepLong);
         });
     }
 
@@ -172,17 +190,23 @@ final class SpreadExits {
         permits.readSnapshot(input);
         Snapshots.readEach(input, () -> {
             Exit exit = new Exit();
-            addExit(accounts.getAccount(input.readInt()), exit);
+            AccountState account = accounts.getAccount(input.readInt());
+            addExit(account, exit);
             exit.baseline = PositionStore.readFrom(input);
             exit.lossCents = input.readLong();
             exit.singleLotCents = input.readLong();
             exit.isLastStepLong = input.readBoolean();
+            if (Snapshots.getVersion(input) >= 4) {
+                exit.stepContract = input.readInt();
+                exit.isStepLong = input.readBoolean();
+            } else {
+                findStepLeg(account, exit);
+            }
         });
     }
 
-    private boolean isWithinStep(AccountState account, Exit exit, long deficit, long stepCents) {
-        long unfundedCents = computeUnfundedIncrease(account, exit, deficit) + exit.lossCents;
-        return unfundedCents <= Math.max(stepCents, exit.singleLotCents);
+    private boolean isWithinStep(AccountState account, Exit exit, long deficit, long maxCents) {
+        return computeUnfundedIncrease(account, exit, deficit) + exit.lossCents <= maxCents;
     }
 
     private void addExit(AccountState account, Exit exit) {
@@ -228,20 +252,24 @@ final class SpreadExits {
         return CloseReserves.capCents(contracts.getPortfolio().computeRequirement(store, account));
     }
 
-    /** Returns the margin of the largest step among the legs that have a live close. */
-    private long computeLiveStepCents(AccountState account) {
+    /** Returns the margin of the step that limits the exit, or 0 if its leg has no live close. */
+    private long computeLiveStepCents(AccountState account, Exit exit) {
+        return positions.getClosingLots().getLots(account.index, exit.stepContract, exit.isStepLong) == 0
+                ? 0
+                : computeStepCents(account, exit.stepContract, exit.isStepLong);
+    }
+
+    /** Release 0.3.0 did not record the leg of a step. This takes a hedged one with a live close on the last step's side. */
+    private void findStepLeg(AccountState account, Exit exit) {
         PositionStore closing = positions.getClosingLots();
-        long stepCents = 0;
+        exit.isStepLong = exit.isLastStepLong;
         for (int entry = 0; entry < closing.getEntryCount(account.index); entry++) {
             int contract = closing.getEntryContract(account.index, entry);
-            if (closing.getEntryLongLots(account.index, entry) > 0) {
-                stepCents = Math.max(stepCents, computeStepCents(account, contract, /* isLong= */ true));
-            }
-            if (closing.getEntryShortLots(account.index, entry) > 0) {
-                stepCents = Math.max(stepCents, computeStepCents(account, contract, /* isLong= */ false));
+            if (closing.getLots(account.index, contract, exit.isStepLong) > 0
+                    && contracts.getCloseCalculator().isHedged(positions.getHeldLots(), account.index, contract)) {
+                exit.stepContract = contract;
             }
         }
-        return stepCents;
     }
 
     private long computeStepCents(AccountState account, int contract, boolean isLong) {

@@ -12,8 +12,11 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
+import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
+import io.tidemark.protocol.wire.LossReturnDecoder;
+import io.tidemark.protocol.wire.ReserveGrantEncoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseEncoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
@@ -33,6 +36,7 @@ final class EscrowPeers {
     private record Envelope(int source, int destination, DirectBuffer message) {}
 
     private final GroupLayout layout;
+    private final Supplier<ReferenceData> referenceData;
     private final BiConsumer<Integer, DirectBuffer> gatewayChannel;
     private final Map<Integer, Lender> lenders = new HashMap<>();
     private final Map<Integer, Holder> holders = new HashMap<>();
@@ -46,6 +50,7 @@ final class EscrowPeers {
             Supplier<ReferenceData> referenceData,
             BiConsumer<Integer, DirectBuffer> gatewayChannel) {
         this.layout = layout;
+        this.referenceData = referenceData;
         this.gatewayChannel = gatewayChannel;
         for (int group = 1; group < layout.getGroupCount(); group++) {
             if (layout.getRole(group) == Role.LEDGER) {
@@ -151,10 +156,32 @@ final class EscrowPeers {
                     new StepPermitResponseEncoder(),
                     message -> message.member(member).granted(Messages.toFlag(true)));
             inFlight.add(new Envelope(envelope.destination(), 0, new UnsafeBuffer(grant)));
-        } else if (templateId != ChangeAckDecoder.TEMPLATE_ID && templateId != StepPermitReturnDecoder.TEMPLATE_ID) {
+        } else if (templateId == FillAckDecoder.TEMPLATE_ID) {
+            grantReserve(envelope, Messages.wrapDecoder(new FillAckDecoder(), envelope.message(), 0), nowNs);
+        } else if (templateId != ChangeAckDecoder.TEMPLATE_ID
+                && templateId != LossReturnDecoder.TEMPLATE_ID
+                && templateId != StepPermitReturnDecoder.TEMPLATE_ID) {
             Lender lender = lenders.get(envelope.destination());
             lender.beginEntry(nowNs);
             lender.onMessage(envelope.source(), envelope.message(), 0);
+            lender.endEntry();
+        }
+    }
+
+    private void grantReserve(Envelope envelope, FillAckDecoder ack, long nowNs) {
+        Lender lender = lenders.get(envelope.destination());
+        if (ack.requestedReserve() > 0 && ack.epoch() >= lender.getFirstUnfencedEpoch(0)) {
+            long resource = ResourceIds.getFunds(referenceData.get().getAccountMember(ack.account()));
+            lender.beginEntry(nowNs);
+            long amount = lender.lendReserve(lender.getPool(resource), 0, ack.epoch(), ack.requestedReserve());
+            byte[] grant = Messages.encode(
+                    new ReserveGrantEncoder(),
+                    message -> message.resource(resource)
+                            .requestedAmount(ack.requestedReserve())
+                            .amount(amount)
+                            .account(ack.account())
+                            .epoch(ack.epoch()));
+            inFlight.add(new Envelope(envelope.destination(), 0, new UnsafeBuffer(grant)));
             lender.endEntry();
         }
     }

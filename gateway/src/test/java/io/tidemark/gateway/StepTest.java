@@ -7,6 +7,7 @@ import io.tidemark.escrow.StepPacer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchEncoder;
 import io.tidemark.protocol.wire.MassCancelEncoder;
@@ -130,6 +131,24 @@ class StepTest extends GatewayFixture {
         }
 
         expectCancels(Reason.SHORTFALL, 14, ORDER_COUNT);
+    }
+
+    @Test
+    void shortfallCancelsClosesInSteps() {
+        sendMassCancel(MEMBER, -1, -1, Side.NULL_VAL);
+        runEngine();
+        placeOrder(HOLDING_ACCOUNT, 100, Side.SELL, 10, 100);
+        fillOrder(100, 10, 100);
+        for (long orderId = 101; orderId <= 110; orderId++) {
+            sendSell(orderId, 1, Effect.CLOSE);
+            runLedger();
+        }
+        runEngine();
+
+        sendFromShard(new ReduceFrozenEncoder(), target -> target.member(MEMBER).maxFrozen(25_00));
+        runSteps();
+
+        expectCancels(Reason.SHORTFALL, 103, 110);
     }
 
     private void runSteps() {

@@ -27,6 +27,8 @@ final class EngineFeeds {
     private final Corrector corrector;
     private final FundsMonitor monitor;
     private final PositionLimits limits;
+    private final GatewayPositions gatewayPositions;
+    private final ReturnedLosses returnedLosses;
     private final long[] fillCounts;
     private final long[] markCounts;
     private final BitSet filledMembers = new BitSet();
@@ -49,6 +51,8 @@ final class EngineFeeds {
         this.corrector = corrector;
         this.monitor = monitor;
         this.limits = limits;
+        gatewayPositions = new GatewayPositions(shard, members, monitor);
+        returnedLosses = new ReturnedLosses(shard, members);
         fillCounts = new long[shard.layout.engineCount()];
         markCounts = new long[shard.layout.engineCount()];
     }
@@ -65,8 +69,18 @@ final class EngineFeeds {
                     pool, referenceData.getAccountGateway(fill.account()), fill.epoch(), fill.frozenAmount());
             shard.lender.settleFill(pool, engineGroup, 0, fill.topUpAmount());
             corrector.applyFill(member, fill);
+            gatewayPositions.onReport(fill);
+            returnedLosses.onReport(fill);
             filledMembers.set(member.index);
         }
+    }
+
+    ReturnedLosses getReturnedLosses() {
+        return returnedLosses;
+    }
+
+    GatewayPositions getGatewayPositions() {
+        return gatewayPositions;
     }
 
     /** Updates the figures and pools of the members with new fills. Must precede any use of those. */
@@ -76,6 +90,7 @@ final class EngineFeeds {
             monitor.onFiguresChanged(members.getMember(index));
         }
         filledMembers.clear();
+        gatewayPositions.updatePools();
     }
 
     /** Applies a {@code Mark}, which only an engine of release 0.1.0 sent to shards. */
@@ -115,6 +130,8 @@ final class EngineFeeds {
         Snapshots.writeLongs(output, markCounts);
         Snapshots.writeBits(output, tradedProducts);
         feedMonitor.writeSnapshot(output);
+        gatewayPositions.writeSnapshot(output);
+        returnedLosses.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -122,5 +139,7 @@ final class EngineFeeds {
         Snapshots.readLongs(input, markCounts);
         Snapshots.readBits(input, tradedProducts);
         feedMonitor.readSnapshot(input);
+        gatewayPositions.readSnapshot(input);
+        returnedLosses.readSnapshot(input);
     }
 }

@@ -38,6 +38,7 @@ import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DeficitReportDecoder;
 import io.tidemark.protocol.wire.ExpiredLotsDecoder;
 import io.tidemark.protocol.wire.FeedProgressDecoder;
+import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LeadTradeDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
@@ -45,6 +46,7 @@ import io.tidemark.protocol.wire.LimitDemandDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.LoggedCommandPartDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
+import io.tidemark.protocol.wire.LossReturnDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
@@ -77,6 +79,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
+    private final FillAckDecoder fillAckDecoder = new FillAckDecoder();
     private final FeedProgressDecoder progressDecoder = new FeedProgressDecoder();
     private final LeaseRequestDecoder leaseRequestDecoder = new LeaseRequestDecoder();
 
@@ -196,6 +199,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 recorder.addFill(fillDecoder);
             }
             case MarkTradeDecoder.TEMPLATE_ID, LeadTradeDecoder.TEMPLATE_ID -> feeds.onTrade(buffer, offset);
+            case FillAckDecoder.TEMPLATE_ID ->
+                feeds.getGatewayPositions().onAck(Messages.wrapDecoder(fillAckDecoder, buffer, offset));
+            case LossReturnDecoder.TEMPLATE_ID ->
+                feeds.getReturnedLosses().onReturn(Messages.wrapDecoder(new LossReturnDecoder(), buffer, offset));
             case FeedProgressDecoder.TEMPLATE_ID ->
                 feeds.onProgress(sourceGroup, Messages.wrapDecoder(progressDecoder, buffer, offset));
             case CreditRequestDecoder.TEMPLATE_ID, LimitDemandDecoder.TEMPLATE_ID -> {
@@ -282,6 +289,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     public void endEntry() {
         feeds.publishFills();
         leases.endEntry();
+        feeds.getGatewayPositions().releaseReclaimedEpochs();
         corrector.runSlice(monitor::onFiguresChanged);
         settlement.settleIfReady();
         deficits.publishChanges();

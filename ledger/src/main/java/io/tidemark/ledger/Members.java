@@ -175,6 +175,14 @@ final class Members {
         isFilled.clear();
     }
 
+    /** Returns the requirement of one of the member's accounts. It must follow {@link #recomputeFilledAccounts}. */
+    long getAccountRequirement(LedgerMember member, int account) {
+        if (requirementVersions.getLong(account) != member.valuation.version) {
+            cacheRequirement(member, account);
+        }
+        return requirements.getLong(account);
+    }
+
     /** Adds to {@code sum} what the member's positions gain when the marks move from {@code from} to {@code to}. */
     void addGain(LedgerMember member, Valuation from, Valuation to, WideSum sum) {
         addGain(member, contract -> to.getLotValue(contract) - from.getLotValue(contract), sum);

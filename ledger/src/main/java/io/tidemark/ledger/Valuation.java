@@ -55,6 +55,10 @@ final class Valuation {
         return calculator.computeRequirement(positions, account);
     }
 
+    long computeGrossMargin(PositionStore positions, int account) {
+        return calculator.computeGrossMargin(positions, account);
+    }
+
     /** Writes the version, and the contents unless {@code writtenVersions} shows that the snapshot has them. */
     void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
         output.writeLong(version);

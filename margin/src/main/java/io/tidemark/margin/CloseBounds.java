@@ -13,8 +13,14 @@ import java.util.Arrays;
  *
  * <p>The slack covers the distance of the true requirement from the smooth one: the rounding of each count, and the
  * <em>skew</em>, by which the margins of a product's contracts differ from the uniform one.
+ *
+ * <p>The ratios multiply along a chain. Where that would make a bound useless, the uniform margin is 0 instead. Each scan is then
+ * all skew, and a product's part of the requirement lies between 0 and its scan, whatever the spreads do.
  */
 final class CloseBounds {
+    /** The most that later spreads may lose through one leg of a spread, as a multiple of the largest margin of a spread. */
+    private static final int MAX_LOSS_FACTOR = 8;
+
     private final PortfolioTerms terms;
     private final PortfolioCalculator portfolio;
 
@@ -28,6 +34,7 @@ final class CloseBounds {
     private final double[] skews;
 
     private double roundingSlack;
+    private int skewFactor;
     private long marginVersion = -1;
 
     CloseBounds(PortfolioTerms terms, PortfolioCalculator portfolio) {
@@ -49,13 +56,13 @@ final class CloseBounds {
         double margin = portfolio.getLotMargin(contract) - skew;
         double change =
                 Math.max(weight * enlargementLosses[product] + margin, weight * reductionLosses[product] - margin);
-        return roundUpToCents(change + weight * terms.calendarCharges[product] + 2 * Math.abs(skew));
+        return roundUpToCents(change + weight * terms.calendarCharges[product] + skewFactor * Math.abs(skew));
     }
 
     /** Returns the most that one lot adds to {@link #computeSlack}. {@link #computeLotBound} includes it. */
     long computeLotSlack(int contract) {
         updateLosses();
-        return roundUpToCents(2 * Math.abs(computeSkew(contract)));
+        return roundUpToCents(skewFactor * Math.abs(computeSkew(contract)));
     }
 
     long computeSlack(PositionStore held, int account) {
@@ -69,7 +76,7 @@ final class CloseBounds {
         double slack = roundingSlack;
         for (int entry = 0; entry < entryCount; entry++) {
             int product = terms.products[held.getEntryContract(account, entry)];
-            slack += 2 * Math.abs(skews[product]);
+            slack += skewFactor * Math.abs(skews[product]);
             skews[product] = 0;
         }
         return roundUpToCents(slack);
@@ -89,12 +96,29 @@ final class CloseBounds {
         }
         marginVersion = portfolio.getMarginVersion();
         updateUnitMargins();
+        skewFactor = 2;
+        if (!tryComputeLosses()) {
+            Arrays.fill(unitMargins, 0);
+            skewFactor = 1;
+            tryComputeLosses();
+        }
+    }
+
+    /** Returns false if a loss exceeds {@link #MAX_LOSS_FACTOR}. */
+    private boolean tryComputeLosses() {
         Arrays.fill(enlargementLosses, 0);
         Arrays.fill(reductionLosses, 0);
         roundingSlack = 0;
-        for (int index = terms.spreads.length - 1; index >= 0; index--) {
-            prependSpread(terms.spreads[index]);
+        double maxMargin = 0;
+        for (Spread spread : terms.spreads) {
+            maxMargin = Math.max(maxMargin, computeMargin(spread));
         }
+        for (int index = terms.spreads.length - 1; index >= 0; index--) {
+            if (prependSpread(terms.spreads[index]) > MAX_LOSS_FACTOR * maxMargin) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Takes the middle of each product's range. */
@@ -113,14 +137,17 @@ final class CloseBounds {
         }
     }
 
-    private void prependSpread(Spread spread) {
+    private double computeMargin(Spread spread) {
+        return spread.ratioA() * unitMargins[spread.productA()] + spread.ratioB() * unitMargins[spread.productB()];
+    }
+
+    /** Returns the most that later spreads can lose through one leg of one count of {@code spread}. */
+    private double prependSpread(Spread spread) {
         int productA = spread.productA();
         int productB = spread.productB();
         double ratioA = spread.ratioA();
         double ratioB = spread.ratioB();
-        double credit = (ratioA * unitMargins[productA] + ratioB * unitMargins[productB])
-                * spread.creditRate()
-                / Bounds.RATE_ONE;
+        double credit = computeMargin(spread) * spread.creditRate() / Bounds.RATE_ONE;
         // What the later spreads can lose if one count of this spread frees or uses a leg.
         double freedLossA = ratioA * enlargementLosses[productA];
         double freedLossB = ratioB * enlargementLosses[productB];
@@ -133,6 +160,7 @@ final class CloseBounds {
         reductionLosses[productB] = Math.max(reductionLosses[productB], (freedLossA + credit) / ratioB);
         enlargementLosses[productA] = Math.max(enlargementLosses[productA], (usedLossB - credit) / ratioA);
         enlargementLosses[productB] = Math.max(enlargementLosses[productB], (usedLossA - credit) / ratioB);
+        return Math.max(Math.max(freedLossA, freedLossB), Math.max(usedLossA, usedLossB));
     }
 
     private static long roundUpToCents(double cents) {

@@ -5,15 +5,12 @@ import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 import io.tidemark.protocol.Money;
 
 /**
- * Computes how far an account's live closes can raise its requirement, given that any of them may fill without the others.
+ * Computes how far an account's live closes can raise its requirement, given that any of them may fill without the others, also in part.
  * The rules are in docs/formats.md, and the alternatives in journal/funded-closes.md. It allocates nothing. Not thread-safe.
  *
  * <p>In every method, {@code held} has the account's positions and {@code closing} the open lots of its live closes.
  */
 public final class CloseCalculator {
-    /** With closes in more products of one hedge, the search is replaced by a bound, which takes linear time. */
-    static final int MAX_SEARCHED_PRODUCT_COUNT = 16;
-
     private static final int MAX_SMALL_PORTFOLIO_CONTRACT_COUNT = 16;
 
     // The outcome of a product is the set of sides whose closes have all filled.
@@ -22,21 +19,16 @@ public final class CloseCalculator {
     private static final int SHORT_CLOSES = 2;
     private static final int ALL_CLOSES = LONG_CLOSES | SHORT_CLOSES;
 
-    private static final int MAX_PASS_COUNT = 3;
     private static final int NO_CONTRACT = -1;
 
     private final PortfolioCalculator portfolio;
     private final ReferenceData referenceData;
     private final HedgeGroup group;
     private final CloseBounds bounds;
+    private final WorstCaseSearch search;
 
-    /** The totals of the selected group, with one variant for each outcome. {@link #outcomes} are selected. */
+    /** The totals of the selected group, with one variant for each outcome. */
     private final ProductTotals scenario;
-
-    // By product of the selected group.
-    private final int[] closingSides;
-    private final int[] outcomes;
-    private final long[] closingBounds;
 
     // The arguments of the current computation.
     private PositionStore held = new PositionStore();
@@ -50,9 +42,7 @@ public final class CloseCalculator {
         group = new HedgeGroup(referenceData.portfolioTerms);
         bounds = new CloseBounds(referenceData.portfolioTerms, portfolio);
         scenario = new ProductTotals(referenceData.portfolioTerms, ALL_CLOSES + 1);
-        closingSides = new int[referenceData.getProductCount()];
-        closingBounds = new long[referenceData.getProductCount()];
-        outcomes = new int[referenceData.getProductCount()];
+        search = new WorstCaseSearch(referenceData.portfolioTerms, portfolio);
     }
 
     /** Returns whether a gateway may use {@link #computeBound} for {@code account} between two searches. */
@@ -88,35 +78,57 @@ public final class CloseCalculator {
         return sum;
     }
 
-    /** Returns the largest increase that the live closes can cause, in cents. */
+    /**
+     * Returns the largest increase that the live closes can cause, in cents. It is an upper bound if the {@link WorstCaseSearch} of
+     * a hedge reaches its limit, or if the gross margin would cap the requirement after the fills.
+     */
     public long computeIncrease(PositionStore held, PositionStore closing, int account) {
+        if (closing.getEntryCount(account) == 0) {
+            return 0;
+        }
         startAccount(held, closing, account);
         long increase = 0;
+        boolean isExact = true;
         for (int entry = 0; entry < closing.getEntryCount(account); entry++) {
             if (group.selectGroup(closing.getEntryContract(account, entry))) {
-                increase += Math.min(searchIncrease(), Long.MAX_VALUE - increase);
+                increase += Math.min(search.computeIncrease(group, held, closing, account), Long.MAX_VALUE - increase);
+                isExact &= search.isExact();
             }
         }
-        return increase;
+        if (!isExact) {
+            increase = Math.min(increase, sumBounds(closing, account) + computeSlack(held, account));
+        }
+        return increase == 0 ? 0 : Math.min(increase, portfolio.computeOffsetMargin(held, account));
     }
 
-    /** Returns the part of {@link #computeIncrease} that falls to the hedge which includes {@code contract}. */
-    public long computeHedgeIncrease(PositionStore held, PositionStore closing, int account, int contract) {
-        startAccount(held, closing, account);
-        return group.selectGroup(contract) ? searchIncrease() : 0;
+    /** Returns {@link #computeIncrease} with a further close of {@code lots}. */
+    public long computeIncreaseWith(
+            PositionStore held, PositionStore closing, int account, int contract, boolean isLong, long lots) {
+        closing.addLots(account, contract, isLong, lots);
+        long increase = computeIncrease(held, closing, account);
+        closing.addLots(account, contract, isLong, -lots);
+        return increase;
     }
 
     /** Returns what a further close of {@code lots} adds to {@link #computeIncrease}. */
     public long computeAddedIncrease(
             PositionStore held, PositionStore closing, int account, int contract, boolean isLong, long lots) {
-        startAccount(held, closing, account);
-        if (!group.selectGroup(contract)) {
+        if (!isHedged(held, account, contract)) {
             return 0;
         }
-        loadScenario();
-        long liveIncrease = searchLoadedIncrease();
-        loadProduct(0, contract, isLong, /* addedClosingLots= */ lots, /* removedLots= */ 0);
-        return Math.max(0, searchLoadedIncrease() - liveIncrease);
+        long liveIncrease = computeIncrease(held, closing, account);
+        return Math.max(0, computeIncreaseWith(held, closing, account, contract, isLong, lots) - liveIncrease);
+    }
+
+    /** Returns false if closes of {@code contract} have no effect on {@link #computeIncrease}. */
+    public boolean isHedged(PositionStore held, int account, int contract) {
+        group.indexPositions(held, account);
+        return group.selectGroup(contract);
+    }
+
+    /** Returns whether the account's positions in the products of {@code contract} and {@code otherContract} form one hedge. */
+    public boolean areInOneHedge(PositionStore held, int account, int contract, int otherContract) {
+        return isHedged(held, account, contract) && group.containsContract(otherContract);
     }
 
     /**
@@ -137,6 +149,13 @@ public final class CloseCalculator {
         if (excess == 0) {
             return 0;
         }
+        long release = computeRelease(held, closing, account, contract, isLong, lots);
+        return Math.max(0, Math.min(excess, loss - Math.max(0, release) / lots));
+    }
+
+    /** Returns the least by which a further close of {@code lots} lowers the requirement, before or after the other closes. */
+    public long computeRelease(
+            PositionStore held, PositionStore closing, int account, int contract, boolean isLong, long lots) {
         startAccount(held, closing, account);
         group.selectGroup(contract);
         loadScenario();
@@ -145,12 +164,14 @@ public final class CloseCalculator {
             long before = computeRequirementWithout(contract, isLong, 0, outcome);
             release = Math.min(release, before - computeRequirementWithout(contract, isLong, lots, outcome));
         }
-        return Math.max(0, Math.min(excess, loss - Math.max(0, release) / lots));
+        return release;
     }
 
     private long computeRequirementWithout(int contract, boolean isLong, long lots, int outcome) {
-        loadProduct(0, contract, isLong, /* addedClosingLots= */ 0, /* removedLots= */ lots);
-        applyOutcomeToAll(outcome);
+        loadProduct(0, contract, isLong, lots);
+        for (int index = 0; index < group.getProductCount(); index++) {
+            scenario.selectVariant(index, outcome);
+        }
         return scenario.computeRequirement();
     }
 
@@ -161,106 +182,18 @@ public final class CloseCalculator {
         group.indexPositions(held, account);
     }
 
-    private long searchIncrease() {
-        loadScenario();
-        return searchLoadedIncrease();
-    }
-
-    /**
-     * Starts from the worse of all sells and all buys filling, which is where offsets across products add up, and then changes
-     * the outcome of one product at a time for as long as that raises the requirement.
-     */
-    private long searchLoadedIncrease() {
-        int productCount = group.getProductCount();
-        int closingProductCount = 0;
-        long bound = 0;
-        for (int index = 0; index < productCount; index++) {
-            closingProductCount += closingSides[index] == NO_CLOSES ? 0 : 1;
-            bound = Math.min(bound + closingBounds[index], Money.MAX_CENTS + 1);
-        }
-        if (closingProductCount == 0) {
-            return 0;
-        }
-        applyOutcomeToAll(NO_CLOSES);
-        long current = scenario.computeRequirement();
-        if (closingProductCount > MAX_SEARCHED_PRODUCT_COUNT) {
-            return Math.max(0, Math.min(bound + computeSlack(held, account), computeWorstWithoutCredits() - current));
-        }
-        long worst = closingProductCount == 1 ? current : selectWorstDirection(current);
-        int passCount = closingProductCount == 1 ? 1 : MAX_PASS_COUNT;
-        for (long previous = -1; passCount > 0 && worst > previous; passCount--) {
-            previous = worst;
-            for (int index = 0; index < productCount; index++) {
-                worst = selectWorstOutcome(index, worst);
-            }
-        }
-        return worst - current;
-    }
-
-    private long computeWorstWithoutCredits() {
-        long total = 0;
-        for (int index = 0; index < group.getProductCount(); index++) {
-            long worst = 0;
-            for (int outcome = NO_CLOSES; outcome <= ALL_CLOSES; outcome++) {
-                applyOutcome(index, outcome & closingSides[index]);
-                worst = Math.max(worst, scenario.computeProductRequirement(index));
-            }
-            total += Math.min(worst, Long.MAX_VALUE - total);
-        }
-        return total;
-    }
-
-    private long selectWorstDirection(long current) {
-        long worst = current;
-        int worstOutcome = NO_CLOSES;
-        for (int outcome = LONG_CLOSES; outcome <= SHORT_CLOSES; outcome++) {
-            applyOutcomeToAll(outcome);
-            long requirement = scenario.computeRequirement();
-            if (requirement > worst) {
-                worst = requirement;
-                worstOutcome = outcome;
-            }
-        }
-        applyOutcomeToAll(worstOutcome);
-        return worst;
-    }
-
-    /** Returns the highest requirement over the outcomes of one product. {@code current} is that of the scenario. */
-    private long selectWorstOutcome(int index, long current) {
-        int initialOutcome = outcomes[index];
-        int worstOutcome = initialOutcome;
-        long worst = current;
-        for (int outcome = NO_CLOSES; outcome <= closingSides[index]; outcome++) {
-            if (outcome != initialOutcome && (outcome & ~closingSides[index]) == 0) {
-                applyOutcome(index, outcome);
-                long requirement = scenario.computeRequirement();
-                if (requirement > worst) {
-                    worst = requirement;
-                    worstOutcome = outcome;
-                }
-            }
-        }
-        applyOutcome(index, worstOutcome);
-        return worst;
-    }
-
     private void loadScenario() {
         scenario.clearProducts();
         for (int index = 0; index < group.getProductCount(); index++) {
             scenario.getOrAddProduct(group.getProduct(index));
-            loadProduct(index, NO_CONTRACT, /* isLong= */ false, /* addedClosingLots= */ 0, /* removedLots= */ 0);
+            loadProduct(index, NO_CONTRACT, /* isLong= */ false, /* removedLots= */ 0);
         }
         scenario.findSpreads();
     }
 
-    /**
-     * Computes the outcomes of one product. One side of {@code changedContract} counts as if {@code addedClosingLots} more were
-     * closing, and {@code removedLots} fewer were held.
-     */
-    private void loadProduct(int index, int changedContract, boolean isLong, long addedClosingLots, long removedLots) {
+    /** Computes the outcomes of one product, as if one side of {@code changedContract} had {@code removedLots} fewer. */
+    private void loadProduct(int index, int changedContract, boolean isLong, long removedLots) {
         scenario.clearLots(index);
-        int sides = NO_CLOSES;
-        long bound = 0;
         for (int entry = group.getFirstEntry(index); entry != NO_ENTRY; entry = group.getNextEntry(entry)) {
             int contract = held.getEntryContract(account, entry);
             int closingEntry = closing.findEntry(account, contract);
@@ -270,15 +203,8 @@ public final class CloseCalculator {
             long closingShortLots = closingEntry < 0 ? 0 : closing.getEntryShortLots(account, closingEntry);
             if (contract == changedContract && isLong) {
                 longLots -= removedLots;
-                closingLongLots += addedClosingLots;
             } else if (contract == changedContract) {
                 shortLots -= removedLots;
-                closingShortLots += addedClosingLots;
-            }
-            sides |= (closingLongLots > 0 ? LONG_CLOSES : 0) | (closingShortLots > 0 ? SHORT_CLOSES : 0);
-            if (closingLongLots + closingShortLots > 0) {
-                bound = Math.min(
-                        bound + computeBound(contract, closingLongLots + closingShortLots), Money.MAX_CENTS + 1);
             }
             long lotMargin = portfolio.getLotMargin(contract);
             int weight = referenceData.portfolioTerms.weights[contract];
@@ -292,19 +218,5 @@ public final class CloseCalculator {
                         weight);
             }
         }
-        closingSides[index] = sides;
-        closingBounds[index] = bound;
-        outcomes[index] = NO_CLOSES;
-    }
-
-    private void applyOutcomeToAll(int outcome) {
-        for (int index = 0; index < group.getProductCount(); index++) {
-            applyOutcome(index, outcome & closingSides[index]);
-        }
-    }
-
-    private void applyOutcome(int index, int outcome) {
-        scenario.selectVariant(index, outcome);
-        outcomes[index] = outcome;
     }
 }

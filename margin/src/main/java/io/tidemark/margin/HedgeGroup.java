@@ -74,6 +74,15 @@ final class HedgeGroup {
         return productCount > 1 || (productCount == 1 && sides[0] == (LONG_SIDE | SHORT_SIDE));
     }
 
+    boolean containsContract(int contract) {
+        for (int index = 0; index < productCount; index++) {
+            if (products[index] == productsByContract[contract]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     int getProductCount() {
         return productCount;
     }

@@ -83,6 +83,28 @@ public final class PortfolioCalculator {
 
     /** Returns the account's portfolio requirement in cents, or {@code Long.MAX_VALUE} if a term reaches that. */
     public long computeRequirement(PositionStore positions, int account) {
+        loadTotals(positions, account);
+        return totals.computeRequirement();
+    }
+
+    /** Returns the account's gross margin less its requirement, in cents. No closes can raise the requirement by more. */
+    public long computeOffsetMargin(PositionStore positions, int account) {
+        loadTotals(positions, account);
+        return totals.computeGrossMargin() - totals.computeRequirement();
+    }
+
+    /** Returns the margin of all of the account's lots without any offset, in cents, or {@code Long.MAX_VALUE}. */
+    public long computeGrossMargin(PositionStore positions, int account) {
+        long cents = 0;
+        for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
+            long lots = positions.getEntryLongLots(account, entry) + positions.getEntryShortLots(account, entry);
+            long lotMargin = lotMargins[positions.getEntryContract(account, entry)];
+            cents += Math.min(MarginMath.multiplySaturated(lots, lotMargin), Long.MAX_VALUE - cents);
+        }
+        return cents;
+    }
+
+    private void loadTotals(PositionStore positions, int account) {
         totals.clearProducts();
         int entryCount = positions.getEntryCount(account);
         for (int entry = 0; entry < entryCount; entry++) {
@@ -96,6 +118,5 @@ public final class PortfolioCalculator {
                     terms.weights[contract]);
         }
         totals.findSpreads();
-        return totals.computeRequirement();
     }
 }

@@ -62,6 +62,24 @@ public final class PositionStore {
         }
     }
 
+    /** Replaces the lots and the cost of {@code account} by those of {@code sourceAccount} in {@code source}. */
+    public void copyAccount(PositionStore source, int sourceAccount, int account) {
+        int entryCount = source.getEntryCount(sourceAccount);
+        long[] row = reserveEntries(account, entryCount + 1);
+        System.arraycopy(source.getRow(sourceAccount), 0, row, 0, toOffset(entryCount));
+    }
+
+    /** Returns whether the account has both long and short lots, in any contracts. */
+    public boolean holdsBothSides(int account) {
+        boolean hasLongLots = false;
+        boolean hasShortLots = false;
+        for (int entry = 0; entry < getEntryCount(account) && !(hasLongLots && hasShortLots); entry++) {
+            hasLongLots |= getEntryLongLots(account, entry) > 0;
+            hasShortLots |= getEntryShortLots(account, entry) > 0;
+        }
+        return hasLongLots && hasShortLots;
+    }
+
     /** Receives the lots of one side of a position. */
     @FunctionalInterface
     public interface SideVisitor {

@@ -111,25 +111,51 @@ final class ProductTotals {
         }
     }
 
+    /** Replaces the totals of variant 0 of a product. Its gross margin is then unknown. */
+    void setNetTotals(int index, long signedScanCents, long longDelta, long shortDelta) {
+        int offset = index * productLength;
+        variants[offset + GROSS_CENTS] = 0;
+        variants[offset + SIGNED_SCAN_CENTS] = signedScanCents;
+        variants[offset + LONG_DELTA] = longDelta;
+        variants[offset + SHORT_DELTA] = shortDelta;
+    }
+
+    int getIndex(int product) {
+        return indexesByProduct[product];
+    }
+
+    int getSpreadCount() {
+        return spreadCount;
+    }
+
+    /** Returns a spread between the products. Position 0 has the highest priority. */
+    Spread getSpread(int position) {
+        return terms.spreads[spreads[position]];
+    }
+
     /** Returns the requirement of the selected variants in cents, or {@code Long.MAX_VALUE} if a term reaches that. */
     long computeRequirement() {
-        return computeRequirement(0, productCount, spreadCount);
+        long grossCents = computeGrossMargin();
+        // Lots opened near price 0 can need any margin later. The member is in a margin call either way.
+        return grossCents == Long.MAX_VALUE ? grossCents : Math.min(computeNetRequirement(), grossCents);
     }
 
-    /** Returns the requirement that the selected variant of one product would have without the others. */
-    long computeProductRequirement(int index) {
-        return computeRequirement(index, index + 1, /* usedSpreadCount= */ 0);
-    }
-
-    private long computeRequirement(int startIndex, int endIndex, int usedSpreadCount) {
+    long computeGrossMargin() {
         long grossCents = 0;
+        for (int index = 0; index < productCount; index++) {
+            grossCents = addSaturated(grossCents, variants[selectedOffsets[index] + GROSS_CENTS]);
+        }
+        return grossCents;
+    }
+
+    /** Returns the scans and calendar charges less the credits. The gross margin must be below {@code Long.MAX_VALUE}. */
+    long computeNetRequirement() {
         long scanCents = 0;
         long calendarCents = 0;
-        for (int index = startIndex; index < endIndex; index++) {
+        for (int index = 0; index < productCount; index++) {
             int offset = selectedOffsets[index];
             long longDelta = variants[offset + LONG_DELTA];
             long shortDelta = variants[offset + SHORT_DELTA];
-            grossCents = addSaturated(grossCents, variants[offset + GROSS_CENTS]);
             scanCents += Math.abs(variants[offset + SIGNED_SCAN_CENTS]);
             calendarCents = addSaturated(
                     calendarCents,
@@ -137,20 +163,14 @@ final class ProductTotals {
                             terms.calendarCharges[products[index]], Math.min(longDelta, shortDelta)));
             remainingDeltas[index] = longDelta - shortDelta;
         }
-        if (grossCents == Long.MAX_VALUE) {
-            // Lots opened near price 0 can need any margin later. The member is in a margin call either way.
-            return Long.MAX_VALUE;
-        }
-        // Credits never exceed the scan, so charges beyond the gross margin cannot change the result.
-        long totalCents = scanCents - consumeSpreads(usedSpreadCount) + Math.min(calendarCents, grossCents);
-        return totalCents < 0 ? Long.MAX_VALUE : Math.min(totalCents, grossCents);
+        return addSaturated(scanCents - consumeSpreads(), calendarCents);
     }
 
     /** Forms spreads in priority order and returns their total credit in cents. */
-    private long consumeSpreads(int usedSpreadCount) {
+    private long consumeSpreads() {
         long creditCents = 0;
-        for (int position = 0; position < usedSpreadCount; position++) {
-            Spread spread = terms.spreads[spreads[position]];
+        for (int position = 0; position < spreadCount; position++) {
+            Spread spread = getSpread(position);
             int indexA = indexesByProduct[spread.productA()];
             int indexB = indexesByProduct[spread.productB()];
             long deltaA = remainingDeltas[indexA];

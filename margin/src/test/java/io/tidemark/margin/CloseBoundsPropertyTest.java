@@ -19,9 +19,13 @@ class CloseBoundsPropertyTest {
         final int markRange;
 
         Trial(long seed, int productCount) {
+            this(seed, productCount, 3);
+        }
+
+        Trial(long seed, int productCount, int calendarCharge) {
             random = new SplittableRandom(seed);
             markRange = random.nextInt(3) == 0 ? 0 : random.nextInt(1, 30);
-            data = drawReferenceData(productCount);
+            data = drawReferenceData(productCount, String.valueOf(calendarCharge));
             portfolio = new PortfolioCalculator(data);
             calculator = new CloseCalculator(data, portfolio);
             int baseLots = 1 << random.nextInt(10);
@@ -41,13 +45,13 @@ class CloseBoundsPropertyTest {
             return portfolio.computeRequirement(held, ACCOUNT);
         }
 
-        private ReferenceData drawReferenceData(int productCount) {
+        private ReferenceData drawReferenceData(int productCount, String calendarCharge) {
             ReferenceDataBuilder builder = ReferenceData.builder();
             int maxRatio = random.nextInt(1, 6);
             int maxWeight = random.nextInt(1, 4);
             for (int product = 0; product < productCount; product++) {
                 String name = "P" + product;
-                builder.addProduct(name, "0.1", random.nextBoolean() ? "0" : "3", 1_000_000, 1_000_000);
+                builder.addProduct(name, "0.1", random.nextBoolean() ? "0" : calendarCharge, 1_000_000, 1_000_000);
                 int multiplier = 1 << random.nextInt(6);
                 for (int month = random.nextInt(3); month >= 0; month--) {
                     int weight = random.nextInt(1, maxWeight + 1);
@@ -117,6 +121,70 @@ class CloseBoundsPropertyTest {
                                 + trial.calculator.computeSlack(trial.held, ACCOUNT));
             }
         }
+    }
+
+    /** The gross margin caps the requirement only with a calendar charge above twice the lot margin. */
+    @Test
+    void searchCoversAllPartialFillsAndIsExactForFewLots() {
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            boolean hasHighCharges = seed % 3 == 0;
+            var trial = new Trial(seed, 1 + seed % 7, hasHighCharges ? 500 : 3);
+            var closing = new PositionStore();
+            for (int close = trial.random.nextInt(4); close >= 0; close--) {
+                int contract = trial.random.nextInt(trial.data.getContractCount());
+                boolean isLong = trial.random.nextBoolean();
+                int lots = trial.random.nextInt(1, 12);
+                trial.held.addLots(ACCOUNT, contract, isLong, lots);
+                closing.addLots(ACCOUNT, contract, isLong, lots);
+            }
+            long expected = computeWorstRequirement(trial, closing, 0) - trial.computeRequirement();
+            long actual = trial.calculator.computeIncrease(trial.held, closing, ACCOUNT);
+
+            assertThat(actual)
+                    .as("seed %d", seed)
+                    .isBetween(expected, trial.portfolio.computeOffsetMargin(trial.held, ACCOUNT));
+            if (!hasHighCharges && closing.getEntryCount(ACCOUNT) == 1) {
+                assertThat(actual).as("seed %d", seed).isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
+    void boundOfALotDoesNotGrowWithAChainOfSpreads() {
+        ReferenceDataBuilder builder = ReferenceData.builder();
+        for (int product = 0; product < 20; product++) {
+            String name = "P" + product;
+            builder.addProduct(name, "0.1", "0", 1_000, 1_000)
+                    .addContract(name, name, 0, "10", "1", "100", "90", "110", "0", 1);
+            if (product > 0) {
+                builder.addSpread("P" + (product - 1), 1, name, 3, "0.8");
+            }
+        }
+        ReferenceData data =
+                builder.addMember("M", "0").addAccount("A", "M", 0, "").build();
+        var calculator = new CloseCalculator(data, new PortfolioCalculator(data));
+        var held = new PositionStore();
+        held.addLots(ACCOUNT, 0, true, 10);
+        held.addLots(ACCOUNT, 1, false, 30);
+
+        assertThat(calculator.computeBound(0, 1) + calculator.computeSlack(held, ACCOUNT))
+                .isLessThan(4_200_00);
+    }
+
+    /** Tries each number of filled lots for the sides from {@code side} on. Each entry of {@code closing} has two sides. */
+    private static long computeWorstRequirement(Trial trial, PositionStore closing, int side) {
+        if (side == 2 * closing.getEntryCount(ACCOUNT)) {
+            return trial.computeRequirement();
+        }
+        int contract = closing.getEntryContract(ACCOUNT, side / 2);
+        boolean isLong = side % 2 == 0;
+        long worst = 0;
+        for (long lots = 0; lots <= closing.getLots(ACCOUNT, contract, isLong); lots++) {
+            trial.held.addLots(ACCOUNT, contract, isLong, -lots);
+            worst = Math.max(worst, computeWorstRequirement(trial, closing, side + 1));
+            trial.held.addLots(ACCOUNT, contract, isLong, lots);
+        }
+        return worst;
     }
 
     /** Adds a close of one lot, unless all lots of {@code contract} are closing. */

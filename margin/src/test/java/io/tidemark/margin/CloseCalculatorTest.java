@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Every lot margin is 100.00. Each product has two contracts, and a spread of 70% with the next product. */
 class CloseCalculatorTest {
-    private static final int PRODUCT_COUNT = CloseCalculator.MAX_SEARCHED_PRODUCT_COUNT + 2;
+    private static final int PRODUCT_COUNT = 18;
     private static final boolean LONG = true;
     private static final boolean SHORT = false;
 
@@ -82,9 +82,9 @@ class CloseCalculatorTest {
         assertThat(calculator.computeIncrease(held, closing, 0)).isEqualTo(PRODUCT_COUNT * 70_00);
     }
 
-    /** The search is a heuristic across products, so this also limits how often and how far it may fall short. */
+    /** The result is never too low. This also limits how often the search may end with an upper bound. */
     @Test
-    void increaseMatchesTheWorstSubsetOfCloses() {
+    void increaseMatchesTheWorstFillsOfTheCloses() {
         var random = new SplittableRandom(1);
         int caseCount = 5_000;
         int inexactCount = 0;
@@ -100,13 +100,19 @@ class CloseCalculatorTest {
                     closing.addLots(account, close.contract(), close.isLong(), close.lots());
                 }
             }
-            long expected = computeWorstRequirement(account, closes) - portfolio.computeRequirement(held, account);
+            long requirement = portfolio.computeRequirement(held, account);
+            long expected = computeWorstRequirement(account, closes, /* includesPartialFills= */ false) - requirement;
             long actual = calculator.computeIncrease(held, closing, account);
+            long fillCombinationCount =
+                    closes.stream().mapToLong(close -> close.lots() + 1).reduce(1, Math::multiplyExact);
+            if (actual > expected && fillCombinationCount <= 100_000) {
+                expected = computeWorstRequirement(account, closes, /* includesPartialFills= */ true) - requirement;
+            }
 
-            if (productCount == 1 || closes.size() == 1) {
+            if (productCount == 1 || closes.size() <= 2) {
                 assertThat(actual).as("account %d", account).isEqualTo(expected);
             }
-            assertThat(actual).as("account %d", account).isBetween(0L, expected);
+            assertThat(actual).as("account %d", account).isGreaterThanOrEqualTo(expected);
             inexactCount += actual == expected ? 0 : 1;
         }
 
@@ -146,17 +152,19 @@ class CloseCalculatorTest {
         }
     }
 
-    private long computeWorstRequirement(int account, List<Close> closes) {
+    private long computeWorstRequirement(int account, List<Close> closes, boolean includesPartialFills) {
         if (closes.isEmpty()) {
             return portfolio.computeRequirement(held, account);
         }
         Close close = closes.get(0);
         List<Close> others = closes.subList(1, closes.size());
-        long withoutFill = computeWorstRequirement(account, others);
-        held.addLots(account, close.contract(), close.isLong(), -close.lots());
-        long withFill = computeWorstRequirement(account, others);
-        held.addLots(account, close.contract(), close.isLong(), close.lots());
-        return Math.max(withoutFill, withFill);
+        long worst = 0;
+        for (long lots = 0; lots <= close.lots(); lots += includesPartialFills ? 1 : close.lots()) {
+            held.addLots(account, close.contract(), close.isLong(), -lots);
+            worst = Math.max(worst, computeWorstRequirement(account, others, includesPartialFills));
+            held.addLots(account, close.contract(), close.isLong(), lots);
+        }
+        return worst;
     }
 
     private long addClose(int contract, boolean isLong, long lots) {

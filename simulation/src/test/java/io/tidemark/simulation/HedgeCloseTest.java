@@ -61,7 +61,7 @@ class HedgeCloseTest extends ScriptedTest {
     }
 
     @Test
-    void restingCloseIsCancelledIfItsIncreaseCannotBeFunded() {
+    void restingCloseKeepsTheMarginThatAFillFreesWhileTheShardIsUnreachable() {
         openHedge(0, 10);
         assertSucceeds(createSell(COUNTERPARTY, 5, "100"), createBuy(0, 5, "100"));
         var close = createClosingSell(0, 10, "110");
@@ -74,7 +74,23 @@ class HedgeCloseTest extends ScriptedTest {
         runForMs(1_000);
         healFaults();
 
-        assertThat(describeEvents(close)).containsExactly("accepted 10", "cancelled 10 credit_unavailable");
+        assertThat(describeEvents(close)).containsExactly("accepted 10");
+        assertFunds("1000", "0");
+        assertResponse(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
+    }
+
+    @Test
+    void restingCloseIsCancelledIfItsIncreaseCannotBeFunded() {
+        openHedge(0, 10);
+        var close = createClosingSell(0, 9, "130");
+        assertSucceeds(close);
+        exchange.getCluster().blockGroupLink(getMemberShardGroup(), 0);
+
+        assertResponse(createMark("120"), Reason.NONE);
+        runForMs(2_000);
+        healFaults();
+
+        assertThat(describeEvents(close)).containsExactly("accepted 9", "cancelled 9 credit_unavailable");
         assertWithdrawable("1000");
     }
 

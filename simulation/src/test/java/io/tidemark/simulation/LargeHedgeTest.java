@@ -9,6 +9,8 @@ import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +72,19 @@ class LargeHedgeTest extends ScriptedTest {
         assertResponse(createClosingSell(0, 13, "101"), Reason.INSUFFICIENT_FUNDS);
         assertResponse(createClosingSell(0, 12, "101"), Reason.NONE);
         assertFunds("500", "500");
+    }
+
+    @Test
+    void floodOfClosesIsNeverRefusedForItsEstimates() {
+        assertResponse(createOrder(0, 1, Side.BUY, Effect.CLOSE, 5, "99"), Reason.NONE);
+        List<Call> calls = new ArrayList<>();
+        for (int attempt = 0; attempt < 400; attempt++) {
+            var close = createClosingSell(0, 12, "101");
+            calls.add(exchange.sendRequest(close));
+            exchange.executeRequest(createCancel(close));
+        }
+
+        assertThat(calls).extracting(Call::getReason).containsOnly(Reason.NONE);
     }
 
     @Test

@@ -55,8 +55,9 @@ final class CloseFunding {
         long lotLoss = calculator.computeSecuredLoss(held, noCloses, account, contract, isLong, lots, sentPrice);
         long lossCents = MarginMath.multiplySaturated(lots, lotLoss);
         if (CloseCalculator.isLargePortfolio(held, account)
+                && acceptance.amount() >= increase + lossCents
                 && acceptance.amount()
-                        == calculator.computeBound(contract, lots)
+                        <= calculator.computeBound(contract, lots)
                                 + calculator.computeSlack(held, account)
                                 + lossCents) {
             return acceptance.amount();

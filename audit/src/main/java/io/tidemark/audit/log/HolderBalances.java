@@ -7,6 +7,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.EpochFencedDecoder;
+import io.tidemark.protocol.wire.ReserveGrantDecoder;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongCounterMap;
@@ -57,6 +58,9 @@ final class HolderBalances {
         if (templateId == AllocationDecoder.TEMPLATE_ID) {
             Messages.wrapDecoder(allocation, buffer, offset);
             addAmounts(allocation.resource(), allocation.epoch(), allocation.amount(), 0);
+        } else if (templateId == ReserveGrantDecoder.TEMPLATE_ID) {
+            ReserveGrantDecoder grant = Messages.wrapDecoder(new ReserveGrantDecoder(), buffer, offset);
+            addAmounts(grant.resource(), grant.epoch(), grant.amount(), 0);
         } else if (templateId == EpochFencedDecoder.TEMPLATE_ID) {
             int fencedEpoch = Messages.wrapDecoder(new EpochFencedDecoder(), buffer, offset)
                     .epoch();

@@ -18,6 +18,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.ExpiredLotsDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
+import io.tidemark.protocol.wire.ReserveGrantDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.replication.Outbox;
@@ -119,6 +120,8 @@ final class LedgerChecker extends GroupChecker {
     void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
         if (Messages.getTemplateId(buffer, offset) == ExpiredLotsDecoder.TEMPLATE_ID) {
             expiries.observeSent(Messages.wrapDecoder(new ExpiredLotsDecoder(), buffer, offset));
+        } else if (Messages.getTemplateId(buffer, offset) == ReserveGrantDecoder.TEMPLATE_ID) {
+            loanBook.addReserveGrant(destinationGroup, Messages.wrapDecoder(new ReserveGrantDecoder(), buffer, offset));
         } else if (Messages.getTemplateId(buffer, offset) == AllocationDecoder.TEMPLATE_ID) {
             // The entry of a settlement may lend the lots that have expired.
             followSettlement();

@@ -7,6 +7,7 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
+import io.tidemark.protocol.wire.ReserveGrantDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -114,16 +115,16 @@ final class LoanBook {
 
     /** Applies an allocation that the shard has just sent. */
     void addAllocation(int holder, AllocationDecoder allocation) {
-        boolean isIncluded = restoredLedger != null && !loansByResource.containsKey(allocation.resource());
-        Loan loan = getLoan(getLoans(allocation.resource()), holder, allocation.epoch());
-        if (loan.outstanding == 0) {
-            loan.lastReclaimedTime = advanceTime();
-        }
-        loan.addOutstanding(isIncluded ? 0 : allocation.amount());
+        Loan loan = addGrant(allocation.resource(), holder, allocation.epoch(), allocation.amount());
         loan.allocationCount++;
         if (allocation.allowance() == 0 && ResourceIds.isFunds(allocation.resource())) {
             loan.unansweredRecalls.add(new Recall(loan.allocationCount, advanceTime()));
         }
+    }
+
+    /** Applies a close reserve that the shard has just sent. */
+    void addReserveGrant(int holder, ReserveGrantDecoder grant) {
+        addGrant(grant.resource(), holder, grant.epoch(), grant.amount());
     }
 
     void addReturn(int holder, CreditReturnDecoder creditReturn) {
@@ -163,6 +164,16 @@ final class LoanBook {
                 .filter(loan -> loan.outstanding > 0 && loan.lastReclaimedTime < time)
                 .mapToInt(loan -> loan.holder)
                 .findFirst();
+    }
+
+    private Loan addGrant(long resource, int holder, int epoch, long amount) {
+        boolean isIncluded = restoredLedger != null && !loansByResource.containsKey(resource);
+        Loan loan = getLoan(getLoans(resource), holder, epoch);
+        if (loan.outstanding == 0) {
+            loan.lastReclaimedTime = advanceTime();
+        }
+        loan.addOutstanding(isIncluded ? 0 : amount);
+        return loan;
     }
 
     private Loans createLoans(long resource) {

@@ -61,7 +61,7 @@ final class UnreplicatedExchange {
     private final SplittableRandom random = new SplittableRandom(1);
     private final SplittableRandom stallSeeds;
 
-    private final long[] messageCountsByTemplate = new long[1 << Byte.SIZE];
+    private final long[] messageCountsByTemplate = new long[1 << Short.SIZE];
     private long nowNs;
 
     private final class Group implements Outbox {

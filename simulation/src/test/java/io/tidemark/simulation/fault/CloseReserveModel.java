@@ -13,7 +13,13 @@ import java.util.stream.IntStream;
 /** The close reserves and the unfunded steps of the {@link SingleBalanceModel}, as docs/gateway.md defines them. */
 final class CloseReserveModel {
     /** {@code baseline} has the positions before the first step, and those opened since. */
-    record Exit(PositionStore baseline, long lossCents, long singleLotCents, boolean isLastStepLong) {}
+    record Exit(
+            PositionStore baseline,
+            long lossCents,
+            long singleLotCents,
+            boolean isLastStepLong,
+            int stepContract,
+            boolean isStepLong) {}
 
     private final ReferenceData data;
     private final PositionStore positions;
@@ -60,21 +66,29 @@ final class CloseReserveModel {
                     .anyMatch(other -> data.getAccountMember(other) == data.getAccountMember(account))) {
                 return Optional.empty();
             }
-            exit = new Exit(copyPositions(account), 0, lots == 1 && deficit == 0 ? increase : 0, isLong);
+            exit = new Exit(
+                    copyPositions(account), 0, lots == 1 && deficit == 0 ? increase : 0, isLong, contract, isLong);
         } else if (exit.isLastStepLong() == isLong && computeRise(account, exit) + deficit > 0) {
             return Optional.empty();
         }
-        long maxCents = exit.singleLotCents();
-        PositionStore closing = closingLotsOfAccount.apply(account);
-        closing.addLots(account, contract, isLong, lots);
-        for (int leg = 0; leg < 2 * data.getContractCount(); leg++) {
-            if (closing.getLots(account, leg / 2, leg % 2 == 0) > 0) {
-                long stepLots = Math.min(10, (positions.getLots(account, leg / 2, leg % 2 == 0) + 9) / 10);
-                maxCents = Math.max(maxCents, stepLots * portfolio.getLotMargin(leg / 2));
-            }
-        }
-        return computeRise(account, exit) + deficit + increase + exit.lossCents() <= maxCents
-                ? Optional.of(new Exit(exit.baseline(), exit.lossCents(), exit.singleLotCents(), isLong))
+        boolean isSameHedge = calculator.areInOneHedge(exit.baseline(), account, contract, exit.stepContract());
+        long singleLotCents = isSameHedge ? exit.singleLotCents() : 0;
+        long ownCents = computeStepCents(account, contract, isLong);
+        long liveCents = isSameHedge
+                        && closingLotsOfAccount.apply(account).getLots(account, exit.stepContract(), exit.isStepLong())
+                                > 0
+                ? computeStepCents(account, exit.stepContract(), exit.isStepLong())
+                : 0;
+        var next = new Exit(
+                exit.baseline(),
+                exit.lossCents(),
+                singleLotCents,
+                isLong,
+                ownCents >= liveCents ? contract : exit.stepContract(),
+                ownCents >= liveCents ? isLong : exit.isStepLong());
+        return computeRise(account, exit) + deficit + increase + exit.lossCents()
+                        <= Math.max(singleLotCents, Math.max(ownCents, liveCents))
+                ? Optional.of(next)
                 : Optional.empty();
     }
 
@@ -88,7 +102,12 @@ final class CloseReserveModel {
         exitsByAccount.computeIfPresent(
                 account,
                 (key, exit) -> new Exit(
-                        exit.baseline(), exit.lossCents() + cents, exit.singleLotCents(), exit.isLastStepLong()));
+                        exit.baseline(),
+                        exit.lossCents() + cents,
+                        exit.singleLotCents(),
+                        exit.isLastStepLong(),
+                        exit.stepContract(),
+                        exit.isStepLong()));
     }
 
     /** Sets the reserve to its need, unless that takes more than {@code availableCents}. */
@@ -99,6 +118,10 @@ final class CloseReserveModel {
             exitsByAccount.remove(account);
         }
         reserves[account] += deficit <= availableCents ? deficit : 0;
+    }
+
+    private long computeStepCents(int account, int contract, boolean isLong) {
+        return Math.min(10, (positions.getLots(account, contract, isLong) + 9) / 10) * portfolio.getLotMargin(contract);
     }
 
     private long computeDeficit(int account) {

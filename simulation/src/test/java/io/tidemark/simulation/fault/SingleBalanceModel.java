@@ -115,11 +115,8 @@ final class SingleBalanceModel {
                     .noneMatch(event -> orderById.containsKey(event.orderId()));
         }
         valuation.applyTrades();
-        events.stream().filter(event -> event.type() == HistoryType.FILLED).forEach(this::fundReserve);
-    }
-
-    private void fundReserve(AuditedEvent fill) {
-        reserves.resizeReserve(fill.account(), computeAvailable(data.getAccountMember(fill.account())));
+        listAccounts(account -> true)
+                .forEach(account -> reserves.resizeReserve(account, computeAvailable(data.getAccountMember(account))));
     }
 
     private void applyFillToReserve(Order order, AuditedEvent fill) {
@@ -132,7 +129,8 @@ final class SingleBalanceModel {
                     order.account(),
                     fill.quantity() * Math.max(0, lotLoss - calculator.getLotMargin(order.contract()) / 10));
         }
-        fundReserve(fill);
+        // The margin that a fill frees goes to the reserve first.
+        reserves.resizeReserve(fill.account(), computeAvailable(data.getAccountMember(fill.account())));
     }
 
     private long computeUnconfirmedFunds(int member) {

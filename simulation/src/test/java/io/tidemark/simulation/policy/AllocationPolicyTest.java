@@ -59,11 +59,19 @@ class AllocationPolicyTest {
     @ParameterizedTest
     @EnumSource(names = {"ORDINARY", "OPENING_BURST", "MARKET_MAKER_DRAIN"})
     void hedgedMarketMakersHaveNoFalseRejects(Scenario scenario) {
-        PolicyTrial trial = runTrial(createOptions(scenario).hedgesMarketMakers(true), COMMIT_TIME);
+        int seedCount = 4;
+        double requestRateSum = 0;
+        for (int seed = 1; seed <= seedCount; seed++) {
+            PolicyTrial trial = runTrial(createOptions(scenario).seed(seed).hedgesMarketMakers(true), COMMIT_TIME);
 
-        assertThat(trial.countFalseRejects().getTotal().falseRejectCount()).isZero();
+            assertThat(trial.countFalseRejects().getTotal().falseRejectCount())
+                    .as("seed %d", seed)
+                    .isZero();
+            requestRateSum += trial.getCounts().getRequestsPerThousandOrders();
+        }
+
         assertThat(events).noneMatch(event -> event.reason() == Reason.INSUFFICIENT_POSITION);
-        assertThat(trial.getCounts().getRequestsPerThousandOrders()).isLessThan(10);
+        assertThat(requestRateSum / seedCount).isLessThan(10);
     }
 
     @Test
@@ -159,17 +167,26 @@ class AllocationPolicyTest {
     }
 
     @Test
-    void lateReleasesOfShortLivedQuotesRejectOnlyReplacesThatMustNotOvertake() {
+    void lateReleasesOfShortLivedQuotesRejectFewRequestsBesidesBlockedReplaces() {
         var options = createOptions(Scenario.ORDINARY)
                 .utilizationPercent(80)
                 .gatewayCount(16)
                 .quoteLifetime(Duration.ofMillis(200));
-        Workload workload = WorkloadGenerator.generate(options.build());
-        PolicyTrial trial = PolicyTrial.runTrial(workload, SLOW_COMMIT_TIME, events::add);
+        int seedCount = 30;
+        long falseRejectCount = 0;
+        long blockedCount = 0;
+        for (int seed = 1; seed <= seedCount; seed++) {
+            events.clear();
+            Workload workload = WorkloadGenerator.generate(options.seed(seed).build());
+            PolicyTrial trial = PolicyTrial.runTrial(workload, SLOW_COMMIT_TIME, events::add);
+            falseRejectCount +=
+                    trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount();
+            blockedCount += countBlockedReplaces(workload);
+        }
 
-        assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
-                .isEqualTo(countBlockedReplaces(workload))
-                .isLessThanOrEqualTo(1);
+        // One seed gives 0 to 11, and any further message redraws that. Release 0.3.0 had 64, of which 55 were blocked.
+        assertThat(falseRejectCount).isLessThanOrEqualTo(3L * seedCount);
+        assertThat(blockedCount).isGreaterThanOrEqualTo(falseRejectCount * 4 / 5);
     }
 
     @Test

@@ -1,0 +1,161 @@
+package io.tidemark.gateway;
+
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.StepPacer;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.Reason;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cancels closes until an account's close reserve fits a cap. It visits them from the oldest, and keeps each that fits together with
+ * those kept before it. So a close that adds nothing stays. An account with more orders than one entry allows takes several steps.
+ */
+final class CloseCancels {
+    private static final class Review {
+        final AccountState account;
+
+        /** The keys of the closes that are not visited yet, ascending. */
+        final Queue<Long> keys = new ArrayDeque<>();
+
+        PositionStore keptLots = new PositionStore();
+        long maxCents;
+        Reason reason = Reason.NONE;
+
+        /** Whether the cap has fallen since the first close was visited. */
+        boolean isRepeatDue;
+
+        Review(AccountState account) {
+            this.account = account;
+        }
+    }
+
+    private final Contracts contracts;
+    private final Positions positions;
+    private final OrderTable orders;
+    private final Holder holder;
+    private final StepPacer pacer;
+    private final EngineChannels engines;
+
+    /** At most one for each account. They take turns. */
+    private final Queue<Review> reviews = new ArrayDeque<>();
+
+    CloseCancels(
+            Contracts contracts,
+            Positions positions,
+            OrderTable orders,
+            Holder holder,
+            StepPacer pacer,
+            EngineChannels engines) {
+        this.contracts = contracts;
+        this.positions = positions;
+        this.orders = orders;
+        this.holder = holder;
+        this.pacer = pacer;
+        this.engines = engines;
+    }
+
+    /** Cancels the closes of {@code account} that need a reserve of more than {@code maxCents}. */
+    void cancelExcess(AccountState account, long maxCents, Reason reason) {
+        for (Review review : reviews) {
+            if (review.account == account) {
+                review.isRepeatDue |= maxCents < review.maxCents;
+                review.maxCents = Math.min(review.maxCents, maxCents);
+                return;
+            }
+        }
+        var review = new Review(account);
+        review.maxCents = maxCents;
+        review.reason = reason;
+        startReview(review);
+        if (pacer.trySpend(review.keys.size(), account.orderCount)) {
+            review.keys.forEach(key -> visitClose(review, key));
+        } else {
+            reviews.add(review);
+        }
+    }
+
+    boolean isActive() {
+        return !reviews.isEmpty();
+    }
+
+    /** Uses half of a step, so that other large operations go on. */
+    void runStep() {
+        Review review = reviews.remove();
+        for (int count = (pacer.getStepSize() + 1) / 2; count > 0 && !review.keys.isEmpty(); count--) {
+            Order order = visitClose(review, review.keys.remove());
+            if (order != null) {
+                pacer.spendOrder(contracts.getEngineGroup(order.contract));
+            }
+        }
+        if (review.keys.isEmpty() && review.isRepeatDue) {
+            startReview(review);
+        }
+        if (!review.keys.isEmpty()) {
+            reviews.add(review);
+        }
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeEach(output, reviews, review -> {
+            output.writeInt(review.account.index);
+            Snapshots.writeEach(output, review.keys, output::writeLong);
+            review.keptLots.writeTo(output);
+            output.writeLong(review.maxCents);
+            output.writeShort(review.reason.value());
+            output.writeBoolean(review.isRepeatDue);
+        });
+    }
+
+    void readSnapshot(DataInput input, AccountStates accounts) throws IOException {
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readEach(input, () -> {
+                var review = new Review(accounts.getAccount(input.readInt()));
+                Snapshots.readEach(input, () -> review.keys.add(input.readLong()));
+                review.keptLots = PositionStore.readFrom(input);
+                review.maxCents = input.readLong();
+                review.reason = Reason.get(input.readShort());
+                review.isRepeatDue = input.readBoolean();
+                reviews.add(review);
+            });
+        }
+    }
+
+    private void startReview(Review review) {
+        review.isRepeatDue = false;
+        review.keptLots = new PositionStore();
+        orders.streamOrders(review.account)
+                .filter(order -> !order.isOpening && order.epoch == holder.getEpoch())
+                .mapToLong(order -> order.key)
+                .sorted()
+                .forEach(review.keys::add);
+    }
+
+    /** Returns null if the close has ended, or is being cancelled. */
+    private @Nullable Order visitClose(Review review, long key) {
+        Order order = orders.getBySlot(OrderTable.toSlot(key));
+        if (order.key != key || order.isOpening || order.isBeingCancelled()) {
+            return null;
+        }
+        long cents = contracts
+                .getCloseCalculator()
+                .computeIncreaseWith(
+                        positions.getHeldLots(),
+                        review.keptLots,
+                        order.account,
+                        order.contract,
+                        order.isLongSide(),
+                        order.heldLots);
+        if (cents > review.maxCents) {
+            engines.requestRemoval(order, review.reason);
+        } else {
+            review.keptLots.addLots(order.account, order.contract, order.isLongSide(), order.heldLots);
+        }
+        return order;
+    }
+}

@@ -1,0 +1,151 @@
+package io.tidemark.gateway;
+
+import io.tidemark.margin.settings.ExchangeSettings;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.ChangeAckEncoder;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.replication.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Resizes the close reserves when their need changes without an order or a fill: after new marks, margin rates or spreads, and at
+ * the end of an exemption. An operator's change is complete only once each close that it left unfunded has its funds or has ended.
+ */
+final class ReserveReviews {
+    private static final long MARK_REVIEW_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int MAX_SEARCHES_PER_ENTRY = 64;
+
+    private record PendingAck(int group, long changeNumber, List<AccountState> unfundedAccounts) {}
+
+    private final AccountStates accounts;
+    private final CloseReserves reserves;
+    private final MessageWriter writer;
+    private final List<PendingAck> pendingAcks = new ArrayList<>();
+
+    /** Of the change whose {@code ChangeEnd} is next. */
+    private List<AccountState> unfundedAccounts = new ArrayList<>();
+
+    // The next pass over the accounts, and the position of the running one or -1.
+    private long passTimeNs = StateMachine.NO_DEADLINE;
+    private int nextAccountIndex = -1;
+
+    private long nowNs;
+
+    ReserveReviews(AccountStates accounts, CloseReserves reserves, MessageWriter writer) {
+        this.accounts = accounts;
+        this.reserves = reserves;
+        this.writer = writer;
+    }
+
+    void beginEntry(long nowNs) {
+        this.nowNs = nowNs;
+    }
+
+    void schedulePass() {
+        passTimeNs = Math.min(passTimeNs, nowNs + MARK_REVIEW_DELAY_NS);
+    }
+
+    /** Follows a part of an operator's change that can raise the need of {@code changedAccounts}. */
+    void reviewAccounts(List<AccountState> changedAccounts) {
+        for (AccountState account : changedAccounts) {
+            if (account.closingLots > 0) {
+                reserves.adjustReserve(account);
+                if (reserves.awaitsFunding(account)) {
+                    unfundedAccounts.add(account);
+                }
+            }
+        }
+    }
+
+    void onChangeEnd(int sourceGroup, long changeNumber) {
+        if (unfundedAccounts.isEmpty()) {
+            ExchangeSettings.acknowledgeChange(sourceGroup, changeNumber, writer);
+            return;
+        }
+        writer.send(
+                sourceGroup,
+                writer.begin(new ChangeAckEncoder())
+                        .changeNumber(changeNumber)
+                        .exceededLimitCount(0)
+                        .complete(Flag.FALSE));
+        pendingAcks.add(new PendingAck(sourceGroup, changeNumber, unfundedAccounts));
+        unfundedAccounts = new ArrayList<>();
+    }
+
+    void runPassStep() {
+        if (nextAccountIndex < 0 && nowNs >= passTimeNs) {
+            passTimeNs = StateMachine.NO_DEADLINE;
+            nextAccountIndex = 0;
+        }
+        List<AccountState> allAccounts = accounts.getAccounts();
+        for (int searchCount = 0; nextAccountIndex >= 0 && searchCount < MAX_SEARCHES_PER_ENTRY; ) {
+            if (nextAccountIndex == allAccounts.size()) {
+                nextAccountIndex = -1;
+                return;
+            }
+            AccountState account = allAccounts.get(nextAccountIndex++);
+            if (account.closingLots > 0 && account.holdsBothSides() && !account.isSearchScheduled) {
+                reserves.adjustReserve(account);
+                searchCount++;
+            }
+        }
+    }
+
+    /** Must follow the entry's last claim. */
+    void sendDueAcks() {
+        for (int index = pendingAcks.size() - 1; index >= 0; index--) {
+            PendingAck ack = pendingAcks.get(index);
+            ack.unfundedAccounts().removeIf(account -> !reserves.awaitsFunding(account));
+            if (ack.unfundedAccounts().isEmpty()) {
+                ExchangeSettings.acknowledgeChange(ack.group(), ack.changeNumber(), writer);
+                pendingAcks.remove(index);
+            } else {
+                schedulePass();
+            }
+        }
+    }
+
+    long getNextDeadlineNs() {
+        return nextAccountIndex < 0 ? passTimeNs : 0;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(passTimeNs);
+        output.writeInt(nextAccountIndex);
+        writeAccounts(output, unfundedAccounts);
+        Snapshots.writeEach(output, pendingAcks, ack -> {
+            output.writeInt(ack.group());
+            output.writeLong(ack.changeNumber());
+            writeAccounts(output, ack.unfundedAccounts());
+        });
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        if (Snapshots.getVersion(input) < 4) {
+            // The reserves of release 0.3.0 may be too low.
+            nextAccountIndex = 0;
+            return;
+        }
+        passTimeNs = input.readLong();
+        nextAccountIndex = input.readInt();
+        unfundedAccounts = readAccounts(input);
+        Snapshots.readEach(
+                input, () -> pendingAcks.add(new PendingAck(input.readInt(), input.readLong(), readAccounts(input))));
+    }
+
+    private static void writeAccounts(DataOutput output, List<AccountState> selectedAccounts) throws IOException {
+        Snapshots.writeEach(output, selectedAccounts, account -> output.writeInt(account.index));
+    }
+
+    private List<AccountState> readAccounts(DataInput input) throws IOException {
+        List<AccountState> selectedAccounts = new ArrayList<>();
+        Snapshots.readEach(input, () -> selectedAccounts.add(accounts.getAccount(input.readInt())));
+        return selectedAccounts;
+    }
+}

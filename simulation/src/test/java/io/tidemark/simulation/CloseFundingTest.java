@@ -1,0 +1,236 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** Closes whose funds are in transit, stale or partly missing. */
+class CloseFundingTest {
+    @Nested
+    class OffsettingLots extends HedgedAccountTest {
+        OffsettingLots() {
+            super(positions -> positions.add(0, X1, 1_000, 1_000));
+        }
+
+        @Test
+        void reserveOfAFilledCloseIsNotLentBeforeTheShardHasTheFill() {
+            assertSucceeds(createCounterOrder(X1, Side.BUY, 1_000, "100"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), getMemberShardGroup());
+
+            for (int attempt = 0; attempt < 5; attempt++) {
+                exchange.executeRequest(createClose(X1, Side.SELL, 30, "100"));
+                runForMs(50);
+            }
+            healFaults();
+
+            assertThat(countFilledLots(0)).isEqualTo(30);
+            assertWithdrawable("2000");
+        }
+
+        @Test
+        void newCloseDoesNotRelyOnAReserveThatAMarginRateHasOutgrown() {
+            var restingClose = createClose(X1, Side.SELL, 50, "110");
+            assertSucceeds(restingClose);
+            exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
+
+            Call change = exchange.sendRequest(createCommand(new Command.SetMarginRate("P", 3_000)));
+            runForMs(300);
+
+            assertResponse(createClose(X1, Side.BUY, 50, "100"), Reason.INSUFFICIENT_FUNDS);
+            assertThat(change.isAnswered())
+                    .as("complete while the close can trade")
+                    .isFalse();
+            healFaults();
+            assertThat(describeEvents(restingClose)).containsExactly("accepted 50", "cancelled 50 insufficient_funds");
+        }
+
+        @Test
+        void higherMarginRateRaisesTheReserveBeforeItCompletes() {
+            assertSucceeds(createClose(X1, Side.SELL, 15, "110"));
+
+            assertResponse(createCommand(new Command.SetMarginRate("P", 3_000)), Reason.NONE);
+
+            assertFunds("4500", "0");
+        }
+
+        @Test
+        void higherMarkRaisesTheReserve() {
+            assertSucceeds(createClose(X1, Side.SELL, 20, "150"), createMark("140"));
+            runForMs(1_000);
+
+            assertFunds("2800", "0");
+        }
+
+        @Test
+        void revocationOfAnExemptionEndsTheUnfundedClosesBeforeItCompletes() {
+            var fundedClose = createClose(X1, Side.SELL, 40, "110");
+            var exemptClose = createClose(X1, Side.SELL, 500, "110");
+            assertSucceeds(fundedClose, createCommand(new Command.SetCloseExemption("M0", true)), exemptClose);
+
+            assertResponse(createCommand(new Command.SetCloseExemption("M0", false)), Reason.NONE);
+            assertSucceeds(createCounterOrder(X1, Side.BUY, 540, "110"));
+
+            assertThat(describeEvents(fundedClose)).containsExactly("accepted 40", "filled 40");
+            assertThat(describeEvents(exemptClose)).containsExactly("accepted 500", "cancelled 500 insufficient_funds");
+        }
+
+        @Test
+        void closeWithAFundedReserveAndAnUnfundedLossGetsPriceProtection() {
+            var close = createClose(X1, Side.SELL, 40, "90");
+
+            assertSucceeds(createCounterOrder(X1, Side.BUY, 30, "100"), close);
+
+            assertThat(describeEvents(close))
+                    .containsExactly("accepted 40", "filled 30", "cancelled 10 insufficient_funds");
+        }
+
+        @Test
+        void idleSliceFundsACloseWhileTheShardIsStopped() {
+            exchange.getCluster().getGroupNodes(getMemberShardGroup()).forEach(node -> node.crashProcess());
+            runForMs(8_000);
+
+            assertResponse(createClose(X1, Side.SELL, 1, "100"), Reason.NONE);
+            assertResponse(createBuy(0, 1, "100"), Reason.CREDIT_UNAVAILABLE);
+        }
+
+        @Test
+        void shortfallCancelsOnlyTheNewestClosesThatRaiseTheReserve() {
+            List<SimulatedRequest.NewOrder> sells = Stream.generate(() -> createClose(X1, Side.SELL, 5, "110"))
+                    .limit(8)
+                    .toList();
+            var coveredBuy = createClose(X1, Side.BUY, 10, "90");
+            assertSucceeds(sells.toArray(SimulatedRequest[]::new));
+            assertSucceeds(coveredBuy, createCounterOrder(X2, Side.SELL, 10, "100"));
+            assertSucceeds(createOrder(1, X2, Side.BUY, Effect.OPEN, 10, "100"));
+
+            assertSucceeds(new SimulatedRequest.SetMark(X2, Prices.parse("99")));
+            runForMs(1_000);
+
+            assertThat(describeEvents(sells.get(7))).containsExactly("accepted 5", "cancelled 5 shortfall");
+            assertThat(describeEvents(sells.get(6))).containsExactly("accepted 5");
+            assertThat(describeEvents(coveredBuy)).containsExactly("accepted 10");
+        }
+    }
+
+    @Nested
+    class LongPosition extends HedgedAccountTest {
+        LongPosition() {
+            super("10000", positions -> positions.add(0, X1, 50, 0));
+        }
+
+        @Test
+        void securedLossIsNotLentBeforeTheShardHasTheFill() {
+            assertSucceeds(createCounterOrder(X1, Side.BUY, 50, "50"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), getMemberShardGroup());
+
+            // Each close secures 10 * (500 - 100) of the 5,000 that are available.
+            for (int attempt = 0; attempt < 5; attempt++) {
+                exchange.executeRequest(createClose(X1, Side.SELL, 10, "50"));
+                runForMs(50);
+            }
+            healFaults();
+
+            assertThat(countFilledLots(0)).isEqualTo(10);
+        }
+
+        @Test
+        void marginOfAHedgeIsWithheldUntilTheGatewayHasItsFill() {
+            completeHedgeUnseenByGateway();
+
+            assertResponse(createBuy(1, 99, "100"), Reason.CREDIT_UNAVAILABLE);
+            Call withdrawal = exchange.sendRequest(createWithdrawal("9999"));
+            runForMs(1_000);
+            assertThat(withdrawal.isAnswered()).isFalse();
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.NONE);
+            healFaults();
+
+            assertThat(withdrawal.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+            assertFunds("5000", "0");
+            assertWithdrawable("5000");
+        }
+
+        @Test
+        void marginOfAHedgeGoesToARestingCloseAheadOfAWaitingWithdrawal() {
+            var close = createClose(X1, Side.SELL, 50, "101");
+            assertSucceeds(close);
+            completeHedgeUnseenByGateway();
+
+            Call withdrawal = exchange.sendRequest(createWithdrawal("9999"));
+            runForMs(1_000);
+            healFaults();
+
+            assertThat(withdrawal.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+            assertThat(describeEvents(close)).containsExactly("accepted 50");
+        }
+
+        @Test
+        void fencedGatewayTakesNoCloseOfAHedgeBeforeItHasTheLastFills() {
+            completeHedgeUnseenByGateway();
+            exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+            runForMs(12_000);
+            assertResponse(createWithdrawal("9999"), Reason.NONE);
+            exchange.getCluster().healFaults();
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            runForMs(3_000);
+
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.CREDIT_UNAVAILABLE);
+            healFaults();
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.INSUFFICIENT_FUNDS);
+        }
+
+        @Test
+        void protectedCloseNamesAnUnreachableShardAsTheCause() {
+            var close = createClose(X1, Side.SELL, 12, "50");
+            exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+
+            assertResponse(close, Reason.NONE);
+            healFaults();
+
+            assertThat(describeEvents(close)).containsExactly("accepted 12", "cancelled 12 credit_unavailable");
+        }
+
+        private void completeHedgeUnseenByGateway() {
+            assertSucceeds(createOrder(0, X2, Side.SELL, Effect.OPEN, 50, "100"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            assertResponse(createCounterOrder(X2, Side.BUY, 50, "100"), Reason.NONE);
+            runForMs(200);
+        }
+    }
+
+    @Nested
+    class NoAvailableFunds extends HedgedAccountTest {
+        NoAvailableFunds() {
+            super("15000", positions -> positions.add(0, X1, 51, 50).add(0, Y, 1, 0));
+        }
+
+        @Test
+        void pipelinedReplacesFreezeTheLossOfTheLastQuantity() {
+            var close = createClose(X1, Side.SELL, 51, "110");
+            assertSucceeds(close);
+
+            Call reduction = exchange.sendRequest(createReplace(close, 1, "90"));
+            Call enlargement = exchange.sendRequest(createReplace(close, 51, "90"));
+            exchange.waitUntilQuiescent();
+
+            assertThat(reduction.getReason()).isEqualTo(Reason.NONE);
+            assertThat(enlargement.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+        }
+
+        @Test
+        void closeInAnUnrelatedProductDoesNotEnlargeAStep() {
+            assertWithdrawable("4900");
+            assertSucceeds(createClose(Y, Side.SELL, 1, "110"));
+
+            assertResponse(createClose(X1, Side.BUY, 6, "100"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createClose(X1, Side.BUY, 5, "100"), Reason.NONE);
+        }
+    }
+}
