@@ -198,6 +198,7 @@ public final class AdmissionControl {
 
     private static final class User {
         final BackPressureTimer timer;
+        final ConnectionTurns turns = new ConnectionTurns();
         long term;
         long termAppliedCount;
 
@@ -214,6 +215,7 @@ public final class AdmissionControl {
 
     private final class Gate implements CommandGate {
         private final User user;
+        private final ConnectionTurns.Participant participant;
         private final BitSet congestedGroups = new BitSet();
 
         /** Holds a pair for each admitted command in flight: {@link #submittedCount} after it, and its request count. */
@@ -225,12 +227,21 @@ public final class AdmissionControl {
 
         Gate(User user) {
             this.user = user;
+            participant = user.turns.createParticipant();
         }
 
         @Override
         public boolean requestAdmission(long nowNs) {
             lastRequestNs = nowNs;
             recordActivity(user, nowNs);
+            boolean isAdmitted = participant.requestTurn(nowNs) && checkCapacity(nowNs);
+            if (!isAdmitted) {
+                participant.startWaiting();
+            }
+            return isAdmitted;
+        }
+
+        private boolean checkCapacity(long nowNs) {
             if (getRequestLimit() <= 0) {
                 return false;
             }
@@ -247,7 +258,9 @@ public final class AdmissionControl {
             if (isHeavy(user) && exceedsDelay(OVERLOAD_DELAY_NS)) {
                 congestedGroups.set(group);
             }
-            if (replica.getPendingCommandBytes() >= MAX_PENDING_EXCESS_BYTES) {
+            // The connections that are polled earlier must not take all of the room from one with little in flight.
+            int roomFactor = submittedCount - appliedCount < ConnectionTurns.MAX_OVERTAKING_COUNT ? 2 : 1;
+            if (replica.getPendingCommandBytes() >= roomFactor * MAX_PENDING_EXCESS_BYTES) {
                 saturatedUntilNs = nowNs + SATURATION_DURATION_NS;
                 return false;
             }
@@ -265,6 +278,7 @@ public final class AdmissionControl {
             if (!verdictWriter.submitVerdict(congestedGroups) || !replica.submit(buffer, offset, length)) {
                 return false;
             }
+            participant.recordSubmission(requestCount);
             user.timer.recordRelease(lastRequestNs);
             recentUserCount += user.recentCount == 0 ? 1 : 0;
             user.recentCount += requestCount;
@@ -295,6 +309,7 @@ public final class AdmissionControl {
 
         @Override
         public void close() {
+            participant.stopWaiting();
             removeAdmittedCommands(submittedCount);
             user.timer.recordRelease(lastRequestNs);
         }
