@@ -7,6 +7,7 @@ import io.tidemark.audit.history.HistoryChecker;
 import io.tidemark.audit.history.HistoryPipeline;
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.log.LogAudit;
+import io.tidemark.audit.promise.Activity;
 import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Tasks;
 import io.tidemark.audit.promise.Violation;
@@ -156,7 +157,7 @@ public final class ClusterAudit {
         }
     }
 
-    /** The counter assumes possible values. An impossible one is for the comparison with the logs to report. */
+    /** The counter assumes possible values. The comparison with the logs reports an impossible one first, with better evidence. */
     private void countFalseRejects(Runnable step) {
         try {
             if (countingFailure == null) {
@@ -172,21 +173,43 @@ public final class ClusterAudit {
         if (history.getUnansweredCount() > 0) {
             notes.add(history.getUnansweredCount() + " requests in the history have no answer");
         }
-        if (countingFailure != null) {
-            notes.add("false rejects could not be counted: " + countingFailure.getMessage());
-            return Optional.empty();
+        Optional<String> gap = findHistoryGap();
+        if (gap.isEmpty() && countingFailure != null) {
+            throw new IllegalStateException(
+                    "false rejects and deposits could not be judged, although the history is complete: "
+                            + countingFailure,
+                    countingFailure);
         }
-        boolean explainsLogs = history.getActivity().includes(logs.getActivity()) && !logs.isReferenceDataChanged();
-        Optional<FalseRejectReport> report = explainsLogs ? falseRejects.createReport() : Optional.empty();
+        Optional<FalseRejectReport> report = gap.isEmpty() ? falseRejects.createReport() : Optional.empty();
         if (report.isEmpty()) {
-            notes.add(
-                    "the logs contain requests or operator changes that the history lacks, so false rejects and deposit latency were not judged");
+            notes.add("false rejects and deposit latency were not judged, because "
+                    + gap.orElse("the history has an account that was added later, or an event without its request"));
         } else if (logs.getRestoredGroupCount() == 0) {
             // A trimmed log could hide a withdrawal or a mark that justifies a rejection.
             report.get().checkDeposits();
             uncheckedPromises.remove(AuditedPromise.DEPOSIT_USABLE);
         }
         return report;
+    }
+
+    /** Describes what the logs contain and the history does not explain. */
+    private Optional<String> findHistoryGap() {
+        Activity recorded = history.getActivity();
+        Activity logged = logs.getActivity();
+        if (logs.isReferenceDataChanged()) {
+            return Optional.of("the history lacks an operator's change of the reference data, or a settlement");
+        }
+        return recorded.includes(logged)
+                ? Optional.empty()
+                : Optional.of(
+                        "the history lacks part of the logs: it has %d of %d account events, %d of %d transfers and %d of %d marks"
+                                .formatted(
+                                        recorded.eventCount(),
+                                        logged.eventCount(),
+                                        recorded.transferCount(),
+                                        logged.transferCount(),
+                                        recorded.markCount(),
+                                        logged.markCount()));
     }
 
     private static @Nullable History openHistory(@Nullable Path file) {

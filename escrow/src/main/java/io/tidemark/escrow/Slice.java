@@ -106,6 +106,11 @@ public final class Slice {
         return idle;
     }
 
+    /** Returns the amount that is due to the ledger and has not been sent yet. */
+    public long getReturning() {
+        return returning;
+    }
+
     /** For prefetching: reads the first and the last field of the order path, and returns a meaningless sum. */
     public long loadFields() {
         return idle + demandWindow + resource;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.audit.history.HistoryChecker;
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.log.LogAudit;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -31,10 +32,12 @@ class IncompleteHistoryTest extends ScriptedTest {
     private final SimulatedRequest.Transfer deposit = new SimulatedRequest.Transfer(TransferType.DEPOSIT, 0, 1, 5_00);
     private ClusterChecker logs;
     private long fillTimeUs;
+    private long depositTimeUs;
 
     @BeforeEach
     void executeTrade() {
-        assertSucceeds(buy, sell, deposit);
+        assertSucceeds(buy, sell);
+        applyDeposit(deposit);
         auditLogs();
         fillTimeUs = logs.getEventStream("A3").findLoggedFill(2).timeUs();
     }
@@ -64,13 +67,33 @@ class IncompleteHistoryTest extends ScriptedTest {
     }
 
     @Test
+    void acceptsAnUnansweredDepositThatWasAppliedAfterTheHistoryEnded() {
+        assertThatCode(() ->
+                        checkUnansweredDeposit(deposit.transferId(), fillTimeUs - 5_000_000, fillTimeUs - 4_000_000))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void acceptsAnUnansweredDepositThatWasAppliedBetweenTwoReplays() {
+        assertThatCode(() ->
+                        checkUnansweredDeposit(deposit.transferId(), fillTimeUs - 5_000_000, fillTimeUs + 5_000_000))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void acceptsAnUnansweredDepositAfterWhichTheClientReceivedNothing() {
+        assertThatCode(() -> checkUnansweredDeposit(deposit.transferId(), depositTimeUs, depositTimeUs))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     void acceptsAnUnansweredDepositThatTheLedgerNeverApplied() {
         assertThatCode(() -> checkUnansweredDeposit(deposit.transferId() + 1)).doesNotThrowAnyException();
     }
 
     @Test
     void acceptsAnUnansweredDepositWhoseLeaderFailedAfterTheCommit() {
-        assertSucceeds(new SimulatedRequest.Transfer(TransferType.DEPOSIT, 0, 2, 5_00));
+        applyDeposit(new SimulatedRequest.Transfer(TransferType.DEPOSIT, 0, 2, 5_00));
         exchange.getCluster()
                 .findLeader(exchange.getLayout().getShardGroup(0))
                 .orElseThrow()
@@ -80,6 +103,14 @@ class IncompleteHistoryTest extends ScriptedTest {
 
         assertThat(logs.getActivity().transferCount()).isEqualTo(2);
         assertThatCode(() -> checkUnansweredDeposit(2)).doesNotThrowAnyException();
+    }
+
+    private void applyDeposit(SimulatedRequest.Transfer transfer) {
+        assertSucceeds(transfer);
+        depositTimeUs = exchange.getLedger(0)
+                .listChanges(new LedgerRequest.ListChanges(Long.MAX_VALUE, 1))
+                .get(0)
+                .timeUs();
     }
 
     private void auditLogs() {
@@ -94,10 +125,22 @@ class IncompleteHistoryTest extends ScriptedTest {
     }
 
     private void checkUnansweredDeposit(long transferId) {
+        checkUnansweredDeposit(transferId, depositTimeUs, depositTimeUs + 1_000_000);
+    }
+
+    /** The history ends with the rejection of another deposit at {@code lastResponseUs}. */
+    private void checkUnansweredDeposit(long transferId, long sentUs, long lastResponseUs) {
         HistoryChecker history = new HistoryChecker(exchange.getReferenceData());
-        history.accept(new HistoryRow(
-                fillTimeUs,
-                HistoryType.DEPOSIT,
+        history.accept(createDepositRow(sentUs, HistoryType.DEPOSIT, transferId, Reason.NONE));
+        history.accept(createDepositRow(lastResponseUs, HistoryType.DEPOSIT, 99, Reason.NONE));
+        history.accept(createDepositRow(lastResponseUs, HistoryType.DEPOSIT_REJECTED, 99, Reason.INVALID_FIELD));
+        history.checkAgainstLogs(logs);
+    }
+
+    private HistoryRow createDepositRow(long timeUs, HistoryType type, long transferId, Reason reason) {
+        return new HistoryRow(
+                timeUs,
+                type,
                 /* account= */ "",
                 exchange.getReferenceData().getMember(0).name(),
                 /* sequence= */ ABSENT,
@@ -109,11 +152,10 @@ class IncompleteHistoryTest extends ScriptedTest {
                 /* quantity= */ ABSENT,
                 /* price= */ ABSENT,
                 /* amount= */ 5_00,
-                Reason.NONE,
+                reason,
                 TimeInForce.NULL_VAL,
                 /* scheduledUs= */ ABSENT,
-                /* freezePrice= */ ABSENT));
-        history.checkAgainstLogs(logs);
+                /* freezePrice= */ ABSENT);
     }
 
     private void checkHistoryWithout(int rowIndex, long timeUs) {

@@ -18,6 +18,7 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.workload.generate.Preset;
 import io.tidemark.workload.generate.Scenario;
@@ -26,6 +27,8 @@ import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.WorkloadOptions;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -98,6 +101,18 @@ class LogAuditTest {
         assertThat(checker.getRestoredGroupCount()).isPositive();
         assertThat(checker.getActivity().eventCount())
                 .isEqualTo(exchange.getEvents().size());
+    }
+
+    @Test
+    void damagedSnapshotIsNoted() throws IOException {
+        SimulatedExchange exchange = startIdleExchange(1);
+        Disk disk = exchange.getCluster().getNodes().get(0).getDisk();
+        try (DiskFile file = disk.openFile("snapshot-%018d".formatted(2))) {
+            file.write(0, ByteBuffer.allocate(100));
+        }
+
+        assertThat(runAudit(exchange, node -> getDisk(exchange, node)).notes())
+                .anyMatch(note -> note.startsWith("the snapshot of gateway-0-a at entry 2 was not compared"));
     }
 
     @Test

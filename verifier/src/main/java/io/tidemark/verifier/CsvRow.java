@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,17 +28,34 @@ record CsvRow(Map<String, Integer> columnIndexes, List<String> fields) {
             Map<String, Integer> columnIndexes = new HashMap<>();
             long lineNumber = 0;
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                List<String> fields = Arrays.asList(line.split(",", -1));
-                if (++lineNumber == 1) {
-                    fields.forEach(column -> columnIndexes.put(column, columnIndexes.size()));
-                    continue;
-                }
+                lineNumber++;
                 try {
-                    consumer.accept(new CsvRow(columnIndexes, fields));
+                    List<String> fields = splitLine(line);
+                    if (columnIndexes.isEmpty()) {
+                        indexColumns(fields, columnIndexes);
+                    } else if (!fields.stream().allMatch(String::isEmpty)) {
+                        consumer.accept(new CsvRow(columnIndexes, fields));
+                    }
                 } catch (IllegalArgumentException | ArithmeticException error) {
                     throw new IOException(file + ":" + lineNumber + ": " + error.getMessage(), error);
                 }
             }
+        }
+    }
+
+    private static List<String> splitLine(String line) {
+        if (line.indexOf('"') >= 0) {
+            throw new IllegalArgumentException("the line has a quote, but the verifier reads only unquoted fields");
+        }
+        List<String> fields = Arrays.asList(line.split(",", -1));
+        fields.replaceAll(String::strip);
+        return fields;
+    }
+
+    private static void indexColumns(List<String> names, Map<String, Integer> columnIndexes) {
+        for (int index = 0; index < names.size(); index++) {
+            String name = names.get(index).replace("\uFEFF", "").replace(' ', '_');
+            columnIndexes.put(name.toLowerCase(Locale.ROOT), index);
         }
     }
 

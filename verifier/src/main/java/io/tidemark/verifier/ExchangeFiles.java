@@ -9,11 +9,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /** The exchange directory of {@code docs/formats.md}. Money is in cents. */
 final class ExchangeFiles {
+    static final BigDecimal MAX_MARK_FACTOR = BigDecimal.valueOf(4);
+
     record Product(String name, BigDecimal marginRate, long calendarCharge, long memberLimit, long groupLimit) {}
 
     record Contract(
@@ -30,6 +33,11 @@ final class ExchangeFiles {
             long weight) {
         BigDecimal computeLotValue(BigDecimal price) {
             return price.multiply(multiplier).setScale(2, RoundingMode.HALF_UP);
+        }
+
+        boolean isValidMark(BigDecimal price) {
+            return price.remainder(tickSize).signum() == 0
+                    && price.abs().compareTo(marketOrderPrice.multiply(MAX_MARK_FACTOR)) <= 0;
         }
 
         long computeLotMargin(BigDecimal price) {
@@ -55,6 +63,9 @@ final class ExchangeFiles {
     final Map<String, Account> accounts = new HashMap<>();
     final Map<Position, Long> carriedLots = new HashMap<>();
     final List<Spread> spreads = new ArrayList<>();
+    /** One account of each group. */
+    private final Map<String, Account> accountsByGroup = new HashMap<>();
+
     private final Map<String, Product> products = new HashMap<>();
     private final Map<LimitKey, Long> limits = new HashMap<>();
 
@@ -119,7 +130,10 @@ final class ExchangeFiles {
 
     private void addAccount(CsvRow row) {
         String name = row.getText("account");
-        accounts.put(name, new Account(name, row.getText("member"), row.getText("group")));
+        row.resolveName("member", equities);
+        var account = new Account(name, row.getText("member"), row.getText("group"));
+        accounts.put(name, account);
+        accountsByGroup.put(account.group(), account);
     }
 
     private void addPosition(CsvRow row) {
@@ -135,7 +149,18 @@ final class ExchangeFiles {
     }
 
     private void addLimit(CsvRow row) {
-        limits.put(new LimitKey(row.getText("scope"), row.getText("id"), row.getText("product")), row.getLong("limit"));
+        String scope = row.getText("scope").toLowerCase(Locale.ROOT);
+        switch (scope) {
+            case "member" -> row.resolveName("id", equities);
+            case "group" -> row.resolveName("id", accountsByGroup);
+            default -> throw new IllegalArgumentException("scope '" + scope + "' must be member or group");
+        }
+        limits.put(
+                new LimitKey(
+                        scope,
+                        row.getText("id"),
+                        row.resolveName("product", products).name()),
+                row.getLong("limit"));
     }
 
     private void addSpread(CsvRow row) {

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 
 /** Follows the orders and positions of each account in the order of its events, and checks each event against them. */
 final class OrderCheck {
-    private static final BigDecimal MAX_MARK_FACTOR = BigDecimal.valueOf(4);
 
     private static final class AccountState {
         final Map<Long, AcceptedOrder> liveOrders = new HashMap<>();
@@ -77,7 +76,7 @@ final class OrderCheck {
                         position.account().member(),
                         lots
                                 * contract.computeLotMargin(
-                                        contract.marketOrderPrice().multiply(MAX_MARK_FACTOR)),
+                                        contract.marketOrderPrice().multiply(ExchangeFiles.MAX_MARK_FACTOR)),
                         Long::sum);
             }
         });

@@ -1,5 +1,6 @@
 package io.tidemark.verifier;
 
+import io.tidemark.verifier.ExchangeFiles.Contract;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -93,12 +94,19 @@ public final class Verifier {
 
     private void addRow(CsvRow row) {
         if (row.hasText("type", "mark")) {
-            trades.addOperatorMark(row.resolveName("contract", exchange.contracts), row);
+            // A mark has no response, and an engine ignores an invalid one.
+            Contract contract = exchange.contracts.get(row.getText("contract"));
+            if (contract != null && contract.isValidMark(row.getDecimal("price"))) {
+                trades.addOperatorMark(contract, row);
+            }
         } else if (row.hasText("direction", "sent")) {
             requests.addRequest(row);
         } else {
             if (isAccountEvent(row)) {
                 orders.checkSequence(row);
+            } else if (!row.hasText("sequence", "")) {
+                throw new IllegalArgumentException(
+                        "account '" + row.getText("account") + "' has events, but is not in the exchange directory");
             }
             Optional<CsvRow> cause = RequestCheck.isResponse(row) ? requests.takeRequest(row) : Optional.of(row);
             cause.ifPresent(request -> addReceivedRow(row, request));

@@ -31,6 +31,9 @@ final class HistoryBuilder {
             "members.csv", "member,equity\nA,100\nB,1000\nC,1000\nP,0\n",
             "accounts.csv", "account,member,gateway,group\nA1,A,0,\nA2,A,1,\nB1,B,0,\nB2,B,1,G\nC2,C,0,G\nP1,P,0,\n");
 
+    /** The contents of the exchange directory, by file name. */
+    final Map<String, String> exchangeFiles = new HashMap<>(EXCHANGE_FILES);
+
     private final List<Map<String, String>> rows = new ArrayList<>();
     private final Map<String, Long> lastSequences = new HashMap<>();
     private final List<String> changes =
@@ -112,7 +115,7 @@ final class HistoryBuilder {
     }
 
     Verifier createVerifier(Path directory, Duration clockSkew) throws IOException {
-        for (Map.Entry<String, String> file : EXCHANGE_FILES.entrySet()) {
+        for (Map.Entry<String, String> file : exchangeFiles.entrySet()) {
             Files.writeString(directory.resolve(file.getKey()), file.getValue());
         }
         List<String> lines = new ArrayList<>(List.of(String.join(",", COLUMNS)));

@@ -1,6 +1,7 @@
 package io.tidemark.verifier;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +26,47 @@ class VerifierTest {
     void moneySpentAtTwoGatewaysIsFound() throws IOException {
         script.placeOrder("A1", 6, "");
         script.placeOrder("A2", 4, "contract=X2");
+        assertPlantedViolation(() -> script.placeOrder("A2", 1, ""), Promise.MARGIN_WITHIN_EQUITY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "scope,id,product,limit\nMember,B,X,40\n",
+                "scope,id,product,limit\nmember, B ,X,40\n",
+                "\uFEFFScope,ID,,,Product,Limit\n\nMEMBER,B,,,X,40\n"
+            })
+    void limitOverrideAppliesInAnySpelling(String content) throws IOException {
+        script.exchangeFiles.put("limits.csv", content);
+        script.placeOrder("B1", 40, "");
+        assertPlantedViolation(() -> script.placeOrder("B1", 1, ""), Promise.POSITION_LIMITS);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "limits.csv|scope,id,product,limit/account,B,X,4|scope 'account'",
+                "limits.csv|scope,id,product,limit/member,G,X,4|id 'G'",
+                "limits.csv|scope,id,product,limit/group,B,X,4|id 'B'",
+                "limits.csv|scope,id,product,limit/member,B,Y,4|product 'Y'",
+                "accounts.csv|account,member,gateway,group/A1,Z,0,|member 'Z'",
+                "accounts.csv|account,member,gateway,group/\"A1\",A,0,|quote",
+                "accounts.csv|account,member,gateway,group/A2,A,0,|account 'A1'"
+            })
+    void inputThatWouldEscapeTheChecksIsRefused(String fileName, String lines, String expectedMessage) {
+        script.exchangeFiles.put(fileName, lines.replace('/', '\n'));
+        script.placeOrder("A1", 11, "");
+
+        assertThatThrownBy(() -> script.createVerifier(directory, Duration.ZERO))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void markOfAnUnknownContractHasNoEffect() throws IOException {
+        script.sendRequest(Map.of(), "type=mark contract=NOTHING price=100");
+        script.placeOrder("A1", 10, "");
         assertPlantedViolation(() -> script.placeOrder("A2", 1, ""), Promise.MARGIN_WITHIN_EQUITY);
     }
 

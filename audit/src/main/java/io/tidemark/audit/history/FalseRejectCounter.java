@@ -289,9 +289,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
 
     private Runnable createMarkEffect(HistoryRow row) {
         int contract = referenceData.findContract(row.contract());
-        boolean isValid = contract != ReferenceData.NOT_FOUND
-                && referenceData.getContract(contract).isValidMark(row.price());
-        return isValid
+        return IdealMarks.isValidMark(referenceData, row)
                 ? new MarkStage.Update(
                         contract, marks -> marks.addOperatorMark(contract, row.price()), ideal::applyOperatorMark)
                 : NO_EFFECT;

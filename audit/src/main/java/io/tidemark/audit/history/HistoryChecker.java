@@ -46,6 +46,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     private final LongHashSet completeTradeIds = new LongHashSet();
     private final LongAdder eventCount = new LongAdder();
     private final LongAdder unansweredCount = new LongAdder();
+    private final ClientPresence presence = new ClientPresence();
     private long markCount;
 
     private static final class AccountHistory {
@@ -115,11 +116,12 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
                         .forEach(request -> checkUnansweredTransfer(request, logs));
     }
 
-    /** Transfers have no sequence numbers, so only the logs reveal a missing acknowledgement. */
+    /** Transfers have no sequence numbers, so only the logs reveal a missing acknowledgement. A client that has timed out gets none. */
     private void checkUnansweredTransfer(HistoryRow request, ClusterChecker logs) {
         TransferKey transfer = new TransferKey(request.member(), request.orderId());
         long cents = request.type() == HistoryType.DEPOSIT ? request.amount() : -request.amount();
-        if (!transferredCents.containsKey(transfer) && logs.hasAcknowledged(transfer, cents)) {
+        if (!transferredCents.containsKey(transfer)
+                && logs.findAcknowledgementUs(transfer, cents).stream().anyMatch(presence::wasConnectedAt)) {
             throw new Violation(
                     AuditedPromise.EXACTLY_ONCE,
                     "%s changed the cash by %s, but the history has no answer to its request"
@@ -128,10 +130,11 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     }
 
     private void addRow(HistoryRow row) {
+        presence.addRow(row);
         if (row.type().isOrderType()) {
             addOrderRow(row);
         } else if (row.type() == HistoryType.MARK) {
-            markCount++;
+            markCount += IdealMarks.isValidMark(referenceData, row) ? 1 : 0;
         } else {
             addTransferRow(row);
         }

@@ -4,6 +4,7 @@ import io.tidemark.margin.Anchor;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.workload.history.HistoryRow;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The marks that follow from fills and operators' marks in the order of a history, without delay. */
@@ -62,5 +63,12 @@ public final class IdealMarks {
                 calculator.getEvents().getContracts(calculator.getEvents().getProduct(contract))) {
             listener.setMark(related, calculator.computeMark(related));
         }
+    }
+
+    /** Returns whether an engine accepts the sent {@code mark} row. */
+    static boolean isValidMark(ReferenceData referenceData, HistoryRow mark) {
+        int contract = referenceData.findContract(mark.contract());
+        return contract != ReferenceData.NOT_FOUND
+                && referenceData.getContract(contract).isValidMark(mark.price());
     }
 }

@@ -15,6 +15,7 @@ import io.tidemark.protocol.wire.TransferType;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** Checks that a member's cash changes only by its transfers, once each, and that a withdrawal follows a recall. */
@@ -22,13 +23,15 @@ final class CashBook {
     /** A leader that stays in its term for this long after a result has sent that result. */
     private static final long MAX_RESPONSE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private record Acknowledgement(long logTimeNs, long wallTimeUs) {}
+
     private final GroupLayout layout;
     private final Ledger ledger;
     private final LoanBook loanBook;
     private final Map<Integer, Long> cashByMember = new HashMap<>();
     private final Map<TransferKey, Long> requestTimes = new HashMap<>();
     private final Map<TransferKey, Long> appliedCents = new HashMap<>();
-    private final Map<TransferKey, Long> acknowledgementTimesNs = new HashMap<>();
+    private final Map<TransferKey, Acknowledgement> acknowledgements = new HashMap<>();
     private boolean isRestored;
 
     CashBook(GroupLayout layout, Ledger ledger, LoanBook loanBook) {
@@ -67,16 +70,19 @@ final class CashBook {
         }
     }
 
-    /** Returns whether the transfer moved money, and no failover can have lost its response. */
-    boolean hasAcknowledged(TransferKey transfer) {
-        return acknowledgementTimesNs.containsKey(transfer);
+    /** Returns the wall time at which the transfer moved money, unless a failover can have lost its response. */
+    OptionalLong findAcknowledgementUs(TransferKey transfer) {
+        Acknowledgement acknowledgement = acknowledgements.get(transfer);
+        return acknowledgement == null ? OptionalLong.empty() : OptionalLong.of(acknowledgement.wallTimeUs());
     }
 
     void observeLeaderChange(long logTimeNs) {
-        acknowledgementTimesNs.values().removeIf(timeNs -> logTimeNs - timeNs < MAX_RESPONSE_DELAY_NS);
+        acknowledgements
+                .values()
+                .removeIf(acknowledgement -> logTimeNs - acknowledgement.logTimeNs() < MAX_RESPONSE_DELAY_NS);
     }
 
-    void observeResult(TransferResultDecoder result, long logTimeNs) {
+    void observeResult(TransferResultDecoder result, long logTimeNs, long wallTimeUs) {
         if (result.reason() != Reason.NONE) {
             return;
         }
@@ -86,7 +92,7 @@ final class CashBook {
         if (!isRetry) {
             long cents = result.transferType() == TransferType.DEPOSIT ? result.amount() : -result.amount();
             appliedCents.put(key, cents);
-            acknowledgementTimesNs.put(key, logTimeNs);
+            acknowledgements.put(key, new Acknowledgement(logTimeNs, wallTimeUs));
             addCash(member, cents);
             if (cents < 0) {
                 checkRecall(member, key);

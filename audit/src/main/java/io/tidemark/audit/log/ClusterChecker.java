@@ -144,21 +144,17 @@ public final class ClusterChecker {
         return appliedCents == null ? ledger.isRestored() : appliedCents == signedCents;
     }
 
-    /** Returns whether a transfer moved {@code signedCents}, and no failover can have lost its response. */
-    public boolean hasAcknowledged(TransferKey transfer, long signedCents) {
+    /** Returns the wall time at which a transfer moved {@code signedCents}, unless a failover can have lost its response. */
+    public OptionalLong findAcknowledgementUs(TransferKey transfer, long signedCents) {
         int member = getReferenceData().findMember(transfer.member());
         return mayHaveApplied(transfer, signedCents)
-                && getLedger(layout.getOwnerShard(member)).cashBook.hasAcknowledged(transfer);
+                ? getLedger(layout.getOwnerShard(member)).cashBook.findAcknowledgementUs(transfer)
+                : OptionalLong.empty();
     }
 
-    /** Returns whether an operator has changed the reference data since the cluster was created. */
+    /** Returns whether an operator has changed the reference data since the cluster was created, even if only for a time. */
     public boolean isReferenceDataChanged() {
-        ReferenceData opening = cluster.exchange().referenceData();
-        ReferenceData current = getReferenceData();
-        return !opening.getProducts().equals(current.getProducts())
-                || !opening.getContracts().equals(current.getContracts())
-                || !opening.getSpreads().equals(current.getSpreads())
-                || !opening.getLimitOverrides().equals(current.getLimitOverrides())
+        return getLedger(0).hasSeenChangedRules()
                 || getLedger(0).getStateMachine().getTradingDay() > 1;
     }
 

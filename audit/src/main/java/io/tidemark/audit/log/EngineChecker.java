@@ -35,7 +35,7 @@ final class EngineChecker extends GroupChecker {
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
     private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
 
-    /** By contract. An engine may send an anchor again. */
+    /** By contract. An engine may send an anchor again, and relays those of other engines. */
     private final Long2LongCounterMap lastAnchorStamps = new Long2LongCounterMap(0);
 
     private @Nullable Trade oneSidedTrade;
@@ -94,7 +94,7 @@ final class EngineChecker extends GroupChecker {
                                 .epoch());
             case MarkAnchorDecoder.TEMPLATE_ID -> {
                 MarkAnchorDecoder anchor = Messages.wrapDecoder(anchorDecoder, buffer, offset);
-                if (anchor.stamp() > lastAnchorStamps.get(anchor.contract())) {
+                if (isOwnContract(anchor.contract()) && anchor.stamp() > lastAnchorStamps.get(anchor.contract())) {
                     lastAnchorStamps.put(anchor.contract(), anchor.stamp());
                     operatorMarkCount++;
                 }
@@ -175,6 +175,11 @@ final class EngineChecker extends GroupChecker {
                     requiredCents);
         }
         balances.addAmounts(funds, 0, -fill.topUpAmount(), 0);
+    }
+
+    private boolean isOwnContract(int contract) {
+        return engine.getReferenceData().getContract(contract).engine()
+                == cluster.layout().getIndexInRole(group);
     }
 
     private void checkTradeIsComplete() {

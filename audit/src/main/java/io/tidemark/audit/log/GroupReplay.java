@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -292,7 +293,9 @@ final class GroupReplay {
                     && log.latestSnapshotIndex <= log.reader.getCommitIndex()) {
                 var expected = new ByteArrayOutputStream();
                 state.writeSnapshot(new DataOutputStream(expected));
+                var isCompared = new AtomicBoolean();
                 log.reader.loadSnapshotIfIntact(log.latestSnapshotIndex, input -> {
+                    isCompared.set(true);
                     for (byte expectedByte : expected.toByteArray()) {
                         if (input.readByte() != expectedByte) {
                             throw new Violation(
@@ -301,6 +304,11 @@ final class GroupReplay {
                         }
                     }
                 });
+                if (!isCompared.get()) {
+                    notes.add(
+                            "the snapshot of %s at entry %d was not compared: it is damaged, or was replaced during the audit"
+                                    .formatted(log.name, log.latestSnapshotIndex));
+                }
             }
         }
     }

@@ -2,6 +2,7 @@ package io.tidemark.audit.log;
 
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.Slice;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AllocationDecoder;
@@ -46,11 +47,12 @@ final class HolderBalances {
         return epoch == 0 ? opening.getSlice(resource, group) : 0;
     }
 
-    /** Starts again from the idle amounts of {@code holder}. */
+    /** Starts again from the idle amounts and the unsent returns of {@code holder}. */
     void restoreFrom(Holder holder) {
         epoch = holder.getEpoch();
         balances.clear();
-        holder.getSlices().forEach(slice -> getBalance(slice.getResource()).held = slice.getIdle());
+        holder.getSlices()
+                .forEach(slice -> getBalance(slice.getResource()).held = slice.getIdle() + slice.getReturning());
     }
 
     void observeReceived(DirectBuffer buffer, int offset) {
@@ -98,9 +100,13 @@ final class HolderBalances {
 
     /** Checks that credit has neither appeared nor vanished.  */
     void checkConservation(Holder holder, Long2LongCounterMap frozenByResource) {
-        holder.getSlices().forEach(slice -> getBalance(slice.getResource()));
+        Long2LongCounterMap unsentReturns = new Long2LongCounterMap(0);
+        for (Slice slice : holder.getSlices()) {
+            getBalance(slice.getResource());
+            unsentReturns.getAndAdd(slice.getResource(), slice.getReturning());
+        }
         balances.forEachLong((resource, balance) -> {
-            long idle = holder.getIdle(resource);
+            long idle = holder.getIdle(resource) + unsentReturns.get(resource);
             if (idle + frozenByResource.get(resource) != balance.held) {
                 throw Descriptions.createViolation(
                         referenceData.get(),

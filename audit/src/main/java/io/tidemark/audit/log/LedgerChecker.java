@@ -47,6 +47,8 @@ final class LedgerChecker extends GroupChecker {
 
     private ExpectedPositions positions;
     private int tradingDay;
+    private ReferenceData comparedData;
+    private boolean hasSeenChangedRules;
 
     LedgerChecker(ClusterDefinition cluster, int group, Outbox outbox, LedgerListener listener) {
         super(cluster, group);
@@ -73,6 +75,7 @@ final class LedgerChecker extends GroupChecker {
         figures = new ExpectedFigures(ledger::getReferenceData, () -> positions.store);
         expiries = new ExpectedExpiries(cluster.layout(), shard, ledger, loanBook);
         tradingDay = ledger.getTradingDay();
+        comparedData = opening;
     }
 
     @Override
@@ -82,6 +85,25 @@ final class LedgerChecker extends GroupChecker {
 
     ExpectedPositions getPositions() {
         return positions;
+    }
+
+    /** Returns whether products, contracts, spreads or limits have differed from the opening data after any checked entry. */
+    boolean hasSeenChangedRules() {
+        compareRules();
+        return hasSeenChangedRules;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each change creates a new instance.
+    private void compareRules() {
+        ReferenceData current = ledger.getReferenceData();
+        if (current != comparedData && !hasSeenChangedRules) {
+            ReferenceData opening = cluster.exchange().referenceData();
+            comparedData = current;
+            hasSeenChangedRules = !opening.getProducts().equals(current.getProducts())
+                    || !opening.getContracts().equals(current.getContracts())
+                    || !opening.getSpreads().equals(current.getSpreads())
+                    || !opening.getLimitOverrides().equals(current.getLimitOverrides());
+        }
     }
 
     @Override
@@ -138,6 +160,7 @@ final class LedgerChecker extends GroupChecker {
     @Override
     public void endEntry() {
         super.endEntry();
+        compareRules();
         archive.observeSealedSegments();
         followSettlement();
         expiries.checkReports();
@@ -169,7 +192,7 @@ final class LedgerChecker extends GroupChecker {
 
     private void observeTransferResult(TransferResultDecoder result) {
         followSettlement();
-        cashBook.observeResult(result, getLogTimeNs());
+        cashBook.observeResult(result, getLogTimeNs(), getWallTimeUs());
     }
 
     private void observeFill(int engineGroup, FillReportDecoder fill) {

@@ -54,6 +54,9 @@ final class CheckedCluster {
     /** Maps a sent message to the messages that are delivered. */
     Function<Message, List<Message>> channel = List::of;
 
+    /** Whether holders must hold their returns and requests back. */
+    boolean isLedgerChannelFull;
+
     private final Queue<Message> messages = new ArrayDeque<>();
     private final List<GroupChecker> groups = IntStream.rangeClosed(0, LEDGER)
             .mapToObj(group -> checker.createStateMachine(group, createOutbox(group)))
@@ -159,6 +162,11 @@ final class CheckedCluster {
             @Override
             public boolean isResponsive(int group) {
                 return true;
+            }
+
+            @Override
+            public boolean isFull(int group) {
+                return group == LEDGER && isLedgerChannelFull;
             }
         };
     }

@@ -23,6 +23,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterCheckerTest {
     private static final long FUNDS = ResourceIds.getFunds(0);
@@ -163,6 +165,24 @@ class ClusterCheckerTest {
                 AuditedPromise.WITHDRAWAL_AFTER_RECALL,
                 "before gateway-1 answered",
                 () -> cluster.injectHiddenMessage(1, LEDGER, encodeReturn(FUNDS, 0)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnThatIsHeldBackStillCountsAsHeld(boolean startsFromSnapshot) throws IOException {
+        cluster.isLedgerChannelFull = true;
+        sendTransfer(TransferType.WITHDRAW, 1, "1000");
+        if (startsFromSnapshot) {
+            cluster.restoreFromSnapshot(0);
+        }
+        cluster.getGroup(0).checkState();
+
+        cluster.isLedgerChannelFull = false;
+        cluster.sendOrder(0, Side.BUY, 1);
+
+        cluster.getGroup(0).checkState();
+        assertThat(((GatewayChecker) cluster.getGroup(0)).getBalances().getHeld(FUNDS))
+                .isZero();
     }
 
     private void trade() {

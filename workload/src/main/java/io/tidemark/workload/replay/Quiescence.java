@@ -1,8 +1,10 @@
 package io.tidemark.workload.replay;
 
+import io.tidemark.client.OperatorClient;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.NodeProbe;
+import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import java.io.IOException;
@@ -16,13 +18,14 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the last events that the answered requests cause. An accepted order may still be in the channel to its engine,
- * wait there for a top-up, or have a fill in the channel back. So each round waits until every gateway's channels have
- * been empty and then every engine's, and rounds repeat until no gateway has a new event.
+ * wait there for a top-up, or have a fill in the channel back. Its trade may move a mark, and a shard then cancels
+ * orders for a shortfall at its next correction. So each round follows that path through the channels and the shards' figures,
+ * and rounds repeat until no gateway has a new event.
  */
 final class Quiescence {
     /** Ends the wait while a group is unavailable or other clients keep the channels busy. */
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
-    /** Longer than an order waits for credit. */
+    /** Longer than an order waits for credit, and than a shard takes to confirm a shortfall. */
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(150);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -30,17 +33,20 @@ final class Quiescence {
 
     private final long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
     private final NodeProbe probe;
+    private final RiskDesk desk;
     private final GroupLayout layout;
 
-    private Quiescence(NodeProbe probe, GroupLayout layout) {
+    private Quiescence(NodeProbe probe, RiskDesk desk, GroupLayout layout) {
+        this.desk = desk;
         this.probe = probe;
         this.layout = layout;
     }
 
     /** Returns the final event position of each gateway that has a leader. */
     static Map<Integer, Long> awaitEventPositions(ClientConfig operatorConfig, Directory directory) throws IOException {
-        try (var probe = new NodeProbe(operatorConfig, directory.getNodes())) {
-            return new Quiescence(probe, directory.getLayout()).awaitStablePositions();
+        try (var probe = new NodeProbe(operatorConfig, directory.getNodes());
+                var operator = OperatorClient.connect(operatorConfig)) {
+            return new Quiescence(probe, new RiskDesk(operator), directory.getLayout()).awaitStablePositions();
         }
     }
 
@@ -56,11 +62,26 @@ final class Quiescence {
     }
 
     private Map<Integer, Long> runRound() throws IOException {
+        awaitEmptyChannels(Role.LEDGER);
         awaitEmptyChannels(Role.GATEWAY);
         awaitEmptyChannels(Role.ENGINE);
+        awaitCurrentFigures();
+        // A shard sweeps a member's slices before it cancels that member's orders.
+        awaitEmptyChannels(Role.LEDGER);
+        awaitEmptyChannels(Role.GATEWAY);
         Map<Integer, Long> positions = new HashMap<>();
         probe.queryLeaders(STATUS_TIMEOUT).forEach((group, leader) -> positions.put(group, leader.eventPosition()));
         return positions;
+    }
+
+    private void awaitCurrentFigures() {
+        try {
+            if (!hasTimedOut()) {
+                desk.awaitCurrentFigures();
+            }
+        } catch (IOException unavailable) {
+            // The replay still writes its history, as after TIMEOUT. The audit counts the events that it lacks.
+        }
     }
 
     private void awaitEmptyChannels(Role role) throws IOException {
