@@ -2,11 +2,16 @@
 
 const TOKEN_KEY = 'tidemark-token';
 const QUERY_TIMEOUT_MS = 15_000;
-/** A browser opens this many HTTP/1.1 connections to one origin, and queues further requests. */
-const MAX_CONNECTION_COUNT = 6;
+const NODES_PATH = 'overview/nodes';
+/**
+ * A browser opens six HTTP/1.1 connections to one origin, and queues further requests. Queries of a group that is down hold
+ * theirs for seconds, so one connection is kept for the list of nodes, and one for a change.
+ */
+const MAX_QUERY_COUNT = 4;
 
-/** The abort controllers of the queries in flight, oldest first. */
-const pendingQueries = new Set();
+let runningQueryCount = 0;
+/** The functions that start the queued queries, oldest first. */
+const queuedQueries = [];
 
 /** The node has responded with an error status. Any other error means that no response arrived. */
 export class ApiError extends Error {
@@ -25,18 +30,26 @@ export const apiEvents = new EventTarget();
 
 export async function getJson(path, controller = new AbortController()) {
   const timer = setTimeout(() => controller.abort(), QUERY_TIMEOUT_MS);
-  pendingQueries.add(controller);
+  const sendQuery = () => sendRequest(path, { signal: controller.signal });
   try {
-    return await sendRequest(path, { signal: controller.signal });
+    return await (path === NODES_PATH ? sendQuery() : runLimitedQuery(sendQuery));
   } finally {
     clearTimeout(timer);
-    pendingQueries.delete(controller);
   }
 }
 
-/** Aborts the oldest queries if they occupy every connection, so that a change never waits behind them. */
+async function runLimitedQuery(sendQuery) {
+  if (runningQueryCount < MAX_QUERY_COUNT) runningQueryCount++;
+  else await new Promise((resolve) => queuedQueries.push(resolve));
+  try {
+    return await sendQuery();
+  } finally {
+    if (queuedQueries.length > 0) queuedQueries.shift()();
+    else runningQueryCount--;
+  }
+}
+
 export function putJson(path, body, idempotencyKey, signal) {
-  [...pendingQueries].slice(0, 1 - MAX_CONNECTION_COUNT).forEach((controller) => controller.abort());
   return sendRequest(path, { method: 'PUT', body: JSON.stringify(body), signal }, { 'Idempotency-Key': idempotencyKey });
 }
 
@@ -56,7 +69,7 @@ async function sendRequest(path, options, extraHeaders = {}) {
     throw new Error(`no response from ${location.host}`, { cause });
   }
   // The list of nodes is polled every second, and this node alone checks its token.
-  if (response.status === 401 && path === 'overview/nodes') apiEvents.dispatchEvent(new Event('unauthorized'));
+  if (response.status === 401 && path === NODES_PATH) apiEvents.dispatchEvent(new Event('unauthorized'));
   if (!response.ok) throw new ApiError(body.error, response.status);
   return body;
 }

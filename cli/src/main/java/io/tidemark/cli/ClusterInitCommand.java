@@ -3,7 +3,6 @@ package io.tidemark.cli;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.HostBundles;
 import io.tidemark.margin.Exchange;
-import io.tidemark.margin.csv.ExchangeReader;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.ReplicaIds;
 import java.io.IOException;
@@ -68,7 +67,8 @@ final class ClusterInitCommand implements Callable<Integer> {
                     + ReplicaIds.REPLICA_COUNT + " replicas of a group need a host each");
         }
         var bundles = new HostBundles(installDirectory, stateDirectory, user);
-        Exchange exchange = ExchangeReader.read(exchangeDirectory);
+        Exchange exchange = OpeningExchange.readDirectory(
+                exchangeDirectory, spec.commandLine().getErr());
         var cluster =
                 ClusterDirectory.create(access.dataDirectory, options.createPlan(exchange, hosts, !omitsTls), exchange);
         bundles.writeBundles(cluster);

@@ -93,7 +93,8 @@ final class ClusterStartCommand implements Callable<Integer> {
         if (exchangeDirectory == null) {
             throw new InvalidInputException(access.dataDirectory + " holds no cluster, so --exchange is required");
         }
-        Exchange exchange = ExchangeReader.read(exchangeDirectory);
+        Exchange exchange = OpeningExchange.readDirectory(
+                exchangeDirectory, spec.commandLine().getErr());
         ClusterPlan plan = options.createPlan(exchange, List.of(ClusterPlan.LOOPBACK_HOST), usesTls);
         LocalPorts.checkRangeIsFree(plan.layout(), plan.basePort());
         return ClusterDirectory.create(access.dataDirectory, plan, exchange);

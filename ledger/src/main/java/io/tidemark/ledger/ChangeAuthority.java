@@ -5,6 +5,7 @@ import io.tidemark.ledger.command.ChangeSubjects;
 import io.tidemark.ledger.command.CommandAssembler;
 import io.tidemark.ledger.command.CommandPlanner;
 import io.tidemark.ledger.command.ParsedCommand;
+import io.tidemark.margin.CarriedImbalance;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
@@ -41,6 +42,7 @@ final class ChangeAuthority {
     private final CommandPlanner planner;
     private final SettlementReview review;
     private final Deficits deficits;
+    private final CarriedImbalance imbalance;
     private final ChangeReceiver receiver;
     private final ChangeLog changeLog;
     private final GrantedLeases leases;
@@ -53,6 +55,7 @@ final class ChangeAuthority {
             CommandPlanner planner,
             SettlementReview review,
             Deficits deficits,
+            CarriedImbalance imbalance,
             ChangeReceiver receiver,
             ChangeLog changeLog,
             GrantedLeases leases) {
@@ -60,6 +63,7 @@ final class ChangeAuthority {
         this.planner = planner;
         this.review = review;
         this.deficits = deficits;
+        this.imbalance = imbalance;
         this.receiver = receiver;
         this.changeLog = changeLog;
         this.leases = leases;
@@ -119,8 +123,7 @@ final class ChangeAuthority {
                 advanceInOrder(rollout, writerStageCounts, readerStageCounts);
             }
             if (rollout.isComplete(shard.layout, leases)) {
-                changeLog.finishCommand(
-                        rollout.key, Change.Status.COMPLETED, rollout.describeOutcome(shard.layout, deficits));
+                changeLog.completeCommand(rollout.key, rollout.describeOutcome(shard.layout, deficits));
                 rollouts.remove();
             }
         }
@@ -220,6 +223,8 @@ final class ChangeAuthority {
             changeLog.finishCommand(probe.key, Change.Status.REJECTED, objection);
             return;
         }
+        // Recorded now, while the contracts that this settlement expires still count.
+        changeLog.addRemark(probe.key, imbalance.describeContracts(shard.getReferenceData()));
         ChangePlan plan = planOrReject(probe.key, () -> planner.createPlan(settlement.command()));
         if (plan != null) {
             startRollout(probe.key, plan);

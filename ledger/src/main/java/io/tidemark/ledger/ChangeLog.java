@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeLog {
     static final int MAX_RECORD_COUNT = 20_000;
+
+    /** A clock that is behind the latest record by more than this has been set back. Less is the skew between two leaders. */
+    private static final long MAX_CLOCK_SKEW_US = TimeUnit.SECONDS.toMicros(10);
 
     private record CommandRecord(long timeUs, int checksum) {}
 
@@ -43,6 +47,7 @@ final class ChangeLog {
     private final Map<String, CommandRecord> commandsByKey = new LinkedHashMap<>();
     private final Deque<Long> transferTimes = new ArrayDeque<>();
     private final NavigableMap<Long, MarkRecord> marksByTime = new TreeMap<>();
+    private final Deque<Long> markTimes = new ArrayDeque<>();
     private long lastTimeUs = -1;
 
     ChangeLog(Shard shard) {
@@ -64,9 +69,14 @@ final class ChangeLog {
     }
 
     void addMark(String actor, int contract, long price) {
-        marksByTime.put(allocateTimeUs(), new MarkRecord(actor, contract, price));
-        if (marksByTime.size() > MAX_RECORD_COUNT) {
-            marksByTime.pollFirstEntry();
+        putMark(allocateTimeUs(), new MarkRecord(actor, contract, price));
+    }
+
+    private void putMark(long timeUs, MarkRecord mark) {
+        marksByTime.put(timeUs, mark);
+        markTimes.addLast(timeUs);
+        if (markTimes.size() > MAX_RECORD_COUNT) {
+            marksByTime.remove(markTimes.removeFirst());
         }
     }
 
@@ -86,6 +96,22 @@ final class ChangeLog {
         if (change != null) {
             changesByTime.put(change.timeUs(), change.withStatus(status, detail));
         }
+    }
+
+    /** Appends {@code remark} to the detail of a command in progress. */
+    void addRemark(String key, String remark) {
+        finishCommand(key, Change.Status.IN_PROGRESS, joinRemarks(key, remark));
+    }
+
+    /** Appends {@code remark} to the earlier ones. */
+    void completeCommand(String key, String remark) {
+        finishCommand(key, Change.Status.COMPLETED, joinRemarks(key, remark));
+    }
+
+    private String joinRemarks(String key, String remark) {
+        Change change = findCommand(key);
+        String earlier = change == null ? "" : change.detail();
+        return earlier.isEmpty() || remark.isEmpty() ? earlier + remark : earlier + "; " + remark;
     }
 
     @Nullable
@@ -129,11 +155,12 @@ final class ChangeLog {
             output.writeInt(entry.getValue().checksum());
         });
         Snapshots.writeEach(output, transferTimes, output::writeLong);
-        Snapshots.writeEach(output, marksByTime.entrySet(), entry -> {
-            output.writeLong(entry.getKey());
-            output.writeUTF(entry.getValue().actor());
-            output.writeInt(entry.getValue().contract());
-            output.writeLong(entry.getValue().price());
+        Snapshots.writeEach(output, markTimes, timeUs -> {
+            MarkRecord mark = Objects.requireNonNull(marksByTime.get(timeUs));
+            output.writeLong(timeUs);
+            output.writeUTF(mark.actor());
+            output.writeInt(mark.contract());
+            output.writeLong(mark.price());
         });
         output.writeLong(lastTimeUs);
     }
@@ -156,8 +183,7 @@ final class ChangeLog {
         Snapshots.readEach(input, () -> transferTimes.addLast(input.readLong()));
         Snapshots.readEach(
                 input,
-                () -> marksByTime.put(
-                        input.readLong(), new MarkRecord(input.readUTF(), input.readInt(), input.readLong())));
+                () -> putMark(input.readLong(), new MarkRecord(input.readUTF(), input.readInt(), input.readLong())));
         lastTimeUs = input.readLong();
     }
 
@@ -168,10 +194,14 @@ final class ChangeLog {
         return timeUs;
     }
 
-    /** Times increase and differ between shards, so that a time is a paging cursor. */
+    /** Times are unique, also across shards, so that a time is a paging cursor. They increase unless the clock is set back. */
     private long allocateTimeUs() {
-        long earliestUs = Math.max(shard.getWallTimeUs(), lastTimeUs + 1);
+        long nowUs = shard.getWallTimeUs();
+        long earliestUs = lastTimeUs - nowUs > MAX_CLOCK_SKEW_US ? nowUs : Math.max(nowUs, lastTimeUs + 1);
         lastTimeUs = earliestUs + Math.floorMod(shard.index - earliestUs, shard.layout.shardCount());
+        while (changesByTime.containsKey(lastTimeUs) || marksByTime.containsKey(lastTimeUs)) {
+            lastTimeUs += shard.layout.shardCount();
+        }
         return lastTimeUs;
     }
 

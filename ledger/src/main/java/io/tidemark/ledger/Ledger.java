@@ -7,6 +7,7 @@ import io.tidemark.escrow.StepPacer;
 import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.ledger.command.CommandAssembler;
 import io.tidemark.ledger.command.CommandPlanner;
+import io.tidemark.margin.CarriedImbalance;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
@@ -138,6 +139,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 new CommandPlanner(shard.layout, shard.settings, commandedMarks, settlement::getTradingDay),
                 review,
                 deficits,
+                new CarriedImbalance(exchange),
                 receiver,
                 changeLog,
                 leases);

@@ -18,6 +18,7 @@ import io.tidemark.protocol.wire.TransferType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -201,6 +202,32 @@ class OperatorCommandTest {
                                 new LedgerRequest.ListChanges(changes.get(0).timeUs(), 1)))
                 .containsExactly(changes.get(1));
         assertThat(cluster.getLedger(1).getExchange().contracts().get(1).mark()).isEqualTo(Prices.parse("101.5"));
+    }
+
+    @Test
+    void changeAfterACorrectionOfTheClockHasTheCorrectedTime() {
+        cluster.wallClockOffsetUs = TimeUnit.DAYS.toMicros(30);
+        executeToCompletion(new Command.SetMark("X2", Prices.parse("101")));
+        cluster.wallClockOffsetUs = 0;
+
+        Change change = executeToCompletion(new Command.SetMark("X2", Prices.parse("102")));
+
+        assertThat(change.timeUs()).isLessThan(TimeUnit.MINUTES.toMicros(1));
+    }
+
+    @Test
+    void clockThatRepeatsATimeOverwritesNoChange() {
+        long stepUs = TimeUnit.DAYS.toMicros(1);
+        for (int round = 0; round < 2; round++) {
+            cluster.wallClockOffsetUs = 0;
+            exchange.sendTransfer(0, 2 * round + 1, TransferType.DEPOSIT, 1_00);
+            cluster.wallClockOffsetUs = stepUs;
+            exchange.sendTransfer(0, 2 * round + 2, TransferType.DEPOSIT, 1_00);
+        }
+
+        assertThat(cluster.getLedger(0).listChanges(new LedgerRequest.ListChanges(Long.MAX_VALUE, 10)))
+                .extracting(Change::key)
+                .containsExactly("4", "2", "3", "1");
     }
 
     @Test

@@ -65,6 +65,8 @@ final class TestCluster {
     private final List<String> secondOutput = new ArrayList<>();
     private final Channel[][] channels;
     private final int[] entryCounts;
+    long wallClockOffsetUs;
+
     private long nowNs;
 
     TestCluster(Exchange exchange, GroupLayout layout, GatewayListener gatewayListener, LedgerListener ledgerListener) {
@@ -240,7 +242,7 @@ final class TestCluster {
         Stream.of(groups.get(group), secondReplicas.get(group))
                 .filter(Objects::nonNull)
                 .forEach(machine -> {
-                    machine.beginEntry(nowNs, TimeUnit.NANOSECONDS.toMicros(nowNs));
+                    machine.beginEntry(nowNs, TimeUnit.NANOSECONDS.toMicros(nowNs) + wallClockOffsetUs);
                     body.accept(machine);
                     machine.endEntry();
                 });

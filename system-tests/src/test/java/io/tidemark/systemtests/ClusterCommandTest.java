@@ -53,6 +53,21 @@ class ClusterCommandTest {
     }
 
     @Test
+    void unbalancedPositionsAreLoadedAndNamed() throws IOException {
+        String contract = exchange.referenceData().getContract(0).name();
+        Files.writeString(
+                exchangeDirectory.resolve("positions.csv"),
+                "account,contract,long,short\n%s,%s,1,0\n"
+                        .formatted(exchange.referenceData().getAccountName(0), contract));
+
+        CommandResult result =
+                runClusterCommand("init", "--exchange", exchangeDirectory, "--hosts", "a.test,b.test,c.test");
+
+        result.assertSuccess();
+        assertThat(result.errorOutput()).contains("long and short lots differ", contract + " +1");
+    }
+
+    @Test
     void optionsThatContradictAnExistingClusterAreRefused() throws IOException {
         createCluster();
         Files.writeString(exchangeDirectory.resolve("members.csv"), "M9,5\n", StandardOpenOption.APPEND);

@@ -31,7 +31,7 @@ public final class WorkloadGenerator {
         Tape tape = traffic.generateTape();
 
         ReferenceData funded = Funding.fundPopulation(unfunded, pattern, traffic.getUsage(), random.split());
-        return new Workload(new Exchange(funded, unfunded.positions()), tape);
+        return new Workload(Counterparty.balancePositions(new Exchange(funded, unfunded.positions())), tape);
     }
 
     private static void checkHeapSize(long orderCount) {

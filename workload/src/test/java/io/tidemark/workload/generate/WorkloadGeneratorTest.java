@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
@@ -45,6 +46,19 @@ class WorkloadGeneratorTest {
             assertThat(Files.mismatch(first.resolve(file), second.resolve(file)))
                     .isEqualTo(-1);
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void everyContractCarriesAsManyLongAsShortLots(Scenario scenario) {
+        Exchange exchange = generate(scenario).exchange();
+        CarriedPositions positions = exchange.positions();
+        long[] netLots = new long[exchange.referenceData().getContractCount()];
+        for (int row = 0; row < positions.getRowCount(); row++) {
+            netLots[positions.getContract(row)] += positions.getLongLots(row) - positions.getShortLots(row);
+        }
+
+        assertThat(netLots).containsOnly(0);
     }
 
     @Test
