@@ -3,11 +3,14 @@ package io.tidemark.benchmarks.load;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +18,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Sums the histograms {@code tidemark_stage_seconds} of some replicas by role and stage. */
 final class StageTimes {
@@ -37,6 +41,7 @@ final class StageTimes {
     }
 
     private final Map<String, Histogram> histograms = new TreeMap<>();
+    private final List<String> unreachableNames = new ArrayList<>();
     private final Topology topology;
     private final HttpClient client;
 
@@ -53,8 +58,15 @@ final class StageTimes {
         HttpRequest request =
                 HttpRequest.newBuilder(uri).timeout(Duration.ofSeconds(10)).build();
         String role = topology.layout().getRole(replica.getGroup()).getCode();
-        Matcher sample = SAMPLE.matcher(
-                client.send(request, HttpResponse.BodyHandlers.ofString()).body());
+        Matcher sample;
+        try {
+            sample = SAMPLE.matcher(
+                    client.send(request, HttpResponse.BodyHandlers.ofString()).body());
+        } catch (ConnectException refusal) {
+            // The partition proxy relays no HTTP, and a leader may have just been killed.
+            unreachableNames.add(replica.name());
+            return;
+        }
         while (sample.find()) {
             Histogram histogram = histograms.computeIfAbsent(role + "." + sample.group(1), name -> new Histogram());
             double value = Double.parseDouble(sample.group(3));
@@ -69,8 +81,11 @@ final class StageTimes {
 
     /** Gives each stage's mean, and the upper bound of the bucket with its p99, in milliseconds. */
     String formatLine() {
-        return histograms.entrySet().stream()
-                .map(stage -> stage.getKey() + "=" + stage.getValue().formatTimes())
+        return Stream.concat(
+                        histograms.entrySet().stream()
+                                .map(stage ->
+                                        stage.getKey() + "=" + stage.getValue().formatTimes()),
+                        unreachableNames.stream().map(name -> name + "=unreachable"))
                 .collect(Collectors.joining(" "));
     }
 }
