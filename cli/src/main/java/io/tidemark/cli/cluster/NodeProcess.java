@@ -65,6 +65,10 @@ public final class NodeProcess {
 
     /** Starts the node in the background, without waiting until it is ready. */
     public void start(List<String> extraJavaOptions, List<String> nodeOptions) throws IOException {
+        if (findProcess().isPresent()) {
+            throw new IOException(
+                    config.name() + " is already running; a second process would overwrite " + getPidFile());
+        }
         try (ProcessLauncher launcher = createLauncher(cluster)) {
             start(launcher, extraJavaOptions, nodeOptions);
         }

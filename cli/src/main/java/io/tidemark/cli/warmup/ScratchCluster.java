@@ -132,6 +132,7 @@ final class ScratchCluster implements AutoCloseable {
                 planned.exchangeFile(),
                 planned.nodeCredentialsFile(),
                 planned.tlsDirectory(),
-                planned.tuning());
+                planned.tuning(),
+                /* file= */ null);
     }
 }

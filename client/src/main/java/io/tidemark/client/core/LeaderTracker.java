@@ -38,6 +38,8 @@ final class LeaderTracker {
     /** Longer than a failover takes, so that an election causes no directory requests. */
     private static final long ADDRESS_REFRESH_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long ADDRESS_REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+
     /** Ten of the leader's heartbeat intervals. */
     private static final long LEADER_SILENCE_TIMEOUT_NS =
             10 * TimeUnit.MILLISECONDS.toNanos(SessionProtocol.LEADER_HEARTBEAT_INTERVAL_MS);
@@ -165,8 +167,8 @@ final class LeaderTracker {
         final Endpoint endpoint;
         final NodeConnection connection;
 
-        /** A node reads its topology when it starts, so one directory request for each connection is enough. */
-        boolean mayHaveNewAddresses;
+        /** A node announces the current addresses of its topology file, so the request is repeated while there is no leader. */
+        long nextAddressRequestNs;
 
         boolean hasLoggedOn;
         boolean isLeader;
@@ -182,9 +184,11 @@ final class LeaderTracker {
         void runTimers(long nowNs) throws SessionRefusedException {
             if (connection.isOpen()) {
                 connection.runTimers(nowNs);
-                if (mayHaveNewAddresses && nowNs - leaderSeenNs > ADDRESS_REFRESH_DELAY_NS) {
+                if (hasLoggedOn
+                        && nowNs - nextAddressRequestNs >= 0
+                        && nowNs - leaderSeenNs > ADDRESS_REFRESH_DELAY_NS) {
                     // The leader may be a replica that has moved to another host.
-                    mayHaveNewAddresses = false;
+                    nextAddressRequestNs = nowNs + ADDRESS_REFRESH_INTERVAL_NS;
                     connection.sendNow(
                             Messages.encode(new DirectoryRequestEncoder(), request -> request.omitAccounts(Flag.TRUE)));
                 }
@@ -194,7 +198,6 @@ final class LeaderTracker {
                     && endpoint.lookUpAddress().isDone()) {
                 isLeader = false;
                 hasLoggedOn = false;
-                mayHaveNewAddresses = false;
                 connectTimeNs = nowNs;
                 reconnectDelayNs = Math.min(2 * reconnectDelayNs + MIN_RECONNECT_DELAY_NS, MAX_RECONNECT_DELAY_NS);
                 connection.open(config, selector, nowNs);
@@ -213,7 +216,7 @@ final class LeaderTracker {
             }
             reconnectDelayNs = 0;
             hasLoggedOn = true;
-            mayHaveNewAddresses = true;
+            nextAddressRequestNs = System.nanoTime();
         }
 
         @Override

@@ -6,6 +6,7 @@ import io.tidemark.client.core.NodeProbe;
 import io.tidemark.client.core.NodeStatus;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.server.config.CurrentAddresses;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,14 +19,15 @@ final class UserSession implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
     private final ClientConfig config;
-    private final List<Endpoint> nodeAddresses;
+    private final CurrentAddresses nodeAddresses;
     /** Separate, so that a probe of a paused node does not delay a command. */
     private final Object probeLock = new Object();
 
     private @Nullable OperatorClient client;
     private @Nullable NodeProbe probe;
+    private List<Endpoint> probedAddresses = List.of();
 
-    UserSession(ClientConfig config, List<Endpoint> nodeAddresses) {
+    UserSession(ClientConfig config, CurrentAddresses nodeAddresses) {
         this.config = config;
         this.nodeAddresses = nodeAddresses;
     }
@@ -40,8 +42,11 @@ final class UserSession implements AutoCloseable {
     /** Returns the status of each node by id, which is empty if the node does not answer. */
     List<Optional<NodeStatus>> queryStatuses() throws IOException {
         synchronized (probeLock) {
-            if (probe == null) {
-                probe = new NodeProbe(config, nodeAddresses);
+            List<Endpoint> addresses = nodeAddresses.listAddresses();
+            if (probe == null || !addresses.equals(probedAddresses)) {
+                CloseHelper.quietClose(probe);
+                probe = new NodeProbe(config, addresses);
+                probedAddresses = addresses;
             }
             return probe.queryStatuses(STATUS_TIMEOUT);
         }

@@ -1,6 +1,7 @@
 package io.tidemark.server.api;
 
 import io.tidemark.client.core.ClientConfig;
+import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.http.Response;
@@ -38,6 +39,7 @@ public final class UserSessions implements AutoCloseable {
     }
 
     private final Topology topology;
+    private final CurrentAddresses addresses;
     private final ReplicaDefinition localNode;
     private final @Nullable SSLContext tlsContext;
     private final Map<String, Usage> usagesByToken = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
@@ -45,6 +47,7 @@ public final class UserSessions implements AutoCloseable {
 
     public UserSessions(Topology topology, ReplicaDefinition localNode, @Nullable SSLContext tlsContext) {
         this.topology = topology;
+        addresses = new CurrentAddresses(topology);
         this.localNode = localNode;
         this.tlsContext = tlsContext;
     }
@@ -110,6 +113,6 @@ public final class UserSessions implements AutoCloseable {
         return new UserSession(
                 ClientConfig.create(List.of(localNode.address()), List.of(token))
                         .withTls(tlsContext),
-                topology.nodes().stream().map(ReplicaDefinition::address).toList());
+                addresses);
     }
 }

@@ -23,6 +23,11 @@ public record ProcessConfig(String name, List<List<Integer>> loops, Path dataDir
         return "node-" + index;
     }
 
+    /** The inverse of {@link #formatName}, for a shared process. */
+    int getIndex() {
+        return Integer.parseInt(name.substring(name.indexOf('-') + 1));
+    }
+
     public List<Integer> listReplicaIds() {
         return loops.stream().flatMap(List::stream).sorted().toList();
     }

@@ -4,9 +4,12 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.ReplicaIds;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,10 +78,27 @@ public final class ReplicaPlacement {
         if (placement == null || hosts.size() == 1) {
             return placement;
         }
+        Map<String, Integer> processesByHost = numberHosts(topology, hosts);
         return new ReplicaPlacement(
                 topology.layout(),
-                replicaHosts.stream().mapToInt(hosts::indexOf).toArray(),
+                replicaHosts.stream().mapToInt(processesByHost::get).toArray(),
                 coresPerHost);
+    }
+
+    /** A host keeps the name of its shared process, whose directory may hold a write-ahead log. The others get unused names. */
+    private static Map<String, Integer> numberHosts(Topology topology, List<String> hosts) {
+        Map<String, Integer> processesByHost = new HashMap<>();
+        BitSet usedIndexes = new BitSet();
+        for (ProcessConfig process : topology.processes()) {
+            String host = topology.listReplicas(process).get(0).address().host();
+            if (process.isShared() && processesByHost.putIfAbsent(host, process.getIndex()) == null) {
+                usedIndexes.set(process.getIndex());
+            }
+        }
+        for (String host : hosts) {
+            usedIndexes.set(processesByHost.computeIfAbsent(host, unused -> usedIndexes.nextClearBit(0)));
+        }
+        return processesByHost;
     }
 
     /** Returns the lines of the topology file that place a replica. */

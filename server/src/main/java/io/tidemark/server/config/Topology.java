@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes the replicas, indexed by id
  * @param tlsDirectory holds the certificates, or is null if TLS is off
+ * @param file the topology file, or null if the addresses are not those of a file
  */
 public record Topology(
         long clusterId,
@@ -34,7 +35,8 @@ public record Topology(
         Path exchangeFile,
         Path nodeCredentialsFile,
         @Nullable Path tlsDirectory,
-        Tuning tuning) {
+        Tuning tuning,
+        @Nullable Path file) {
 
     public static Topology read(Path file) {
         return new TopologyReader(file).readTopology();

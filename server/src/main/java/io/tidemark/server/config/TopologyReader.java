@@ -63,7 +63,8 @@ final class TopologyReader {
                 readPath(root, "exchange_file", ClusterFiles.EXCHANGE_FILE),
                 readPath(root, "node_credentials_file", ClusterFiles.NODE_CREDENTIALS_FILE),
                 usesTls ? readPath(root, "tls_directory", ClusterFiles.TLS_DIRECTORY) : null,
-                readTuning());
+                readTuning(),
+                file);
     }
 
     private long readClusterId() {

@@ -5,6 +5,7 @@ import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.LogonAcceptedEncoder;
 import io.tidemark.replication.ReplicaIds;
+import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.loop.Poller;
@@ -31,6 +32,7 @@ public final class ClientRegistry implements Poller {
     private static final Logger LOG = LoggerFactory.getLogger(ClientRegistry.class);
 
     private final Topology topology;
+    private final CurrentAddresses addresses;
     private final int node;
     private final int idleTimeoutMs;
     private final RoleService service;
@@ -53,6 +55,7 @@ public final class ClientRegistry implements Poller {
             Worker worker,
             NanoClock clock) {
         this.topology = topology;
+        addresses = new CurrentAddresses(topology);
         this.node = node;
         this.service = service;
         this.authenticator = authenticator;
@@ -136,7 +139,8 @@ public final class ClientRegistry implements Poller {
 
     void encodeDirectory(Identity identity, boolean omitsAccounts, Consumer<byte[]> replySink) {
         worker.submit(
-                new DirectoryWriter(topology, service.getReferenceData(), identity, omitsAccounts)::encodeDirectory,
+                new DirectoryWriter(topology, addresses, service.getReferenceData(), identity, omitsAccounts)
+                        ::encodeDirectory,
                 replySink);
     }
 

@@ -4,14 +4,20 @@ import io.tidemark.margin.Contract;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.ContractStatus;
+import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.DirectoryEncoder;
-import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.session.Identity;
 import java.util.stream.IntStream;
 
-/** Encodes the {@code Directory} that one identity may see. Its inputs are immutable, so any thread may call. */
-record DirectoryWriter(Topology topology, ReferenceData referenceData, Identity identity, boolean omitsAccounts) {
+/** Encodes the {@code Directory} that one identity may see. Its inputs are thread-safe. It may read a file, so no event loop may call. */
+record DirectoryWriter(
+        Topology topology,
+        CurrentAddresses addresses,
+        ReferenceData referenceData,
+        Identity identity,
+        boolean omitsAccounts) {
     byte[] encodeDirectory() {
         return Messages.encode(new DirectoryEncoder(), directory -> {
             directory
@@ -28,8 +34,8 @@ record DirectoryWriter(Topology topology, ReferenceData referenceData, Identity 
 
     private void writeNodes(DirectoryEncoder directory) {
         var rows = directory.nodesCount(topology.nodes().size());
-        for (ReplicaDefinition node : topology.nodes()) {
-            rows.next().port(node.address().port()).host(node.address().host());
+        for (Endpoint address : addresses.listAddresses()) {
+            rows.next().port(address.port()).host(address.host());
         }
     }
 

@@ -101,6 +101,20 @@ class ReplicaPlacementTest {
         assertThat(file).hasContent(originalText);
     }
 
+    @Test
+    void moveKeepsTheProcessNameOfEachHost() throws IOException {
+        var layout = new GroupLayout(2, 2, 1);
+        Path file = PlacedTopologies.writeTopology(directory, layout, 6, new ReplicaPlacement(layout, 6, 8));
+        Topology original = Topology.read(file);
+
+        TopologyEditor.writePlacement(file, ReplicaPlacement.planMove(original, 6, 16));
+
+        Topology moved = Topology.read(file);
+        assertThat(moved.nodes())
+                .allSatisfy(node -> assertThat(moved.getProcessOf(node.id()).name())
+                        .isEqualTo(original.getProcessOf(node.id()).name()));
+    }
+
     private static String getHost(Topology topology, int group, int replica) {
         return topology.nodes()
                 .get(ReplicaIds.getNode(group, replica))

@@ -27,7 +27,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.protocol.wire.UserRole;
-import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.systemtests.TestCluster;
 import java.io.IOException;
 import java.net.Socket;
@@ -90,9 +90,10 @@ class UpgradeTest {
 
     /** Kills all nodes as soon as one leads, so that some groups have logged the upgrade and others have not. */
     private static void interruptUpgrade(TestCluster cluster) throws Exception {
-        for (ReplicaDefinition node : cluster.getDirectory().topology().nodes()) {
-            if (node.getGroup() % 2 == 0) {
-                new NodeProcess(cluster.getDirectory(), node).start(List.of(), List.of());
+        for (ProcessConfig config : cluster.getDirectory().topology().processes()) {
+            var process = new NodeProcess(cluster.getDirectory(), config);
+            if (process.listReplicas().stream().anyMatch(replica -> replica.getGroup() % 2 == 0)) {
+                process.start(List.of(), List.of());
             }
         }
         cluster.awaitLeader("gateway-0");

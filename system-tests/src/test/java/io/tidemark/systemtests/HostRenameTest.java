@@ -1,0 +1,76 @@
+package io.tidemark.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.NodeProcess;
+import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.client.MemberClient;
+import io.tidemark.client.Order;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.server.config.ClusterPlan;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One of three nodes returns under another host name, and the others are not restarted. */
+class HostRenameTest {
+    private static final String NEW_HOST = "127.0.0.9";
+    private static final Exchange EXCHANGE = new Exchange(ReferenceData.builder()
+            .addProduct("X", "0.1", "0", 500, 500)
+            .addContract("X1", "X", 0, "1", "1", "100", "50", "150", "0", 1)
+            .addMember("M", "10000")
+            .addAccount("A", "M", 0, "")
+            .build());
+
+    @Test
+    void runningClientFollowsTheLeadershipToTheNewHost(@TempDir Path directory) throws Exception {
+        try (var cluster = TestCluster.start(
+                        directory, EXCHANGE, "--nodes=3", "--cores=1", "--set=warm_up_cpu_seconds=0");
+                var client = MemberClient.connect(cluster.createMemberConfig("M"), event -> {})) {
+            assertThat(placeOrder(client, 1)).isEqualTo(Reason.NONE);
+            NodeReport leader = cluster.awaitLeader("gateway-0");
+            cluster.killNode(leader);
+            renameHost(cluster.getDirectory().getTopologyFile(), leader.process());
+
+            ClusterDirectory edited =
+                    ClusterDirectory.open(cluster.getDirectory().path());
+            var process = new NodeProcess(edited, edited.topology().getProcess(leader.process()));
+            process.start(List.of(), List.of());
+            try (var renamed = new TestCluster(edited)) {
+                TestCluster.waitUntil(
+                        "the new host leads",
+                        () -> renamed.awaitLeader("gateway-0").process().equals(leader.process()));
+
+                assertThat(placeOrder(client, 2)).isEqualTo(Reason.NONE);
+                assertThatThrownBy(() -> process.start(List.of(), List.of()))
+                        .as("a second start, which would overwrite the pid file")
+                        .hasMessageContaining("is already running");
+            }
+        }
+    }
+
+    private static void renameHost(Path topologyFile, String process) throws Exception {
+        Files.writeString(
+                topologyFile,
+                Stream.of(Files.readString(topologyFile).split("(?=\\[\\[nodes]])"))
+                        .map(table -> table.contains("process = \"" + process + "\"")
+                                ? table.replace(ClusterPlan.LOOPBACK_HOST, NEW_HOST)
+                                : table)
+                        .collect(Collectors.joining()));
+    }
+
+    private static Reason placeOrder(MemberClient client, long orderId) {
+        return client.placeOrder(Order.createMarket("A", orderId, "X1", Side.BUY, 1))
+                .join()
+                .reason();
+    }
+}
