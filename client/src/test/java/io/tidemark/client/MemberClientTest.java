@@ -124,14 +124,24 @@ class MemberClientTest {
         connectClient(group.createConfig().withQueueCapacity(2));
         var unusedResponses = List.of(placeAndExpectOrder(1), placeAndExpectOrder(2));
 
+        var expected = new CancelRequest.CancelAll(
+                "M1", null, List.of(new CancelRequest.Retraction(0, clientId, clientId + 2)));
+
+        // The first call may fail before any engine has it.
+        for (int attempt = 0; attempt < 2; attempt++) {
+            var unused = client.cancelAtEngines("M1", null);
+            assertThat(AdminCodec.decodeRequest(expectAdminCall())).isEqualTo(expected);
+        }
+    }
+
+    /** A node of release 0.3.0 refuses an unknown field. */
+    @Test
+    void cancelAtEnginesWithoutOrdersInTransitSendsNoNewField() throws Exception {
+        connectClient(group.createConfig());
+
         var unused = client.cancelAtEngines("M1", null);
 
-        AdminCallDecoder call = leader.expectMessage(new AdminCallDecoder());
-        byte[] json = new byte[call.requestLength()];
-        call.getRequest(json, 0, json.length);
-        assertThat(AdminCodec.decodeRequest(json))
-                .isEqualTo(new CancelRequest.CancelAll(
-                        "M1", null, List.of(new CancelRequest.Retraction(0, clientId, clientId + 2))));
+        assertThat(expectAdminCall()).asString().doesNotContain("retractions");
     }
 
     /** Such a request would cancel the orders that the member's other sessions place until the gateway is reachable again. */
@@ -375,6 +385,13 @@ class MemberClientTest {
 
         assertThatThrownBy(() -> MemberClient.connect(group.createConfig(), options, events::add))
                 .hasMessageStartingWith("resumePoint belongs to cluster");
+    }
+
+    private byte[] expectAdminCall() throws InterruptedException {
+        AdminCallDecoder call = leader.expectMessage(new AdminCallDecoder());
+        byte[] json = new byte[call.requestLength()];
+        call.getRequest(json, 0, json.length);
+        return json;
     }
 
     private void expectSequences(long... expectedSequences) throws InterruptedException {

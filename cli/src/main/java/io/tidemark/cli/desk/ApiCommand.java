@@ -55,6 +55,10 @@ abstract class ApiCommand implements Callable<Integer> {
 
     final void printResult(Object json, String text) {
         getOutput().println(printsJson ? AdminJson.writeIndented(json) : text);
+        // The exit code is then 1, so the operator must learn that the change is made.
+        if (getOutput().checkError() || System.out.checkError()) {
+            spec.commandLine().getErr().println("tidemark: " + text);
+        }
     }
 
     final void printRows(Iterable<JsonNode> rows, Table table) {

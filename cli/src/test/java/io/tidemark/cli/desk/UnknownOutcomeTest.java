@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.cli.Tidemark;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -106,6 +107,19 @@ class UnknownOutcomeTest {
         process.toHandle().destroy();
 
         assertThat(process.getErrorStream()).asString(UTF_8).contains("the outcome is unknown", "--id " + transferId);
+    }
+
+    @Test
+    void unwritableOutputOfAnAppliedTransferPrintsTheId() throws Exception {
+        statuses.add(200);
+        var fullDisk = new PrintWriter(new FileOutputStream("/dev/full"), false, UTF_8);
+
+        Tidemark.createCommandLine()
+                .setOut(fullDisk)
+                .setErr(new PrintWriter(errorOutput))
+                .execute(listArguments("deposit", "ACME", "100").toArray(String[]::new));
+
+        assertThat(errorOutput.toString()).contains("Deposited 100.00", "transfer id " + receivedKeys.take());
     }
 
     private int runDesk(String... arguments) throws IOException {

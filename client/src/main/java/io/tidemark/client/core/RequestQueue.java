@@ -1,6 +1,7 @@
 package io.tidemark.client.core;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
@@ -104,11 +105,14 @@ final class RequestQueue {
      */
     boolean retractOrders(int member, IntPredicate isAccountSelected) {
         var order = new NewOrderDecoder();
+        var massCancel = new MassCancelDecoder();
         boolean isInTransit = false;
         for (long requestId = headId; requestId < tailId; requestId++) {
+            if (isAnswered(requestId)) {
+                continue;
+            }
             int offset = getSlotOffset(requestId);
-            if (!isAnswered(requestId)
-                    && Messages.getTemplateId(slots, offset) == NewOrderDecoder.TEMPLATE_ID
+            if (Messages.getTemplateId(slots, offset) == NewOrderDecoder.TEMPLATE_ID
                     && isAccountSelected.test(
                             Messages.wrapDecoder(order, slots, offset).account())) {
                 slots.putBytes(
@@ -119,8 +123,12 @@ final class RequestQueue {
                                         .account(order.account())
                                         .contract(NO_CONTRACT)
                                         .side(order.side())));
-                isInTransit |= requestId < writtenEndId;
             }
+            // The substitute may be that of an earlier call, whose cancel-all has failed.
+            isInTransit |= requestId < writtenEndId
+                    && Messages.getTemplateId(slots, offset) == MassCancelDecoder.TEMPLATE_ID
+                    && Messages.wrapDecoder(massCancel, slots, offset).contract() == NO_CONTRACT
+                    && isAccountSelected.test(massCancel.account());
         }
         return isInTransit;
     }

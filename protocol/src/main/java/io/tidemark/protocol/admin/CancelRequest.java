@@ -1,5 +1,6 @@
 package io.tidemark.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.wire.UserRole;
 import java.util.List;
@@ -19,7 +20,10 @@ public sealed interface CancelRequest extends AdminRequest<List<Integer>> {
     record CancelAll(
             String member,
             @Nullable String account,
-            @Nullable List<Retraction> retractions) implements CancelRequest {
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+            List<Retraction> retractions)
+            implements CancelRequest {
         public CancelAll(String member, @Nullable String account) {
             this(member, account, null);
         }
