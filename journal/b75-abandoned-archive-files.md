@@ -9,6 +9,11 @@
 - **Test.** `ArchiveTest.fileOfAnAbandonedHistoryIsReplaced` listed the abandoned fill before the fix.
 - **Cost.** 8 bytes of state a segment, and one pass over a segment's 4 MiB when it is sealed. Segments that 0.3.0 had already stored have no hash, and are trusted as before.
 
+## A mistake in the first fix
+
+It looked the hash up when a peer's last chunk arrived, which can happen while a follower applies entries in the background. A tester, a model, once saw an intact copy
+refused, and could not repeat it. The hash is now read when the transfer starts. No test shows that race.
+
 ## Rejected
 
 Deleting the files beyond the local state's last segment at the start. With an empty log disk that deletes the whole archive, and after a plain restart the

@@ -154,14 +154,15 @@ public final class Archiver implements ReplicaExtension {
         }
         isWriting = true;
         ArchiveSegment segment = archive.getSegment(number);
-        directory.storeFile(number, () -> SegmentFile.encodeSegment(segment), isStored -> {
-            if (!isStored) {
-                throw new StorageException(
-                        disk, new DamagedSegmentException(number, "is damaged right after its write"));
-            }
-            isWriting = false;
-            setWrittenSegmentEnd(localNode, number + 1);
-        });
+        directory.storeFile(
+                number, archive.getFingerprint(number), () -> SegmentFile.encodeSegment(segment), isStored -> {
+                    if (!isStored) {
+                        throw new StorageException(
+                                disk, new DamagedSegmentException(number, "is damaged right after its write"));
+                    }
+                    isWriting = false;
+                    setWrittenSegmentEnd(localNode, number + 1);
+                });
     }
 
     private int getNextSegmentToWrite(ArchiveState archive) {

@@ -89,6 +89,11 @@ final class SegmentDirectory {
         return fileLengths.lowerKey(end);
     }
 
+    /** Reads the state, so it must not be called while entries are applied in the background, as on a peer's message. */
+    long getFingerprint(int number) {
+        return state.get().getFingerprint(number);
+    }
+
     long getByteCount() {
         return byteCount;
     }
@@ -98,9 +103,8 @@ final class SegmentDirectory {
      *
      * @param completion receives false, with nothing stored, if {@code content} is not an intact file of that segment
      */
-    void storeFile(int number, Content content, Consumer<Boolean> completion) {
+    void storeFile(int number, long fingerprint, Content content, Consumer<Boolean> completion) {
         var storedLength = new MutableLong();
-        long fingerprint = state.get().getFingerprint(number);
         submitTask(() -> storedLength.set(writeFile(number, fingerprint, content.getBytes())), () -> {
             if (storedLength.get() > 0) {
                 setFileLength(number, storedLength.get());

@@ -43,6 +43,7 @@ final class SegmentFetcher {
     private int sourceDistance = 1;
 
     private int segment = NO_SEGMENT;
+    private long fingerprint;
 
     /** The next transfer is of the highest missing segment up to this one, so a lost segment blocks no other. */
     private int preferredSegment = Integer.MAX_VALUE;
@@ -72,6 +73,7 @@ final class SegmentFetcher {
         if (nowNs >= deadlineNs) {
             if (segment == NO_SEGMENT) {
                 segment = Objects.requireNonNullElse(missing.floor(preferredSegment), missing.last());
+                fingerprint = directory.getFingerprint(segment);
                 received.reset();
                 requestChunk();
             } else {
@@ -120,7 +122,7 @@ final class SegmentFetcher {
             requestChunk();
         } else {
             deadlineNs = Long.MAX_VALUE;
-            directory.storeFile(segment, received::toByteArray, this::finishTransfer);
+            directory.storeFile(segment, fingerprint, received::toByteArray, this::finishTransfer);
         }
     }
 
