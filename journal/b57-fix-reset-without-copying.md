@@ -18,6 +18,11 @@ is the script: it now has 0 disconnects, and the other member's slowest order to
 
 Moving the reports in paced steps was dropped: new reports would need a second queue, and a second reset a third.
 
+## The same mistake elsewhere
+
+The message that closed an inbound gap applied all that waited behind it in one entry, up to 4 MiB of orders. An entry now applies 256, and two more for each
+input. `FixSessionTest.manyMessagesBehindAGapAreAppliedInStepsAndInOrder` failed before.
+
 ## Cost
 
 Each chunk has 9 more bytes in a snapshot. A reset still visits every chunk of its session, at most 20,480.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.wire.Reason;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,26 @@ class FixSessionTest extends GatewayFixture {
         trader.sendMessage("D", "43=Y|122=" + trader.formatTime(0) + "|11=second|1=ACCOUNT|55=MINI|54=1|40=1|38=1|");
 
         trader.expectMessages("150=0|11=first", "150=0|11=second");
+    }
+
+    @Test
+    void manyMessagesBehindAGapAreAppliedInStepsAndInOrder() {
+        trader.logOn("").nextSeqNum++;
+        trader.sendMessages(2_000, "1", index -> "112=" + index + "|");
+        trader.expectMessages("35=2|7=2");
+
+        trader.sendGapFill(2, 3);
+        List<String> messages = trader.readMessages();
+        assertThat(messages).hasSizeBetween(1, 300);
+        trader.sendMessage("1", "112=2000|");
+        advanceTime(Duration.ofMillis(10));
+
+        messages.addAll(trader.readMessages());
+        assertThat(messages)
+                .map(message -> message.substring(message.indexOf("112=")))
+                .isEqualTo(IntStream.rangeClosed(0, 2_000)
+                        .mapToObj(index -> "112=" + index + "|")
+                        .toList());
     }
 
     @Test

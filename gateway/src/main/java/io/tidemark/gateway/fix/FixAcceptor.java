@@ -1,6 +1,7 @@
 package io.tidemark.gateway.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import io.tidemark.escrow.StepPacer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.FixInputDecoder;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * {@code ClOrdID}s are functions of the log, so to a client a failover is an ordinary reconnect.
  */
 public final class FixAcceptor {
+    // An entry applies this many messages that waited behind a gap, and more for each input, so that a busy client
+    // catches up.
+    private static final int WAITING_MESSAGES_PER_ENTRY = 256;
+    private static final int WAITING_MESSAGES_PER_INPUT = 2;
+
     private final SessionTable sessions = new SessionTable();
     private final FixSender sender = new FixSender();
     private final LongFunction<ConnectionListener> connections;
@@ -42,6 +48,11 @@ public final class FixAcceptor {
     /** The session of the latest input, until {@link #pollAction} has applied its waiting messages. */
     private @Nullable FixSession inputSession;
 
+    /** The sessions that follow {@link #inputSession} at the end of an entry. It is empty between entries. */
+    private final Queue<FixSession> resumedSessions = new ArrayDeque<>();
+
+    private int waitingMessageBudget;
+
     /** {@code connections} maps a connection id to its listener. */
     public FixAcceptor(int gateway, GatewayLookup lookup, LongFunction<ConnectionListener> connections) {
         this.connections = connections;
@@ -58,6 +69,7 @@ public final class FixAcceptor {
 
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         sender.beginEntry(logTimeNs, wallTimeUs);
+        waitingMessageBudget = WAITING_MESSAGES_PER_ENTRY;
     }
 
     public void onLeaderChange() {
@@ -80,6 +92,7 @@ public final class FixAcceptor {
         }
         if (session != null && session.connectionId == connectionId) {
             inputSession = session;
+            waitingMessageBudget += WAITING_MESSAGES_PER_INPUT;
             protocol.onMessage(session, message);
         }
     }
@@ -90,8 +103,13 @@ public final class FixAcceptor {
      */
     public @Nullable FixAction pollAction() {
         while (actions.isEmpty() && inputSession != null) {
-            if (!protocol.tryApplyWaitingMessage(inputSession, message)) {
-                inputSession = null;
+            if (waitingMessageBudget == 0 && inputSession.inbound.mayHaveExpectedMessage()) {
+                lifecycle.limitDeadline(sender.getLogTimeNs() + StepPacer.MIN_INTERVAL_NS);
+                inputSession = resumedSessions.poll();
+            } else if (protocol.tryApplyWaitingMessage(inputSession, message)) {
+                waitingMessageBudget--;
+            } else {
+                inputSession = resumedSessions.poll();
             }
         }
         return actions.poll();
@@ -138,7 +156,12 @@ public final class FixAcceptor {
     }
 
     public void endEntry() {
-        lifecycle.runTimers();
+        if (lifecycle.runTimers()) {
+            sessions.getSessions().stream()
+                    .filter(session -> session.inbound.mayHaveExpectedMessage())
+                    .forEach(resumedSessions::add);
+            inputSession = resumedSessions.poll();
+        }
         if (sender.hasSentInEntry()) {
             sessions.requestConfirmations(sender);
             sessions.enforceRetention();

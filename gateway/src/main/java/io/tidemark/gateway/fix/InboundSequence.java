@@ -79,6 +79,10 @@ final class InboundSequence {
         return isDue;
     }
 
+    boolean mayHaveExpectedMessage() {
+        return !waitingMessages.isEmpty() && waitingMessages.firstKey() <= expectedSeqNum;
+    }
+
     boolean hasGap() {
         return !waitingMessages.isEmpty();
     }

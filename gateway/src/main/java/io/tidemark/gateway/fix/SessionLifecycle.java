@@ -132,11 +132,18 @@ final class SessionLifecycle {
         session.hasSentTestRequest = false;
     }
 
-    void runTimers() {
-        if (sender.getLogTimeNs() >= nextDeadlineNs) {
-            nextDeadlineNs = StateMachine.NO_DEADLINE;
-            sessions.getSessions().stream().filter(FixSession::isConnected).forEach(this::runSessionTimers);
+    /** Returns whether the deadline had passed. */
+    boolean runTimers() {
+        if (sender.getLogTimeNs() < nextDeadlineNs) {
+            return false;
         }
+        nextDeadlineNs = StateMachine.NO_DEADLINE;
+        sessions.getSessions().stream().filter(FixSession::isConnected).forEach(this::runSessionTimers);
+        return true;
+    }
+
+    void limitDeadline(long deadlineNs) {
+        nextDeadlineNs = Math.min(nextDeadlineNs, deadlineNs);
     }
 
     long getNextDeadlineNs() {
