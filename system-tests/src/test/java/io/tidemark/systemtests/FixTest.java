@@ -66,8 +66,8 @@ class FixTest {
             buyer.sendMessage(MsgType.ORDER_SINGLE, "11=d|1=ALPHA1|55=ALPHAH7|54=2|40=2|38=2|44=110");
             buyer.expectMessage("11=d|150=0|77=C");
             buyer.sendMessage(MsgType.ORDER_MASS_CANCEL_REQUEST, "11=e|530=1|55=ALPHAH7");
-            buyer.expectMessage("35=r|11=e|531=1");
             buyer.expectMessage("11=d|150=4");
+            buyer.expectMessage("35=r|11=e|531=1");
         }
     }
 
