@@ -21,6 +21,10 @@ final class SilenceMonitor {
     private final ChannelConfig config;
     private boolean hasContact;
     private long latestSendNs = ChannelPacket.NO_TIME;
+
+    /** Late packets postpone the loss again only once their times advance. Those of a stopped peer end at the same time on all links. */
+    private long nextPostponingSendNs = Long.MIN_VALUE;
+
     private int checkCount;
     private long nextCheckNs = ChannelPacket.NO_TIME;
 
@@ -58,11 +62,15 @@ final class SilenceMonitor {
 
     /** Reverts the checks that the latest packet has answered, and at least the last survey, so a slow peer is not lost. */
     private void revertChecks(long nowNs) {
-        checkCount = Math.min(checkCount, SURVEY_COUNT);
+        long intervalNs = config.getRouteTimeoutNs();
         if (latestSendNs == ChannelPacket.NO_TIME) {
+            checkCount = Math.min(checkCount, SURVEY_COUNT);
             return;
         }
-        long intervalNs = config.getRouteTimeoutNs();
+        if (checkCount > SURVEY_COUNT && latestSendNs >= nextPostponingSendNs) {
+            checkCount = SURVEY_COUNT;
+            nextPostponingSendNs = latestSendNs + intervalNs / 4;
+        }
         // A packet with a delay of less than half an interval counts from its arrival.
         long probeNs = Math.min(nowNs, latestSendNs + intervalNs / 2) + config.probeTimeoutNs();
         if (probeNs > nextCheckNs - checkCount * intervalNs) {

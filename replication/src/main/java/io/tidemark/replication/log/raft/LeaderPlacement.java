@@ -22,6 +22,9 @@ final class LeaderPlacement {
 
     private static final long RETURN_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** A leader that is slow again may be slow because it leads, so it stays this long while both followers decline. */
+    private static final long MAX_REFUSAL_NS = TimeUnit.SECONDS.toNanos(60);
+
     /** From here on the candidate syncs every entry: a standby's few syncs do not show a limit on operations. */
     private static final long TRIAL_START_NS = TimeUnit.SECONDS.toNanos(8);
 
@@ -38,6 +41,7 @@ final class LeaderPlacement {
     /** The time for which this leader was slow, less the later time for which it was not. */
     private long slowDurationNs;
 
+    private long refusedDurationNs;
     private int candidate = NO_REPLICA;
     private long candidateDurationNs;
 
@@ -58,7 +62,14 @@ final class LeaderPlacement {
         long delayNs = monitor.computeDelayNs(context.self, nowNs);
         boolean isLeaderSlow = trackSlowness(delayNs - monitor.computeOwnWorkDelayNs(), roundNs, nowNs);
         boolean isBusy = context.history.isBusy();
-        int follower = findPreferredFollower(isLeaderSlow || isBusy, delayNs, nowNs);
+        int follower = findPreferredFollower(isLeaderSlow || isBusy, /* overridesRefusal= */ false, delayNs, nowNs);
+        refusedDurationNs =
+                Math.max(0, refusedDurationNs + (isLeaderSlow ? roundNs : -CONTRARY_ROUND_WEIGHT * roundNs));
+        if (isLeaderSlow
+                && follower == NO_REPLICA
+                && (!context.history.hasRecentSlowHandover(nowNs) || refusedDurationNs >= MAX_REFUSAL_NS)) {
+            follower = findPreferredFollower(/* skipsLeader= */ true, /* overridesRefusal= */ true, delayNs, nowNs);
+        }
         if (isBusy && !isLeaderSlow) {
             return follower;
         }
@@ -121,13 +132,15 @@ final class LeaderPlacement {
     }
 
     /** Returns the first follower that can lead. It must precede this leader in the order of preference, unless {@code skipsLeader}. */
-    private int findPreferredFollower(boolean skipsLeader, long leaderDelayNs, long nowNs) {
+    private int findPreferredFollower(boolean skipsLeader, boolean overridesRefusal, long leaderDelayNs, long nowNs) {
         for (int rank = 0; rank < REPLICA_COUNT; rank++) {
             int replica = (context.config.preferredLeader() + rank * context.config.successorOffset()) % REPLICA_COUNT;
             if (replica == context.self && !skipsLeader) {
                 break;
             }
-            if (replica != context.self && canLead(replica, leaderDelayNs, nowNs)) {
+            if (replica != context.self
+                    && (overridesRefusal || !monitor.declinesLeadership(replica))
+                    && canLead(replica, leaderDelayNs, nowNs)) {
                 return replica;
             }
         }
@@ -137,7 +150,6 @@ final class LeaderPlacement {
     private boolean canLead(int follower, long leaderDelayNs, long nowNs) {
         return monitor.hasRecentReport(follower, nowNs)
                 && pipeline.getStream(follower).isReadyToLead(nowNs)
-                && !monitor.declinesLeadership(follower)
                 && !isSlow(monitor.computeDelayNs(follower, nowNs), leaderDelayNs);
     }
 

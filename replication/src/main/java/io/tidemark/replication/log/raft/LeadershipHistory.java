@@ -17,15 +17,21 @@ final class LeadershipHistory {
     private static final long RECURRENCE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(20);
 
     private boolean isBusy;
+    private long slowHandoverNs = Long.MIN_VALUE;
     private long backoffNs;
     private long backoffEndNs = Long.MIN_VALUE;
 
     /** Ignores the repetitions of a handover that has not succeeded. */
     void recordSlowHandover(long nowNs) {
+        slowHandoverNs = nowNs;
         if (nowNs >= backoffEndNs) {
             boolean isRecurrence = nowNs < backoffEndNs + RECURRENCE_INTERVAL_NS;
             startBackoff(isRecurrence ? BACKOFF_FACTOR * backoffNs : MIN_BACKOFF_NS, nowNs);
         }
+    }
+
+    boolean hasRecentSlowHandover(long nowNs) {
+        return nowNs < slowHandoverNs + MAX_BACKOFF_NS;
     }
 
     void recordRequestedHandover(long nowNs) {

@@ -169,6 +169,35 @@ class LeaderPlacementTest {
     }
 
     @Test
+    void slowLeaderHandsOverAlthoughBothFollowersDecline() {
+        runLoad(1000);
+        int slowReplica = group.getLeader().getId();
+        group.cluster.getNodes().stream()
+                .filter(node -> node.getId() != slowReplica)
+                .forEach(node -> node.getReplica().setDeclinesLeadership(true));
+
+        setSlow(Slowdown.DISK, slowReplica, true);
+        runLoad(1500);
+
+        assertThat(group.getLeader().getId()).isNotEqualTo(slowReplica);
+    }
+
+    @Test
+    void noSlowLeaderStaysLongAfterRepeatedHandovers() {
+        runLoad(
+                260_000,
+                leader -> group.cluster
+                        .getNodes()
+                        .forEach(node -> setSlow(Slowdown.CPU, node.getId(), node.getId() == leader.getId())));
+        int slowReplica = group.getLeader().getId();
+        group.cluster.getNodes().forEach(node -> setSlow(Slowdown.CPU, node.getId(), node.getId() == slowReplica));
+
+        runLoad(63_000);
+
+        assertThat(group.getLeader().getId()).isNotEqualTo(slowReplica);
+    }
+
+    @Test
     void leaderThatDeclinesHandsOverOnlyToFollowerThatDoesNot() {
         group.cluster.getNodes().forEach(node -> node.getReplica().setDeclinesLeadership(true));
         group.getNode(0).getReplica().setDeclinesLeadership(false);
