@@ -105,6 +105,7 @@
   <sbe:message name="SnapshotRequest" id="9">
     <field name="snapshotIndex" id="1" type="int64"/>
     <field name="fileOffset" id="2" type="int64"/>
+    <field name="chunkCount" id="3" type="int32" sinceVersion="4"/>
   </sbe:message>
 
   <!-- Bytes of the snapshot file fill the rest of the message. A chunk of less than 64 KiB is the last. -->

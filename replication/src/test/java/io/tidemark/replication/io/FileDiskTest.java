@@ -52,6 +52,20 @@ class FileDiskTest {
         assertThat(directory.resolve("new")).hasBinaryContent(new byte[] {0, 7, 8});
     }
 
+    /** A lowered budget deletes each obsolete snapshot with a task of its own. */
+    @Test
+    void thousandsOfTasksMayBePending() throws Exception {
+        var completedCount = new AtomicInteger();
+        try (var disk = new FileDisk(directory, wakeUps::release)) {
+            for (int count = 0; count < 5_000; count++) {
+                disk.submitTask(Disk.Queue.BULK, Disk.Task.of(() -> {}, completedCount::incrementAndGet));
+            }
+            waitForTasks(5_000);
+            disk.pollCompletions();
+        }
+        assertThat(completedCount).hasValue(5_000);
+    }
+
     @Test
     void failedTaskStopsReplicaWithDirectoryAndCause() throws Exception {
         try (var disk = new FileDisk(directory, wakeUps::release)) {

@@ -124,7 +124,7 @@ final class PeerMonitor {
                 : Math.min(getRoundTripNs(replica), peers[replica].thirdRoundTripNs);
     }
 
-    private long getRoundTripNs(int replica) {
+    long getRoundTripNs(int replica) {
         return peers[replica].roundTrips.computeMinimumNs();
     }
 

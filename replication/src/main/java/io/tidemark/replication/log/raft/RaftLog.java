@@ -80,7 +80,7 @@ public final class RaftLog implements ReplicatedLog {
         peerMonitor = new PeerMonitor(context, localDelays, clock.nanoTime());
         historySource = new HistorySource(context);
         historyRepair = new HistoryRepair(context, peerMonitor, clock);
-        snapshotTransfer = new SnapshotTransfer(context, historyRepair, clock);
+        snapshotTransfer = new SnapshotTransfer(context, peerMonitor, historyRepair, clock);
         if (context.log.getLastIndex() < context.log.getObservedCommitIndex()) {
             context.logger.warn(
                     "The log in {} is damaged after entry {}. The committed entries up to {} must come from a peer",

@@ -129,7 +129,7 @@ final class SegmentFiles {
         return computeUsedBytes() + segmentSize > retentionBytes;
     }
 
-    /** Removes the oldest segments while the budget is exceeded, deletes all but one of them, and returns that one. */
+    /** Removes the oldest segments while the budget is exceeded, deletes all but at most one of them, and returns that one. */
     private @Nullable Segment trimSegments(int syncedSegmentCount) {
         long firstRequiredIndex = snapshots.getLatest().index() + 1;
         int obsoleteCount =
@@ -143,7 +143,10 @@ final class SegmentFiles {
         if (removedSegments.isEmpty()) {
             return null;
         }
-        Segment recycledSegment = removedSegments.remove(removedSegments.size() - 1);
+        // A file keeps its size, so one from a larger budget is deleted.
+        boolean isReusable =
+                removedSegments.get(removedSegments.size() - 1).getFileSize() <= segmentSize + segmentSize / 2;
+        Segment recycledSegment = isReusable ? removedSegments.remove(removedSegments.size() - 1) : null;
         if (!removedSegments.isEmpty()) {
             disk.submitTask(Disk.Queue.MAINTENANCE, () -> deleteSegments(removedSegments));
         }

@@ -160,6 +160,35 @@ class RaftReplicationTest {
         assertThat(node.getReplica().isRecovering()).isFalse();
     }
 
+    /** At one chunk for each round trip, the transfer would outlast a whole budget of entries. */
+    @Test
+    void wipedReplicaCatchesUpBehindALongRoundTrip() {
+        RaftGroup distantGroup = startDistantGroup(LogConfig.builder().setRetentionBytes(RETENTION_BYTES), 4_000_000);
+        var node = distantGroup.getNode(2);
+        node.crashProcess();
+        node.getDisk().wipe();
+        distantGroup.cluster.getNetwork().setSendDelay(2, TimeUnit.MILLISECONDS.toNanos(100));
+        distantGroup.runLoad(5000, 500);
+
+        node.startProcess();
+        distantGroup.runLoad(20_000, 500);
+
+        assertThat(node.getReplica().isRecovering()).isFalse();
+    }
+
+    @Test
+    void loweredBudgetShrinksTheSegments() {
+        RaftGroup largeGroup = RaftGroup.startGroup(LogConfig.builder().setRetentionBytes(64L * RETENTION_BYTES));
+        largeGroup.runLoad(2000, 2000);
+        largeGroup.config.setRetentionBytes(RETENTION_BYTES);
+        largeGroup.cluster.getNodes().forEach(SimulatedNode::crashProcess);
+        largeGroup.cluster.startStoppedNodes();
+
+        largeGroup.runLoad(5000, 2000);
+
+        assertThat(countRetainedBytes(largeGroup.getLeader())).isLessThan(RETENTION_BYTES + 300_000);
+    }
+
     /** The third replica applies nothing, so it saves no snapshot. Its transfer outlasts several snapshots of the leader. */
     @Test
     void interruptedTransferContinuesWhenItsSourceHasANewerSnapshot() {
