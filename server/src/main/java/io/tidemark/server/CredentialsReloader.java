@@ -10,6 +10,9 @@ import io.tidemark.server.loop.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +67,16 @@ final class CredentialsReloader implements Poller {
             });
         }
         return nextCheckNs;
+    }
+
+    /** Reads {@code file} unless it has changed within the last interval, because it may then be partly written. Blocks. */
+    static NodeCredentials readCompleteFile(Path file) throws IOException {
+        NodeCredentials credentials = NodeCredentials.read(file);
+        Instant changeTime = ((FileTime) Files.getAttribute(file, "unix:ctime")).toInstant();
+        if (Duration.between(changeTime, Instant.now()).abs().compareTo(Duration.ofNanos(CHECK_INTERVAL_NS)) < 0) {
+            throw new IOException(file + " is being edited");
+        }
+        return credentials;
     }
 
     private void recordRevocations(List<String> hashes, boolean isRetry) {

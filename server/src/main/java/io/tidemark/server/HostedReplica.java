@@ -16,6 +16,7 @@ import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
 import io.tidemark.server.api.UserSessions;
+import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.connection.Authenticator;
@@ -29,11 +30,13 @@ import io.tidemark.server.http.Router;
 import io.tidemark.server.loop.Agent;
 import io.tidemark.server.loop.AgentListener;
 import io.tidemark.server.loop.LatencyHistogram;
+import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.Worker;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.RoleService;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,11 +47,12 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.agrona.concurrent.SystemEpochMicroClock;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one group with its listeners, wired to the event loop and the log that its process provides. */
-final class HostedReplica implements LeaderBalancer.Group {
+final class HostedReplica implements LeaderBalancer.Group, Poller {
 
     private final NodeSettings settings;
     private final ReplicaDefinition config;
@@ -60,24 +64,43 @@ final class HostedReplica implements LeaderBalancer.Group {
     private final Authenticator authenticator;
     private @Nullable FixListener fixListener;
 
-    /** Opens the data directory, which the caller has locked, and binds the listeners. Adds what it opens to {@code resources}. */
-    HostedReplica(NodeSettings settings, ProcessContext process, ReplicaLoop loop, Resources resources)
+    /** Opens the data directory, which the caller has locked, on any thread. Adds what it opens to {@code resources}. */
+    HostedReplica(
+            NodeSettings settings,
+            NodeCredentials credentials,
+            ProcessContext process,
+            ReplicaLoop loop,
+            Resources resources,
+            Consumer<Throwable> failureHandler)
             throws IOException {
         this.resources = resources;
         this.settings = settings;
         this.process = process;
         this.loop = loop;
         config = settings.node();
-        agent = new Agent(loop.getEventLoop(), cause -> loop.stopReplica(settings.node(), resources, cause));
+        agent = new Agent(loop.getEventLoop(), failureHandler);
         service = openService(loop.getRouter().createNetwork(config.id()));
         authenticator = new Authenticator(
-                process.credentials(),
-                TokenEdits.recordCredentials(process.credentials(), config.dataDirectory())
+                credentials,
+                TokenEdits.recordCredentials(credentials, config.dataDirectory())
                         .addRemovedHashes(process.revocationFile().readHashes()),
                 service);
-        loop.getRouter().addReplica(config.id(), new AgentListener(agent, service.getReplica()));
-        startListeners();
-        loop.getEventLoop().addPoller(agent);
+    }
+
+    /** Like {@link #startListeners}, on the running loop. An error stops this replica. */
+    void startListenersOrFail() {
+        agent.runTask(() -> {
+            try {
+                startListeners();
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+        });
+    }
+
+    @Override
+    public long poll(long nowNs) {
+        return agent.poll(nowNs);
     }
 
     /** Starts to pass the leadership on, if this replica has it. Event-loop thread only. */
@@ -150,8 +173,9 @@ final class HostedReplica implements LeaderBalancer.Group {
                 process.applyExecutor()));
     }
 
-    /** The pollers run in this order so that a commit reaches its clients in the same iteration. */
-    private void startListeners() throws IOException {
+    /** Binds the listeners. The pollers run in this order so that a commit reaches its clients in the same iteration. */
+    void startListeners() throws IOException {
+        loop.getRouter().addReplica(config.id(), new AgentListener(agent, service.getReplica()));
         Worker worker = Worker.create("codec", agent);
         var clients = new ClientRegistry(settings.topology(), config.id(), service, authenticator, worker, agent);
         var nodeListener = resources.add(

@@ -28,6 +28,13 @@ final class LogOwnerFile {
         replicaDisk.syncDirectory();
     }
 
+    /** Refuses a directory that was replaced while its process ran: it is not locked, and the write-ahead log has frames of its predecessor. */
+    static void checkExists(Path directory) throws IOException {
+        if (!Files.exists(directory.resolve(FILE_NAME))) {
+            throw new IOException(directory + " has been removed or replaced, which requires a restart of the process");
+        }
+    }
+
     /**
      * Refuses a replica that has been moved to another process without the last entries of its log. A damaged file is ignored,
      * because it must not prevent the replica's recovery.

@@ -1,16 +1,11 @@
 package io.tidemark.server;
 
 import io.tidemark.protocol.Role;
-import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.protocol.net.FramedConnection;
 import io.tidemark.replication.ReplicaIds;
-import io.tidemark.replication.io.StorageException;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.loop.Poller;
-import io.tidemark.server.loop.TcpListener;
-import io.tidemark.server.loop.UnauthenticatedConnections;
 import io.tidemark.server.loop.WaitStrategy;
 import io.tidemark.server.peer.MessageRouter;
 import io.tidemark.server.peer.PeerIdentity;
@@ -18,17 +13,15 @@ import io.tidemark.server.peer.PeerRoutes;
 import io.tidemark.server.peer.SharedConnections;
 import io.tidemark.server.peer.TcpNetwork;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One event loop of a process, with its replicas and its connections to other processes. */
 final class ReplicaLoop {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaLoop.class);
     private static final long HANDOVER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long STRATEGY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -41,7 +34,7 @@ final class ReplicaLoop {
     private final EventLoop loop;
     private final TcpNetwork connections;
     private final MessageRouter router;
-    private final List<HostedReplica> replicas = new ArrayList<>();
+    private final List<ReplicaSupervisor> supervisors = new ArrayList<>();
     private List<HostedReplica> formerLeaders = List.of();
     private long nextStrategyNs;
     private long stopTimeNs = Poller.NO_DEADLINE;
@@ -82,10 +75,12 @@ final class ReplicaLoop {
             return Poller.NO_DEADLINE;
         });
         for (NodeSettings settings : replicaSettings) {
-            openReplica(settings);
+            var supervisor = new ReplicaSupervisor(settings, process, this);
+            supervisors.add(supervisor);
+            loop.addPoller(supervisor);
         }
         if (role == Role.GATEWAY && routes.hasUniformPartners()) {
-            loop.addPoller(new LeaderBalancer(replicas, ReplicaIds.getReplica(address)));
+            loop.addPoller(new LeaderBalancer(supervisors, ReplicaIds.getReplica(address)));
         }
         if (address == PeerRoutes.findSharedAddress(topology, topology.getProcessOf(address))) {
             loop.addPoller(shared.attachOwner(loop, connections, router));
@@ -129,73 +124,19 @@ final class ReplicaLoop {
     /** Ends the loop once its leaders have handed their groups over. Any thread may call. */
     void requestStop() {
         loop.execute(() -> {
-            formerLeaders = replicas.stream().filter(HostedReplica::isLeader).toList();
+            formerLeaders =
+                    streamRunningReplicas().filter(HostedReplica::isLeader).toList();
             stopTimeNs = loop.nanoTime() + HANDOVER_TIMEOUT_NS;
-            replicas.forEach(HostedReplica::startHandover);
+            streamRunningReplicas().forEach(HostedReplica::startHandover);
         });
     }
 
-    /**
-     * Ends one replica, and closes its {@code resources}.
-     * The failure of one entry or one directory must not stop the other groups.
-     */
-    void stopReplica(ReplicaDefinition replica, Resources resources, Throwable cause) {
-        if (cause instanceof StorageException) {
-            LOG.error("{} stops until its process is restarted: {}", replica.name(), cause.getMessage());
-        } else {
-            LOG.error("{} stops until its process is restarted, after a fatal error", replica.name(), cause);
-        }
-        // Not at once, since the other loops may still be opening.
-        loop.execute(() -> router.stopReplica(replica.id()));
-        process.sharedLog().retireReplica(replica, resources);
-        if (replica.id() == address) {
-            listenForPeers(replica.getBindAddress(replica.address()));
-        }
-    }
-
-    private void openReplica(NodeSettings settings) throws IOException {
-        Resources resources = process.resources().add(new Resources());
-        try {
-            replicas.add(new HostedReplica(settings, process, this, resources));
-        } catch (StorageException | AssertionError failure) {
-            stopReplica(settings.node(), resources, failure);
-        }
-    }
-
-    /** Takes over the port of a failed replica, because the peers of the other replicas connect to it. */
-    private void listenForPeers(Endpoint bindAddress) {
-        var unauthenticated = new UnauthenticatedConnections();
-        loop.addPoller(unauthenticated);
-        long failureIteration = loop.getIterationCount();
-        boolean[] isListening = {false};
-        loop.addPoller(nowNs -> {
-            // The selector releases the closed port in the next iteration.
-            if (isListening[0]) {
-                return Poller.NO_DEADLINE;
-            }
-            if (loop.getIterationCount() == failureIteration) {
-                return nowNs;
-            }
-            isListening[0] = true;
-            try {
-                TcpListener.listen(loop, bindAddress, channel -> {
-                    var connection = FramedConnection.accept(
-                            channel, process.tlsContext(), loop.getSelector(), TcpNetwork.HANDSHAKE_LIMITS);
-                    var isAuthenticated = connections.adoptConnection(connection);
-                    unauthenticated.addConnection(
-                            connection,
-                            () -> !isAuthenticated.getAsBoolean() && !connection.isClosed(),
-                            loop.nanoTime());
-                });
-            } catch (IOException error) {
-                throw new UncheckedIOException(error);
-            }
-            return Poller.NO_DEADLINE;
-        });
+    private Stream<HostedReplica> streamRunningReplicas() {
+        return supervisors.stream().map(ReplicaSupervisor::getReplica).filter(Objects::nonNull);
     }
 
     private void updateWaitStrategy() {
-        boolean isNetworkSlow = hasRemotePeers && replicas.stream().anyMatch(HostedReplica::isNetworkSlow);
+        boolean isNetworkSlow = hasRemotePeers && streamRunningReplicas().anyMatch(HostedReplica::isNetworkSlow);
         if (isNetworkSlow) {
             process.sharedConnections().markNetworkSlow();
         }

@@ -17,10 +17,10 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -34,7 +34,7 @@ final class SharedLog implements AutoCloseable {
 
     private final Map<Integer, Disk> replicaDisks;
     private final Map<Integer, WalWriter> writers = new ConcurrentHashMap<>();
-    private final AtomicInteger retiredCount = new AtomicInteger();
+    private final Set<Integer> retiredIds = ConcurrentHashMap.newKeySet();
     private final ScheduledThreadPoolExecutor retirements =
             new ScheduledThreadPoolExecutor(1, Worker.createThreadFactory("retire-replica"));
     private final LatencyHistogram syncTimes = new LatencyHistogram();
@@ -87,16 +87,23 @@ final class SharedLog implements AutoCloseable {
      * that succeeds, as on a full disk, the log may fill up, and the other replicas then sync their own segments.
      *
      * @param replicaResources is closed first, because a running task could rename the file that receives the entries
+     * @param restart runs in the background, {@code restartDelaySeconds} after the entries are saved
      */
-    void retireReplica(ReplicaDefinition replica, Resources replicaResources) {
-        if (retiredCount.incrementAndGet() == replicaDisks.size()) {
+    void retireReplica(
+            ReplicaDefinition replica, Resources replicaResources, Runnable restart, long restartDelaySeconds) {
+        retiredIds.add(replica.id());
+        if (retiredIds.size() == replicaDisks.size()) {
             failureHandler.accept(
                     new StorageException(disk, new IOException("all replicas of the process have stopped")));
         }
         retirements.execute(() -> {
             replicaResources.close();
-            saveFrames(replica);
+            saveFrames(replica, () -> scheduleTask(restart, restartDelaySeconds));
         });
+    }
+
+    void markRestarted(ReplicaDefinition replica) {
+        retiredIds.remove(replica.id());
     }
 
     /** Completes the directories of a process that is not running, so that other processes may use them. Blocks. */
@@ -136,12 +143,15 @@ final class SharedLog implements AutoCloseable {
         }
     }
 
-    private void saveFrames(ReplicaDefinition replica) {
+    private void saveFrames(ReplicaDefinition replica, Runnable completion) {
         WalWriter writer = writers.get(replica.id());
         try {
             if (writer != null) {
                 WalRecovery.retireWriter(disk, writer, requireNonNull(replicaDisks.get(replica.id())));
+                log.removeWriter(writer);
+                writers.remove(replica.id());
             }
+            completion.run();
         } catch (IOException error) {
             LoggerFactory.getLogger(SharedLog.class)
                     .error(
@@ -149,8 +159,12 @@ final class SharedLog implements AutoCloseable {
                             replica.name(),
                             RETRY_DELAY_SECONDS,
                             error.toString());
-            var unused = retirements.schedule(() -> saveFrames(replica), RETRY_DELAY_SECONDS, TimeUnit.SECONDS);
+            scheduleTask(() -> saveFrames(replica, completion), RETRY_DELAY_SECONDS);
         }
+    }
+
+    private void scheduleTask(Runnable task, long delaySeconds) {
+        var unused = retirements.schedule(task, delaySeconds, TimeUnit.SECONDS);
     }
 
     private void writeBatches() {

@@ -104,6 +104,38 @@ class ArchiveTest {
     }
 
     @Test
+    void shardContinuesWhileAllArchiveDisksAreFull() {
+        startExchange(8 << 10);
+        setArchiveDisksFull(true);
+        tradeLots(700);
+        assertThat(listShardNodes()).allMatch(SimulatedNode::isRunning);
+
+        setArchiveDisksFull(false);
+
+        for (SimulatedNode<StateMachine> node : listShardNodes()) {
+            restartNode(node);
+            assertThat(node.getDisk().listFiles()).contains(SegmentFile.formatName(0));
+            assertThat(listRows(node, ArchiveQuery.ListFills::new, "FUND", 1, null))
+                    .hasSize(700);
+        }
+    }
+
+    @Test
+    void fullArchiveDisksStopTheShardBeforeItsRecordsExhaustTheHeap() {
+        startExchange(1 << 10);
+        setArchiveDisksFull(true);
+
+        for (int count = 0; count < 2_000 && listShardNodes().stream().allMatch(SimulatedNode::isRunning); count++) {
+            exchange.sendRequest(createOrder(COUNTERPARTY, Side.SELL, Effect.OPEN, 1, "100"));
+            exchange.sendRequest(createOrder(FIRST_ACCOUNT, Side.BUY, Effect.OPEN, 1, "100"));
+            exchange.runFor(Duration.ofMillis(10));
+        }
+
+        assertThat(listShardNodes())
+                .anySatisfy(node -> assertThat(node.getStorageFailure()).hasMessageContaining("No space left"));
+    }
+
+    @Test
     void cursorStaysValidWhenItsSegmentMovesToAFile() {
         startExchange(256 << 10);
         tradeLots(1_500);
@@ -419,6 +451,11 @@ class ArchiveTest {
 
     private List<SimulatedNode<StateMachine>> listShardNodes() {
         return exchange.getCluster().getGroupNodes(exchange.getLayout().getShardGroup(0));
+    }
+
+    private void setArchiveDisksFull(boolean areFull) {
+        listShardNodes()
+                .forEach(node -> node.getDisk().setUnwritableFiles(name -> areFull && name.startsWith("archive")));
     }
 
     private void restartNode(SimulatedNode<StateMachine> node) {

@@ -72,6 +72,35 @@ class SharedNodeTest {
         }
     }
 
+    @Test
+    void failedReplicaRestartsInItsProcessOnceTheCauseIsGone() throws Exception {
+        try (var cluster = TestCluster.start(
+                directory,
+                EXCHANGE,
+                "--nodes=3",
+                "--cores=1",
+                "--set=log_retention_kib=64",
+                "--set=warm_up_cpu_seconds=0")) {
+            NodeReport replica = cluster.awaitLeader("gateway-0");
+            failReplica(cluster, replica);
+
+            Files.move(directory.resolve("removed"), Path.of(replica.dataDirectory()));
+
+            TestCluster.waitUntil(
+                    "all replicas are ready",
+                    () -> cluster.listNodes().stream().allMatch(node -> node.state() == NodeReport.State.READY));
+            // Every commit now needs the restarted replica.
+            cluster.killNode(cluster.listNodes().stream()
+                    .filter(node -> !node.process().equals(replica.process()))
+                    .findFirst()
+                    .orElseThrow());
+            assertThat(placeOrder(cluster, lastOrderId)).isEqualTo(Reason.DUPLICATE_ORDER_ID);
+            assertThat(placeOrder(cluster, ++lastOrderId)).isEqualTo(Reason.NONE);
+            new LocalCluster(cluster.getDirectory()).killNodes();
+            cluster.runCommand("audit").assertSuccess();
+        }
+    }
+
     /** Without its directory, the replica cannot create its next segment. Orders are accepted throughout. */
     private void failReplica(TestCluster cluster, NodeReport replica) throws Exception {
         Files.move(Path.of(replica.dataDirectory()), directory.resolve("removed"));

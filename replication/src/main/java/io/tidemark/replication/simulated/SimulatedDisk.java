@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class SimulatedDisk implements Disk {
     private long maxLatencyNs = 500_000;
     private long applyLatencyNs = APPLY_LATENCY_NS;
     private long capacityBytes = Long.MAX_VALUE;
+    private Predicate<String> isUnwritable = name -> false;
     private boolean areWritesFailing;
     private boolean isNextSyncFailing;
     private long remainingOperationCount = Long.MAX_VALUE;
@@ -91,6 +93,11 @@ public final class SimulatedDisk implements Disk {
     /** Makes every write fail, as one into a hole of a sparse file does on a full disk. */
     public void setWritesFailing(boolean areWritesFailing) {
         this.areWritesFailing = areWritesFailing;
+    }
+
+    /** Makes {@link #openFile} fail for the names that match {@code isUnwritable}, as if they had a full disk of their own. */
+    public void setUnwritableFiles(Predicate<String> isUnwritable) {
+        this.isUnwritable = isUnwritable;
     }
 
     /** Makes the next file sync fail. Part of that file's unsynced data is never written, but may stay readable. */
@@ -209,6 +216,9 @@ public final class SimulatedDisk implements Disk {
     @Override
     public DiskFile openFile(String name) throws IOException {
         countOperation();
+        if (isUnwritable.test(name)) {
+            throw new IOException("No space left on device");
+        }
         if (!files.containsKey(name)) {
             SimulatedFile file = new SimulatedFile();
             files.put(name, file);

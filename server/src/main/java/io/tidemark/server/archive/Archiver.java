@@ -15,10 +15,12 @@ import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.ReplicatedLog;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the archive files of one replica of a shard in step with its {@link ArchiveState}. Each replica writes the sealed
@@ -26,6 +28,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Only the event-loop thread may call.
  */
 public final class Archiver implements ReplicaExtension {
+    private static final int MAX_PENDING_SEGMENT_COUNT = 16;
+    private static final long WRITE_RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long RESEND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETENTION_REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -47,6 +51,7 @@ public final class Archiver implements ReplicaExtension {
     private final int[] writtenSegmentEnds = new int[ReplicaIds.REPLICA_COUNT];
 
     private boolean isWriting;
+    private long writeRetryNs = Long.MIN_VALUE;
     private long resendTimeNs = Long.MIN_VALUE;
     private int deletedSegmentEnd;
     private long deletionTimeNs = Long.MAX_VALUE;
@@ -149,20 +154,44 @@ public final class Archiver implements ReplicaExtension {
     /** It replaces an existing file, so it need not trust what an earlier process wrote. */
     private void writeNextSegment(ArchiveState archive) {
         int number = getNextSegmentToWrite(archive);
-        if (isWriting || number >= archive.getSealedSegmentEnd()) {
+        if (isWriting
+                || number >= archive.getSealedSegmentEnd()
+                || environment.clock().nanoTime() < writeRetryNs) {
             return;
         }
         isWriting = true;
         ArchiveSegment segment = archive.getSegment(number);
         directory.storeFile(
-                number, archive.getFingerprint(number), () -> SegmentFile.encodeSegment(segment), isStored -> {
+                number,
+                archive.getFingerprint(number),
+                () -> SegmentFile.encodeSegment(segment),
+                isStored -> {
                     if (!isStored) {
                         throw new StorageException(
                                 disk, new DamagedSegmentException(number, "is damaged right after its write"));
                     }
                     isWriting = false;
                     setWrittenSegmentEnd(localNode, number + 1);
-                });
+                },
+                this::onWriteFailed);
+    }
+
+    /** The archive disks of a shard fill up together, so the records wait in the state for as long as the heap allows. */
+    private void onWriteFailed(IOException error) {
+        int pendingSegmentCount =
+                state.get().getSealedSegmentEnd() - state.get().getStoredSegmentEnd();
+        if (pendingSegmentCount > MAX_PENDING_SEGMENT_COUNT) {
+            throw new StorageException(disk, error);
+        }
+        LoggerFactory.getLogger(Archiver.class)
+                .error(
+                        "Cannot write to {}: {}. {} segments wait in memory, and the replica stops above {}",
+                        disk,
+                        error.toString(),
+                        pendingSegmentCount,
+                        MAX_PENDING_SEGMENT_COUNT);
+        isWriting = false;
+        writeRetryNs = environment.clock().nanoTime() + WRITE_RETRY_INTERVAL_NS;
     }
 
     private int getNextSegmentToWrite(ArchiveState archive) {

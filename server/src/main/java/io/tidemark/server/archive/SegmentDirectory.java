@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.io.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -104,8 +106,34 @@ final class SegmentDirectory {
      * @param completion receives false, with nothing stored, if {@code content} is not an intact file of that segment
      */
     void storeFile(int number, long fingerprint, Content content, Consumer<Boolean> completion) {
+        storeFile(number, fingerprint, content, completion, error -> {
+            throw new StorageException(disk, error);
+        });
+    }
+
+    /** Passes an I/O error to {@code failureHandler} instead of {@code completion}. The segment may be stored again. */
+    void storeFile(
+            int number,
+            long fingerprint,
+            Content content,
+            Consumer<Boolean> completion,
+            Consumer<IOException> failureHandler) {
         var storedLength = new MutableLong();
-        submitTask(() -> storedLength.set(writeFile(number, fingerprint, content.getBytes())), () -> {
+        var failure = new AtomicReference<@Nullable IOException>();
+        Disk.Task write = () -> {
+            try {
+                storedLength.set(writeFile(number, fingerprint, content.getBytes()));
+            } catch (IOException error) {
+                failure.set(error);
+                disk.deleteFile(TEMPORARY_NAME);
+            }
+        };
+        submitTask(write, () -> {
+            IOException error = failure.get();
+            if (error != null) {
+                failureHandler.accept(error);
+                return;
+            }
             if (storedLength.get() > 0) {
                 setFileLength(number, storedLength.get());
                 missingSegments.remove(number);

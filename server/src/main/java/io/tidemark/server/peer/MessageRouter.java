@@ -54,7 +54,7 @@ public final class MessageRouter implements Network.Listener {
         listenersByReplica = new Network.Listener[routes.getReplicaCount()];
     }
 
-    /** Must be called before any loop of the process runs. */
+    /** The first call for a replica must precede the start of all loops of the process. A later one replaces its stopped predecessor. */
     public void addReplica(int replicaId, Network.Listener listener) {
         routersByReplica[replicaId] = this;
         listenersByReplica[replicaId] = listener;
@@ -64,6 +64,7 @@ public final class MessageRouter implements Network.Listener {
     /** Tells the peers of a replica that it has stopped, now and in response to each later message. */
     public void stopReplica(int replicaId) {
         routersByReplica[replicaId] = this;
+        listeners.remove(listenersByReplica[replicaId]);
         listenersByReplica[replicaId] = new StoppedReplica(replicaId, createNetwork(replicaId), loop);
     }
 

@@ -90,6 +90,11 @@ public final class WriteAheadLog {
         return writer;
     }
 
+    /** Forgets a writer whose frames are released. */
+    public synchronized void removeWriter(WalWriter writer) {
+        writers.remove(writer);
+    }
+
     public boolean hasPendingFrames() {
         return hasPendingFrames;
     }
