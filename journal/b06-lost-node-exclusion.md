@@ -20,7 +20,8 @@ exclusion only on a replica that has kept running, would have stopped every grou
 | `recovery/both-survivors-large` | 8,718,400 | Holds |
 | `recovery/without-refuse-declaration` | | Loses a committed entry in 10 steps |
 
-The rule that two stopped disks must both hold an active record now has no counterexample. It stays for the disks of 0.3.0 that were declared lost, and two
+Two checks of a removed rule are gone. `without-record-declaration` covered the record with which a declaration ended an exclusion, and that record no longer exists.
+`without-confirm-active-record` now holds, in 139,772 states: the rule that two stopped disks must both hold an active record has no counterexample. It stays for the disks of 0.3.0 that were declared lost, and two
 scripted tests build that state. Such a disk must still return empty, or while both survivors run.
 
 We also tried to drop the assertion that the lost node has stopped. With it still running behind a partition, and a further lost disk, the model loses an entry in 11 steps, so that assertion stays.

@@ -20,5 +20,5 @@ We rejected slowing the leader to its followers' applies: one stuck follower bes
 
 **Script.** The tester's script `replication/slow_follower_fills_disks` passes: healthy replicas peaked at 18 MiB.
 
-**Cost.** While both followers lag, the group has one failover for each 1.5 budgets of log, which lasts as long as a snapshot. A follower that can neither apply nor copy a
+**Cost.** While both followers lag, the group has one failover for each 1.5 budgets of log, which lasts as long as a snapshot. So does a leader whose copy of a snapshot takes longer than 1.5 budgets of log and 2 s. A follower that can neither apply nor copy a
 snapshot can still fill its own disk, and then stops.
