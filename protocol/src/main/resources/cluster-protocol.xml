@@ -371,10 +371,47 @@
     <field name="limitVersion" id="7" type="int32"/>
   </sbe:message>
 
-  <!-- Shard to engine, once after an upgrade from a release whose engines did not count the open interest. -->
+  <!-- Sent by a shard of release 0.3.0 after its upgrade. The engine ignores it, because it recounts the open interest. -->
   <sbe:message name="CarriedLots" id="164" sinceVersion="3">
     <field name="longLots" id="1" type="int64" description="Of all members of the shard"/>
     <field name="contract" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Engine to every shard after an upgrade, behind the fills that the response must include. -->
+  <sbe:message name="PositionQuery" id="272" sinceVersion="4"/>
+
+  <!-- The response to a PositionQuery, for each of the engine's contracts that the shard's members hold. -->
+  <sbe:message name="PositionTotal" id="273" sinceVersion="4">
+    <field name="longLots" id="1" type="int64"/>
+    <field name="shortLots" id="2" type="int64"/>
+    <field name="contract" id="3" type="int32" description="-1 in the last message, which has no lots"/>
+  </sbe:message>
+
+  <!-- Shard 0 to every engine, with a settlement's probe, and without any contract if it is rejected. The engine responds
+       with a SettlementVerdict, and matches none of these contracts until the next such message or its close. -->
+  <sbe:message name="UnpricedContracts" id="274" sinceVersion="4">
+    <data name="contracts" id="1" type="Bytes" description="A little-endian bit set"/>
+  </sbe:message>
+
+  <!-- Gateway to engine, so that a partition leaves a message unacknowledged even if the gateway has no order for that engine. -->
+  <sbe:message name="MarkProbe" id="275" sinceVersion="4">
+    <field name="needsResponse" id="1" type="Flag" description="If TRUE, the engine sends all of its marks, and then a MarkProbe"/>
+  </sbe:message>
+
+  <!-- Engine to shard, while another engine is unresponsive. The shard sends that engine the trades and anchors of its products. -->
+  <sbe:message name="RelayRequest" id="276" sinceVersion="4">
+    <field name="engine" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Shard to gateway, each second while feeds are stale. -->
+  <sbe:message name="ExposureQuery" id="277" sinceVersion="4">
+    <data name="tradeIds" id="1" type="Bytes" description="Big-endian int64 by engine: the shard's last trade id if the feed is stale, and otherwise -1"/>
+  </sbe:message>
+
+  <!-- The response, for each member of the shard with orders on those engines, or with later fills there. -->
+  <sbe:message name="ExposureReport" id="278" sinceVersion="4">
+    <field name="frozenAmount" id="1" type="int64" description="Of the orders on those engines. The maximum if there are later fills"/>
+    <field name="member" id="2" type="int32" description="-1 in the last message, which has no amount"/>
   </sbe:message>
 
   <!-- Engine to shard: the preceding messages include all of the engine's first markCount trades and anchors that

@@ -1,11 +1,19 @@
 package io.tidemark.engine;
 
 import io.tidemark.margin.Contract;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.settings.ExchangeSettings;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.SettlementVerdictEncoder;
+import io.tidemark.protocol.wire.UnpricedContractsDecoder;
+import io.tidemark.replication.Outbox;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The engine's part in the daily settlement. After the close it expires each gateway's orders until that gateway has
@@ -18,6 +26,11 @@ final class DayCloser {
     private final MarkPublisher marks;
     private final Reporter reporter;
     private final int[] closedDaysByGateway;
+    private final Outbox outbox;
+
+    /** Those that a settlement in its probe has no price for. They must stay without positions, so they do not trade. */
+    private final BitSet unpricedContracts;
+
     private int closedDay;
 
     DayCloser(
@@ -26,13 +39,34 @@ final class DayCloser {
             ExchangeSettings settings,
             BulkCancels cancels,
             MarkPublisher marks,
-            Reporter reporter) {
+            Reporter reporter,
+            BitSet unpricedContracts,
+            Outbox outbox) {
         this.engine = engine;
         this.settings = settings;
         this.cancels = cancels;
         this.marks = marks;
         this.reporter = reporter;
+        this.unpricedContracts = unpricedContracts;
+        this.outbox = outbox;
         closedDaysByGateway = new int[gatewayCount];
+    }
+
+    /** Objects if one of the contracts has positions, which a shard may not have heard of yet. */
+    void onUnpricedContracts(int sourceGroup, UnpricedContractsDecoder message) {
+        byte[] bits = new byte[message.contractsLength()];
+        message.getContracts(bits, 0, bits.length);
+        unpricedContracts.clear();
+        unpricedContracts.or(BitSet.valueOf(bits));
+        ReferenceData data = settings.getReferenceData();
+        String objection = unpricedContracts.stream()
+                .filter(contract -> contract < data.getContractCount() && marks.getOpenInterest(contract) > 0)
+                .filter(contract -> data.getContract(contract).engine() == engine)
+                .mapToObj(contract -> data.getContract(contract).describeMissingPrice())
+                .findFirst()
+                .orElse("");
+        byte[] verdict = Messages.encode(new SettlementVerdictEncoder(), encoder -> encoder.objection(objection));
+        outbox.send(sourceGroup, new UnsafeBuffer(verdict), 0, verdict.length);
     }
 
     /** Expires all orders. {@link #completeClose} follows the last cancel. */
@@ -45,6 +79,7 @@ final class DayCloser {
     /** Marks the contracts at their settlement prices, which are already in the reference data. */
     void completeClose(int tradingDay) {
         marks.beginDay();
+        unpricedContracts.clear();
         List<Contract> contracts = settings.getReferenceData().getContracts();
         for (int contract = 0; contract < contracts.size(); contract++) {
             if (contracts.get(contract).engine() == engine) {
@@ -69,6 +104,7 @@ final class DayCloser {
         for (int day : closedDaysByGateway) {
             output.writeInt(day);
         }
+        Snapshots.writeBits(output, unpricedContracts);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -76,6 +112,9 @@ final class DayCloser {
         marks.setClosedDay(closedDay);
         for (int gateway = 0; gateway < closedDaysByGateway.length; gateway++) {
             closedDaysByGateway[gateway] = input.readInt();
+        }
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readBits(input, unpricedContracts);
         }
     }
 }

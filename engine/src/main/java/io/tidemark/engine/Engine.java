@@ -48,11 +48,13 @@ import io.tidemark.protocol.wire.GatewayLostDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.LeadTradeDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
+import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
+import io.tidemark.protocol.wire.PositionTotalDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RemovalAckEncoder;
@@ -68,6 +70,7 @@ import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
+import io.tidemark.protocol.wire.UnpricedContractsDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PeerWatcher;
 import io.tidemark.replication.StateMachine;
@@ -166,7 +169,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 marks);
         limitCheck = new LimitCheck(lots, deferredOrders, holder, matcher, reporter);
         cancels = new BulkCancels(selected, pool, orders, matcher, pacer, this::sendCompletion);
-        dayCloser = new DayCloser(index, layout.gatewayCount(), settings, cancels, marks, reporter);
+        dayCloser = new DayCloser(
+                index, layout.gatewayCount(), settings, cancels, marks, reporter, matcher.suspendedContracts, outbox);
         directCancels = new DirectCancels(layout.gatewayCount(), settings, cancels, writer);
     }
 
@@ -227,6 +231,11 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         lots.beginEntry(logTimeNs);
         reporter.beginEntry(wallTimeUs);
         marks.beginEntry(wallTimeUs);
+    }
+
+    @Override
+    public void onUpgrade(int sourceVersion) {
+        marks.onUpgrade();
     }
 
     @Override
@@ -313,7 +322,15 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                     marks.onRemoteAnchor(buffer, offset);
                 }
             }
-            case CarriedLotsDecoder.TEMPLATE_ID -> marks.onCarriedLots(buffer, offset);
+            case CarriedLotsDecoder.TEMPLATE_ID -> {
+                // The recount after the upgrade replaces it.
+            }
+            case PositionTotalDecoder.TEMPLATE_ID ->
+                marks.onPositionTotal(Messages.wrapDecoder(new PositionTotalDecoder(), buffer, offset));
+            case UnpricedContractsDecoder.TEMPLATE_ID ->
+                dayCloser.onUnpricedContracts(
+                        sourceGroup, Messages.wrapDecoder(new UnpricedContractsDecoder(), buffer, offset));
+            case MarkProbeDecoder.TEMPLATE_ID -> marks.onMarkProbe(sourceGroup, buffer, offset);
             case FeedProbeDecoder.TEMPLATE_ID -> marks.onProbe(sourceGroup);
             case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
             case PeerProbeDecoder.TEMPLATE_ID -> uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);
@@ -551,7 +568,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         BookOrder order = orders.findOrder(gateway, message.orderKey());
         if (order != null && !matcher.cancelIfSelected(order)) {
             boolean isFromFirstRelease = message.gatewayQuantity() == AmendOrderDecoder.gatewayQuantityNullValue();
-            Reason haltReason = getReferenceData().getRefusal(order.getContract());
+            Reason haltReason = matcher.getRefusal(order.getContract());
             limitCheck.submitVersion(
                     order,
                     orders.takeSequence(),

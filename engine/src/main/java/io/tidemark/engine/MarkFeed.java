@@ -10,12 +10,15 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.FeedProgressEncoder;
 import io.tidemark.protocol.wire.MarkAnchorEncoder;
+import io.tidemark.protocol.wire.RelayRequestEncoder;
 import io.tidemark.replication.Outbox;
+import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,9 +26,11 @@ import java.util.stream.Stream;
 /**
  * Sends this engine's anchors and trades to the other groups that compute marks: every shard, and the other engines of
  * each product. A group that is not responsive is skipped, which bounds its channel, and receives everything that still
- * affects a mark when it returns.
+ * affects a mark when it returns. An engine may only be cut off from this one, so the shards relay to it meanwhile.
  */
 final class MarkFeed {
+    private static final long RELAY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final int engine;
     private final GroupLayout layout;
     private final Outbox outbox;
@@ -33,6 +38,7 @@ final class MarkFeed {
     private final MarkEvents events;
     private final MarkAnchorEncoder anchorEncoder = new MarkAnchorEncoder();
     private final FeedProgressEncoder progressEncoder = new FeedProgressEncoder();
+    private final RelayRequestEncoder relayEncoder = new RelayRequestEncoder();
     private final BitSet ownContracts = new BitSet();
     private final IntPredicate ownContractFilter = ownContracts::get;
 
@@ -48,6 +54,7 @@ final class MarkFeed {
     private final BitSet skippedGroups = new BitSet();
     private long markCount;
     private long wallTimeUs;
+    private long nextRelayNs = StateMachine.NO_DEADLINE;
 
     MarkFeed(
             int engine,
@@ -142,6 +149,27 @@ final class MarkFeed {
         }
     }
 
+    /** Asks every shard, because some may be cut off from that engine too. */
+    void requestRelays(long nowNs) {
+        if (nextRelayNs != StateMachine.NO_DEADLINE && nowNs < nextRelayNs) {
+            return;
+        }
+        nextRelayNs = StateMachine.NO_DEADLINE;
+        for (int group : subscribers) {
+            if (layout.getRole(group) == Role.ENGINE && !outbox.isResponsive(group)) {
+                nextRelayNs = nowNs + RELAY_INTERVAL_NS;
+                writer.begin(relayEncoder).engine(layout.getIndexInRole(group));
+                layout.listGroups(Role.LEDGER)
+                        .filter(outbox::isResponsive)
+                        .forEach(shardGroup -> writer.send(shardGroup, relayEncoder));
+            }
+        }
+    }
+
+    long getNextRelayNs() {
+        return nextRelayNs;
+    }
+
     /** Sends {@code group} all that it may lack, also if it is not responsive. */
     void updateGroup(int group, boolean isProbeResponse) {
         sendEvents(group, /* includesSent= */ skippedGroups.get(group), isProbeResponse);
@@ -153,6 +181,7 @@ final class MarkFeed {
         Snapshots.writeLongs(output, firstUnsentStamps);
         Snapshots.writeBits(output, unsentProducts);
         Snapshots.writeBits(output, skippedGroups);
+        output.writeLong(nextRelayNs);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -160,6 +189,7 @@ final class MarkFeed {
         Snapshots.readLongs(input, firstUnsentStamps);
         Snapshots.readBits(input, unsentProducts);
         Snapshots.readBits(input, skippedGroups);
+        nextRelayNs = Snapshots.getVersion(input) >= 4 ? input.readLong() : StateMachine.NO_DEADLINE;
     }
 
     private void sendEvents(int group, boolean includesSent, boolean isProbeResponse) {

@@ -12,10 +12,13 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.protocol.wire.CarriedLotsDecoder;
 import io.tidemark.protocol.wire.CommandMarkDecoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkEncoder;
+import io.tidemark.protocol.wire.MarkProbeDecoder;
+import io.tidemark.protocol.wire.MarkProbeEncoder;
+import io.tidemark.protocol.wire.PositionTotalDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
@@ -49,8 +52,10 @@ final class MarkPublisher {
     private final MarkCalculator calculator;
     private final MarkEvents events;
     private final MarkFeed feed;
+    private final OpenInterestRecount recount;
     private final MarkEncoder encoder = new MarkEncoder();
     private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
+    private final MarkProbeDecoder probeDecoder = new MarkProbeDecoder();
 
     /** Of this engine's contracts, including the trades that affect no mark. */
     private long[] openInterests;
@@ -64,6 +69,9 @@ final class MarkPublisher {
 
     /** Restored by the {@link DayCloser}. */
     private int closedDay;
+
+    /** Set only between the restore of an upgrade and the entry that follows it at once, so it is not in snapshots. */
+    private boolean isRecountDue;
 
     // Of the current entry.
     private long wallTimeUs;
@@ -85,6 +93,7 @@ final class MarkPublisher {
         events = calculator.getEvents();
         openInterests = exchange.computeOpenInterests();
         feed = new MarkFeed(engine, layout, referenceData.get(), events, outbox, writer);
+        recount = new OpenInterestRecount(layout, writer);
         marks = new long[referenceData.get().getContractCount()];
         Arrays.setAll(marks, contract -> events.getAnchor(contract).price());
     }
@@ -92,6 +101,10 @@ final class MarkPublisher {
     void beginEntry(long entryWallTimeUs) {
         wallTimeUs = entryWallTimeUs;
         feed.beginEntry(entryWallTimeUs);
+        if (isRecountDue) {
+            isRecountDue = false;
+            recount.sendQueries(openInterests);
+        }
     }
 
     /** Orders all further trades and anchors behind every engine's trades of {@code tradingDay}. */
@@ -158,9 +171,37 @@ final class MarkPublisher {
         }
     }
 
-    void onCarriedLots(DirectBuffer buffer, int offset) {
-        CarriedLotsDecoder carried = Messages.wrapDecoder(new CarriedLotsDecoder(), buffer, offset);
-        openInterests[carried.contract()] += carried.longLots();
+    void onUpgrade() {
+        isRecountDue = true;
+    }
+
+    void onPositionTotal(PositionTotalDecoder total) {
+        long[] corrections = recount.onTotal(total);
+        for (int contract = 0; contract < corrections.length; contract++) {
+            if (feed.isOwnContract(contract) && !referenceData.get().isExpired(contract)) {
+                openInterests[contract] += corrections[contract];
+                publishOpenInterest(contract);
+            }
+        }
+    }
+
+    long getOpenInterest(int contract) {
+        return openInterests[contract];
+    }
+
+    /** A trade without lots carries the open interest to the other groups, and has no share in any mark. */
+    private void publishOpenInterest(int contract) {
+        if (openInterests[contract] != events.getOpenInterest(contract)) {
+            calculator.recordTrade(
+                    contract,
+                    closedDay,
+                    feed.registerEvent(contract),
+                    calculator.computeMark(contract),
+                    /* quantity= */ 0,
+                    openInterests[contract]);
+            changedProducts.set(events.getProduct(contract));
+            hasLargeMove = true;
+        }
     }
 
     /** Another engine's trades under new limits can arrive before those limits, so the marks are recomputed. */
@@ -181,6 +222,13 @@ final class MarkPublisher {
         feed.updateGroup(shardGroup, /* isProbeResponse= */ true);
     }
 
+    void onMarkProbe(int gateway, DirectBuffer buffer, int offset) {
+        if (Messages.wrapDecoder(probeDecoder, buffer, offset).needsResponse() == Flag.TRUE) {
+            sendAllMarks(gateway);
+            writer.send(gateway, writer.begin(new MarkProbeEncoder()).needsResponse(Flag.FALSE));
+        }
+    }
+
     /** Sends every shard what it lacks at once, also one that is not responsive. */
     void sendAllToShards() {
         layout.listGroups(Role.LEDGER).forEach(group -> feed.updateGroup(group, /* isProbeResponse= */ false));
@@ -197,6 +245,7 @@ final class MarkPublisher {
             feed.sendUnsentEvents();
         }
         feed.resumeSkippedGroups();
+        feed.requestRelays(nowNs);
         if (isDue) {
             publishChanges();
             nextPublicationNs = nowNs + PUBLICATION_INTERVAL_NS;
@@ -207,7 +256,8 @@ final class MarkPublisher {
     }
 
     long getNextDeadlineNs() {
-        return changedProducts.isEmpty() ? StateMachine.NO_DEADLINE : nextPublicationNs;
+        return Math.min(
+                feed.getNextRelayNs(), changedProducts.isEmpty() ? StateMachine.NO_DEADLINE : nextPublicationNs);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -218,6 +268,7 @@ final class MarkPublisher {
         calculator.writeSnapshot(output);
         feed.writeSnapshot(output);
         Snapshots.writeLongs(output, openInterests);
+        recount.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -229,6 +280,7 @@ final class MarkPublisher {
         calculator.readSnapshot(input, referenceData.get());
         feed.readSnapshot(input);
         Snapshots.readLongs(input, openInterests);
+        recount.readSnapshot(input);
     }
 
     private void addContracts() {
@@ -275,12 +327,16 @@ final class MarkPublisher {
                 gateway >= 0;
                 gateway = skippedGateways.nextSetBit(gateway + 1)) {
             if (outbox.isResponsive(gateway)) {
-                skippedGateways.clear(gateway);
-                for (int contract = 0; contract < marks.length; contract++) {
-                    if (feed.isOwnContract(contract)) {
-                        sendMark(gateway, contract);
-                    }
-                }
+                sendAllMarks(gateway);
+            }
+        }
+    }
+
+    private void sendAllMarks(int gateway) {
+        skippedGateways.clear(gateway);
+        for (int contract = 0; contract < marks.length; contract++) {
+            if (feed.isOwnContract(contract)) {
+                sendMark(gateway, contract);
             }
         }
     }

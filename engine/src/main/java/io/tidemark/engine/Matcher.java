@@ -11,6 +11,7 @@ import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 
 /**
  * Matches orders in price-time priority. An opening order trades only once its freeze, plus a top-up from the engine's
@@ -46,6 +47,9 @@ final class Matcher {
     private final SelectedOrders selected;
     private final StepPacer pacer;
     private final int guaranteedMakerCount;
+    /** Set and restored by the {@link DayCloser}. */
+    final BitSet suspendedContracts = new BitSet();
+
     private ReferenceData referenceData;
     private long tradeCount;
 
@@ -257,13 +261,19 @@ final class Matcher {
         return true;
     }
 
+    /** Returns why the contract does not trade, or {@code NONE}. */
+    Reason getRefusal(int contract) {
+        Reason refusal = referenceData.getRefusal(contract);
+        return refusal == Reason.NONE && suspendedContracts.get(contract) ? Reason.HALTED : refusal;
+    }
+
     /** Trades while {@code taker} crosses the book, and returns what stopped it, or {@code NONE}. */
     private Reason matchOrder(BookOrder taker) {
         Reason endReason = selected.findReason(taker);
         if (endReason != Reason.NONE) {
             return endReason;
-        } else if (referenceData.getRefusal(taker.getContract()) != Reason.NONE) {
-            return referenceData.getRefusal(taker.getContract());
+        } else if (getRefusal(taker.getContract()) != Reason.NONE) {
+            return getRefusal(taker.getContract());
         } else if (heldOrders.hasEarlierOrder(taker)) {
             return HELD;
         }

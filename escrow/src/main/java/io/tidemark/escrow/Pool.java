@@ -1,7 +1,6 @@
 package io.tidemark.escrow;
 
 import io.tidemark.margin.MarginMath;
-import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
@@ -100,14 +99,6 @@ public final class Pool {
         long total = 0;
         for (Loan loan : loans) {
             total += loan.outstanding;
-        }
-        return total;
-    }
-
-    public long getOutstandingAtGateways(GroupLayout layout) {
-        long total = 0;
-        for (Loan loan : loans) {
-            total += loan.holder < layout.gatewayCount() ? loan.outstanding : 0;
         }
         return total;
     }

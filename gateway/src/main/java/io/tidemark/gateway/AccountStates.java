@@ -141,7 +141,9 @@ final class AccountStates {
 
     private void addAccount(int index, int memberIndex, int group) {
         GatewayMember member = members.computeIfAbsent(
-                memberIndex, owner -> new GatewayMember(owner, layout.getOwnerShard(owner), limits.addRow(), holder));
+                memberIndex,
+                owner -> new GatewayMember(
+                        owner, layout.getOwnerShard(owner), limits.addRow(), layout.engineCount(), holder));
         int groupLimitRow =
                 group == ReferenceData.NO_GROUP ? 0 : limitRowsByGroup.computeIfAbsent(group, owner -> limits.addRow());
         AccountState account = new AccountState(index, member, group, layout.getOwnerShard(group), groupLimitRow);

@@ -24,6 +24,7 @@ final class EngineChannels {
     private final GroupLayout layout;
     private final Outbox outbox;
     private final Contracts contracts;
+    private final MarkProbes markProbes;
 
     /** Takes a client id. */
     private final LongPredicate cancelsOnDisconnect;
@@ -35,11 +36,17 @@ final class EngineChannels {
     private final FixedMessage<ReservationReleaseEncoder> release;
     private final FixedMessage<EnableCancelOnDisconnectEncoder> enableCancelOnDisconnect;
 
-    EngineChannels(GroupLayout layout, Contracts contracts, Outbox outbox, LongPredicate cancelsOnDisconnect) {
+    EngineChannels(
+            GroupLayout layout,
+            Contracts contracts,
+            Outbox outbox,
+            MarkProbes markProbes,
+            LongPredicate cancelsOnDisconnect) {
         this.layout = layout;
         this.cancelsOnDisconnect = cancelsOnDisconnect;
         this.contracts = contracts;
         this.outbox = outbox;
+        this.markProbes = markProbes;
         place = new FixedMessage<>(new PlaceOrderEncoder(), outbox);
         amend = new FixedMessage<>(new AmendOrderEncoder(), outbox);
         remove = new FixedMessage<>(new RemoveOrderEncoder(), outbox);
@@ -49,7 +56,7 @@ final class EngineChannels {
     }
 
     boolean isResponsive(int contract) {
-        return outbox.isResponsive(contracts.getEngineGroup(contract));
+        return markProbes.isCurrent(contracts.getEngineGroup(contract));
     }
 
     boolean cancelsOnDisconnect(Order order) {

@@ -35,6 +35,7 @@ import io.tidemark.protocol.wire.CorrectionNoticeDecoder;
 import io.tidemark.protocol.wire.DayClosedEncoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.EpochFencedDecoder;
+import io.tidemark.protocol.wire.ExposureQueryDecoder;
 import io.tidemark.protocol.wire.FixDisconnectDecoder;
 import io.tidemark.protocol.wire.FixInputDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -43,6 +44,7 @@ import io.tidemark.protocol.wire.LeaseGrantDecoder;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
@@ -90,6 +92,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final ExchangeSettings settings;
     private final Holder holder;
     private final HeldLeases leases;
+    private final EngineExposures exposures;
+    private final MarkProbes markProbes;
     private final AccountStates accounts;
     private final Contracts contracts;
     private final Positions positions;
@@ -147,16 +151,18 @@ public final class Gateway implements StateMachine, CommandForwarder {
         settings = new ExchangeSettings(exchange.referenceData());
         holder = new Holder(index, layout, opening, policy, outbox, this::onClaimResolved);
         leases = new HeldLeases(layout, outbox, writer);
+        markProbes = new MarkProbes(layout, outbox, writer);
         accounts = new AccountStates(index, layout, settings, holder);
         int expectedSliceCount = Math.max(
                 BASE_RESERVED_SLICE_COUNT,
                 RESERVED_SLICES_PER_ACCOUNT * accounts.getAccounts().size());
         holder.reserveSlices((int) Math.min(accounts.countResources(), expectedSliceCount));
         contracts = new Contracts(settings, layout);
+        exposures = new EngineExposures(layout, accounts, contracts, writer);
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
         stepPermits = new StepPermits(layout, writer);
-        var engines = new EngineChannels(layout, contracts, outbox, this::cancelsOnDisconnect);
+        var engines = new EngineChannels(layout, contracts, outbox, markProbes, this::cancelsOnDisconnect);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
         closeCancels = new CloseCancels(contracts, positions, orders, holder, pacer, engines);
         reserves = new CloseReserves(accounts, contracts, positions, holder, stepPermits, closeCancels);
@@ -370,6 +376,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     @Override
     public void endEntry() {
         leases.sendRenewals(holder.getEpoch());
+        markProbes.sendProbes(nowNs);
         earlyRemovals.endEntry(nowNs);
         expiredPositions.endEntry();
         fixAcceptor.endEntry();
@@ -389,7 +396,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
     public long getNextDeadlineNs() {
         long creditDeadlineNs = Math.min(holder.getNextDeadlineNs(), parkedRequests.getNextDeadlineNs());
         long sessionDeadlineNs = Math.min(cancelOnDisconnect.getNextDeadlineNs(), fixAcceptor.getNextDeadlineNs());
-        long controlDeadlineNs = Math.min(leases.getNextDeadlineNs(), earlyRemovals.getNextDeadlineNs());
+        long controlDeadlineNs = Math.min(
+                Math.min(leases.getNextDeadlineNs(), markProbes.getNextDeadlineNs()),
+                earlyRemovals.getNextDeadlineNs());
         long reserveDeadlineNs =
                 Math.min(reserves.getSearches().getNextDeadlineNs(), reserveReviews.getNextDeadlineNs());
         long scanDeadlineNs = Math.min(cancelScan.getNextDeadlineNs(), reserveDeadlineNs);
@@ -405,10 +414,12 @@ public final class Gateway implements StateMachine, CommandForwarder {
         dispatcher.getRetractedOrders().writeSnapshot(output);
         counters.writeSnapshot(output);
         leases.writeSnapshot(output);
+        markProbes.writeSnapshot(output);
         credit.writeSnapshot(output);
         contracts.writeSnapshot(output);
         accounts.writeSnapshot(output);
         orders.writeSnapshot(output);
+        exposures.writeSnapshot(output);
         positions.writeSnapshot(output);
         pendingRequests.writeSnapshot(output, orders);
         parkedRequests.writeSnapshot(output);
@@ -434,10 +445,12 @@ public final class Gateway implements StateMachine, CommandForwarder {
         dispatcher.getRetractedOrders().readSnapshot(input);
         counters.readSnapshot(input);
         leases.readSnapshot(input);
+        markProbes.readSnapshot(input);
         credit.readSnapshot(input);
         contracts.readSnapshot(input);
         accounts.readSnapshot(input);
         orders.readSnapshot(input);
+        exposures.readSnapshot(input, orders);
         positions.readSnapshot(input, orders);
         pendingRequests.readSnapshot(input, orders);
         parkedRequests.readSnapshot(input, accounts);
@@ -526,6 +539,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
                         .member());
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, writer);
             case RemovalAckDecoder.TEMPLATE_ID -> massCancelConfirmations.onAcknowledgement(sourceGroup);
+            case ExposureQueryDecoder.TEMPLATE_ID ->
+                exposures.onQuery(sourceGroup, wrapDecoder(new ExposureQueryDecoder(), buffer, offset));
+            case MarkProbeDecoder.TEMPLATE_ID -> markProbes.onResponse(sourceGroup);
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case EpochFencedDecoder.TEMPLATE_ID -> onEpochFenced(wrapDecoder(new EpochFencedDecoder(), buffer, offset));

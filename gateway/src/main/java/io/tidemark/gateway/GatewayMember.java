@@ -23,6 +23,11 @@ final class GatewayMember {
     /** The sum of {@link Order#frozen} over the member's orders. */
     long frozen;
 
+    /** By engine: the sum of {@link Order#frozen} there, and the id of the member's last trade. {@link EngineExposures} reads them. */
+    final long[] frozenByEngine;
+
+    final long[] lastTradeIds;
+
     /** Owned by {@link MassCancels}. */
     long massCancelChargeEndNs;
 
@@ -39,7 +44,9 @@ final class GatewayMember {
     private final Holder holder;
     private @Nullable Slice funds;
 
-    GatewayMember(int index, int shard, int limitRow, Holder holder) {
+    GatewayMember(int index, int shard, int limitRow, int engineCount, Holder holder) {
+        frozenByEngine = new long[engineCount];
+        lastTradeIds = new long[engineCount];
         this.index = index;
         this.shard = shard;
         this.limitRow = limitRow;

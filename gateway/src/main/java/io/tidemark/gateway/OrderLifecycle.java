@@ -192,6 +192,7 @@ final class OrderLifecycle {
         addFrozen(order, account, -fill.frozenAmount());
         boolean heldBothSides = account.holdsBothSides();
         positions.applyFill(order, lots);
+        account.member.lastTradeIds[contracts.getContract(order.contract).engine()] = fill.tradeId();
         if (order.securesLoss) {
             returnSecuredLoss(order, account, fill);
         }
@@ -335,8 +336,9 @@ final class OrderLifecycle {
         }
     }
 
-    private static void addFrozen(Order order, AccountState account, long cents) {
+    private void addFrozen(Order order, AccountState account, long cents) {
         order.frozen += cents;
+        account.member.frozenByEngine[contracts.getContract(order.contract).engine()] += cents;
         account.member.frozen = Math.addExact(account.member.frozen, cents);
     }
 }

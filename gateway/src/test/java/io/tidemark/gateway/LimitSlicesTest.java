@@ -12,7 +12,7 @@ class LimitSlicesTest extends GatewayFixture {
         placeOrder(GROUP_ACCOUNT, 1, 1, 100);
         Holder holder = gateway.getHolder();
         var limits = new LimitSlices(holder, /* settings= */ null, LimitSlices.MAX_LENGTH / 2);
-        var member = new GatewayMember(MEMBER, 0, limits.addRow(), holder);
+        var member = new GatewayMember(MEMBER, 0, limits.addRow(), /* engineCount= */ 1, holder);
         var account = new AccountState(GROUP_ACCOUNT, member, 0, 0, limits.addRow());
         assertThat(limits.toIndex(member.limitRow, 0, true)).isEqualTo(limits.toIndex(account.groupLimitRow, 0, true));
 

@@ -9,6 +9,7 @@ import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EnableCancelOnDisconnectDecoder;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedEncoder;
 import io.tidemark.protocol.wire.OrderAmendedEncoder;
 import io.tidemark.protocol.wire.OrderFilledEncoder;
@@ -75,6 +76,9 @@ final class ScriptedEngine {
 
     /** Takes an accepted order at once. Any other message stays in flight until {@link #readMessage}. */
     void receive(DirectBuffer message) {
+        if (Messages.getTemplateId(message, 0) == MarkProbeDecoder.TEMPLATE_ID) {
+            return;
+        }
         if (Messages.getTemplateId(message, 0) != PlaceOrderDecoder.TEMPLATE_ID || isUndecidedOrder(message)) {
             inbox.add(message);
         } else {

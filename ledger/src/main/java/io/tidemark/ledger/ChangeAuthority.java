@@ -25,12 +25,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Shard 0's part in operators' commands: it validates each once, records it and rolls it out to the other groups. */
 final class ChangeAuthority {
-    /** Per kind of plan, so that stalled reference changes never keep a kill switch from being accepted. */
+    /** Per kind of plan and for halts, so that stalled changes never keep a kill switch or a halt from being accepted. */
     static final int MAX_ROLLOUT_COUNT = 1_000;
 
     private static final long PROBE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
@@ -213,20 +214,18 @@ final class ChangeAuthority {
         }
         probedSettlement = null;
         rolloutsByNumber.remove(probe.changeNumber);
-        if (!isAnswered) {
-            changeLog.finishCommand(
-                    probe.key, Change.Status.REJECTED, "timed out " + probe.describeProgress(shard.layout));
-            return;
-        }
-        String objection = review.findObjection();
-        if (objection != null) {
-            changeLog.finishCommand(probe.key, Change.Status.REJECTED, objection);
-            return;
-        }
-        // Recorded now, while the contracts that this settlement expires still count.
-        changeLog.addRemark(probe.key, imbalance.describeContracts(shard.getReferenceData()));
-        ChangePlan plan = planOrReject(probe.key, () -> planner.createPlan(settlement.command()));
-        if (plan != null) {
+        String objection = isAnswered ? review.findObjection() : "timed out " + probe.describeProgress(shard.layout);
+        ChangePlan plan = planOrReject(probe.key, () -> {
+            if (objection != null) {
+                throw new InvalidInputException(objection);
+            }
+            return planner.createPlan(settlement.command());
+        });
+        if (plan == null) {
+            review.abandonReview();
+        } else {
+            // Recorded now, while the contracts that this settlement expires still count.
+            changeLog.addRemark(probe.key, imbalance.describeContracts(shard.getReferenceData()));
             startRollout(probe.key, plan);
         }
     }
@@ -244,22 +243,25 @@ final class ChangeAuthority {
 
     private void checkConflicts(ChangePlan plan) {
         ChangePlan.Kind kind = plan.kind();
-        boolean isSettling = probedSettlement != null || countRollouts(ChangePlan.Kind.SETTLEMENT) > 0;
+        var subjects = new ChangeSubjects(plan, shard.getReferenceData());
+        boolean isSettling = probedSettlement != null
+                || streamRollouts(ChangePlan.Kind.SETTLEMENT).findAny().isPresent();
         if (isSettling
                 && (kind == ChangePlan.Kind.SETTLEMENT
                         || kind == ChangePlan.Kind.MARK
                         || kind == ChangePlan.Kind.GAIN_RELEASE
-                        || new ChangeSubjects(plan, shard.getReferenceData()).isChangeOfContracts())) {
+                        || subjects.isChangeOfContracts())) {
             throw new InvalidInputException("a settlement is in progress");
         }
-        if (countRollouts(kind) == MAX_ROLLOUT_COUNT) {
+        if (streamRollouts(kind)
+                        .filter(rollout -> rollout.subjects.isHalt() == subjects.isHalt())
+                        .count()
+                >= MAX_ROLLOUT_COUNT) {
             throw new InvalidInputException(MAX_ROLLOUT_COUNT + " changes are in progress, which is the maximum");
         }
     }
 
-    private long countRollouts(ChangePlan.Kind kind) {
-        return rolloutsByNumber.values().stream()
-                .filter(rollout -> rollout.plan.kind() == kind)
-                .count();
+    private Stream<Rollout> streamRollouts(ChangePlan.Kind kind) {
+        return rolloutsByNumber.values().stream().filter(rollout -> rollout.plan.kind() == kind);
     }
 }

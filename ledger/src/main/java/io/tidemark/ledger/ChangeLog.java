@@ -16,20 +16,20 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The readable record of a shard's latest commands, transfers and marks that were set at an engine. The three are
- * bounded separately, so that frequent transfers or marks do not evict the commands' idempotency keys.
+ * The readable record of a shard's latest commands, transfers and marks that were set at an engine. These and
+ * the commands that set marks are bounded separately, so that frequent transfers or marks do not evict the commands' idempotency keys.
  */
 final class ChangeLog {
     static final int MAX_RECORD_COUNT = 20_000;
@@ -45,6 +45,11 @@ final class ChangeLog {
     private final Shard shard;
     private final NavigableMap<Long, Change> changesByTime = new TreeMap<>();
     private final Map<String, CommandRecord> commandsByKey = new LinkedHashMap<>();
+
+    /** The keys of {@link #commandsByKey}, oldest first. */
+    private final Deque<String> markKeys = new ArrayDeque<>();
+
+    private final Deque<String> otherKeys = new ArrayDeque<>();
     private final Deque<Long> transferTimes = new ArrayDeque<>();
     private final NavigableMap<Long, MarkRecord> marksByTime = new TreeMap<>();
     private final Deque<Long> markTimes = new ArrayDeque<>();
@@ -84,10 +89,13 @@ final class ChangeLog {
         String key = command.request.key();
         long timeUs = addChange(command.actor, key, description, Change.Status.IN_PROGRESS, "");
         commandsByKey.put(key, new CommandRecord(timeUs, command.getChecksum()));
-        if (commandsByKey.size() > MAX_RECORD_COUNT) {
-            Iterator<CommandRecord> oldestFirst = commandsByKey.values().iterator();
-            changesByTime.remove(oldestFirst.next().timeUs());
-            oldestFirst.remove();
+        Command type = command.request.command();
+        Deque<String> keys =
+                type instanceof Command.SetMark || type instanceof Command.SetProductMark ? markKeys : otherKeys;
+        keys.addLast(key);
+        if (keys.size() > MAX_RECORD_COUNT) {
+            changesByTime.remove(Objects.requireNonNull(commandsByKey.remove(keys.removeFirst()))
+                    .timeUs());
         }
     }
 
@@ -163,6 +171,7 @@ final class ChangeLog {
             output.writeLong(mark.price());
         });
         output.writeLong(lastTimeUs);
+        Snapshots.writeEach(output, markKeys, output::writeUTF);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -185,6 +194,11 @@ final class ChangeLog {
                 input,
                 () -> putMark(input.readLong(), new MarkRecord(input.readUTF(), input.readInt(), input.readLong())));
         lastTimeUs = input.readLong();
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readEach(input, () -> markKeys.addLast(input.readUTF()));
+        }
+        otherKeys.addAll(commandsByKey.keySet());
+        otherKeys.removeAll(Set.copyOf(markKeys));
     }
 
     /** Returns the record's time. */

@@ -43,10 +43,6 @@ final class Connectivity {
         }
     }
 
-    long getNextProbeNs() {
-        return nextProbeNs;
-    }
-
     /** Returns whether most gateways and most engines are unreachable. */
     boolean isCutOff(int connectedGatewayCount) {
         return 2 * connectedGatewayCount < shard.layout.gatewayCount()

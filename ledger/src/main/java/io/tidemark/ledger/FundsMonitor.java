@@ -4,6 +4,7 @@ import io.tidemark.escrow.Pool;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.ExposureReportDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -20,6 +21,10 @@ final class FundsMonitor {
     private final Corrector corrector;
     private final GrantedLeases leases;
     private final FeedMonitor feeds;
+    final ReportedExposures exposures;
+
+    /** Whether a gateway's report arrived in this entry. */
+    private boolean hasNewReport;
 
     /** The members whose figures changed in this entry, and those in one of the two maps. */
     private final BitSet membersToReview = new BitSet();
@@ -42,6 +47,7 @@ final class FundsMonitor {
         this.corrector = corrector;
         this.leases = leases;
         this.feeds = feeds;
+        exposures = new ReportedExposures(shard);
         staleExposure = new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines());
     }
 
@@ -57,14 +63,23 @@ final class FundsMonitor {
         updateHold(member);
     }
 
+    void onExposureReport(int gateway, ExposureReportDecoder report) {
+        hasNewReport |= exposures.onReport(gateway, report, feeds.getStaleEngines());
+    }
+
     /** Probes the engines, and adjusts the holds for the stale ones. */
     void reviewFeeds() {
         boolean isNewInterval = feeds.reviewFeeds();
+        if (isNewInterval) {
+            exposures.sendQueries(feeds.getStaleEngines());
+        }
+        isNewInterval |= hasNewReport;
+        hasNewReport = false;
         if (!isNewInterval && feeds.getStaleCount() == 0) {
             return;
         }
         for (LedgerMember member : members.listMembers()) {
-            long lentCredit = sumGatewayLoans(member);
+            long lentCredit = exposures.sumExposedCredit(member);
             if (isNewInterval || lentCredit < member.exposedCredit) {
                 member.exposedCredit = lentCredit;
                 updateHold(member);
@@ -81,6 +96,15 @@ final class FundsMonitor {
         boolean areCurrent = true;
         for (int engine : selectEngines(member).stream().toArray()) {
             areCurrent &= feeds.requireCurrent(engine, timeNs);
+        }
+        return areCurrent;
+    }
+
+    /** Like {@link #requireCurrentFeeds} for the engines of the member's products, but waits for no stale feed. */
+    boolean requireCurrentMarks(LedgerMember member, long timeNs) {
+        boolean areCurrent = true;
+        for (int engine : selectHeldEngines(member).stream().toArray()) {
+            areCurrent &= feeds.isStale(engine) || feeds.requireCurrent(engine, timeNs);
         }
         return areCurrent;
     }
@@ -107,6 +131,7 @@ final class FundsMonitor {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
+        exposures.writeSnapshot(output);
         Snapshots.writeBits(output, membersToReview);
         Snapshots.writeBits(output, membersInMarginCall);
         Snapshots.writeEach(output, unconfirmedMarginCalls.entrySet(), entry -> {
@@ -120,6 +145,7 @@ final class FundsMonitor {
     }
 
     void readSnapshot(DataInput input) throws IOException {
+        exposures.readSnapshot(input);
         Snapshots.readBits(input, membersToReview);
         Snapshots.readBits(input, membersInMarginCall);
         Snapshots.readEach(input, () -> unconfirmedMarginCalls.put(input.readInt(), input.readLong()));
@@ -128,12 +154,15 @@ final class FundsMonitor {
                 () -> getOrAddShortfall(members.getMember(input.readInt())).readSnapshot(input));
     }
 
-    /** A hold limits new credit and changes none of the member's figures, so it causes no margin call. */
+    /**
+     * A hold limits new credit and changes none of the member's figures, so it causes no margin call. A withdrawal is not paid while a
+     * feed can hide a loss, so its amount covers that loss.
+     */
     private void updateHold(LedgerMember member) {
         long staleHold = feeds.getStaleCount() == 0
                 ? 0
                 : member.getTargetEquity() - member.getTargetEquityAfter(computeStaleLoss(member));
-        shard.lender.setHold(shard.getFundsPool(member), member.withdrawalHold + staleHold);
+        shard.lender.setHold(shard.getFundsPool(member), Math.max(member.withdrawalHold, staleHold));
     }
 
     private long computeStaleLoss(LedgerMember member) {
@@ -143,21 +172,21 @@ final class FundsMonitor {
         return staleExposure.computeLoss(member, members.getMemberPositions(), marks);
     }
 
-    /** An engine's loan only adds to the freeze of a fill, so it opens no lots. */
-    private long sumGatewayLoans(LedgerMember member) {
-        return shard.getFundsPool(member).getOutstandingAtGateways(shard.layout);
-    }
-
     /**
      * Returns the engines of the products that the member holds. A shard sees no orders, so credit that is still lent out
      * selects all engines.
      */
     private BitSet selectEngines(LedgerMember member) {
-        BitSet engines = new BitSet();
-        if (shard.getFundsPool(member).getOutstanding() > 0) {
-            engines.set(0, shard.layout.engineCount());
-            return engines;
+        if (shard.getFundsPool(member).getOutstanding() == 0) {
+            return selectHeldEngines(member);
         }
+        BitSet engines = new BitSet();
+        engines.set(0, shard.layout.engineCount());
+        return engines;
+    }
+
+    private BitSet selectHeldEngines(LedgerMember member) {
+        BitSet engines = new BitSet();
         PositionStore positions = members.getMemberPositions();
         for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
             if (positions.getEntryLongLots(member.index, entry) + positions.getEntryShortLots(member.index, entry)
@@ -198,7 +227,7 @@ final class FundsMonitor {
         Pool pool = shard.getFundsPool(member);
         long outstanding = pool.getCapacity() - pool.getFree() - pool.getSettled();
         if (outstanding > 0 && member.getRequirement() + outstanding > member.getMarkedEquity()) {
-            getOrAddShortfall(member).reviewExcess(marks, corrector);
+            getOrAddShortfall(member).reviewExcess(marks, corrector, this);
         } else {
             shortfalls.remove(member.index);
         }

@@ -36,6 +36,18 @@ final class GrantedLeases {
      */
     static final long MAX_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2_500);
 
+    /** While a fence is near, the shard applies an entry this often, so that it notices its own stalls. */
+    private static final long WATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A longer interval between those entries is a stall. */
+    private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The silence that one stall counts as. It is positive, so that a shard that is always slow still fences. */
+    private static final long STALL_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** How many changes of leader restart the timeout of a gateway that stays silent. */
+    private static final int MAX_RESTART_COUNT = 3;
+
     /** A gateway counts as connected for this long after a grant. It renews every 2 s. */
     private static final long CONNECTED_DURATION_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -63,6 +75,9 @@ final class GrantedLeases {
 
         /** The value of {@link #runningTimeNs} at which the gateway is fenced. */
         long fenceTimeNs = START_TIMEOUT_NS;
+
+        /** The shard's changes of leader since the gateway's last lease. */
+        int restartCount;
 
         GatewayState(int index, int engineCount) {
             this.index = index;
@@ -107,7 +122,8 @@ final class GrantedLeases {
 
     void beginEntry() {
         long intervalNs = shard.getNowNs() - lastEntryTimeNs;
-        runningTimeNs += Math.min(MAX_STEP_NS, intervalNs);
+        runningTimeNs +=
+                intervalNs > MIN_STALL_NS && isFenceNear() ? STALL_SILENCE_NS : Math.min(MAX_STEP_NS, intervalNs);
         if (intervalNs > 2 * MAX_STEP_NS) {
             // A gateway may have returned during this shard's pause, and its request has not been logged yet.
             postponeFences(CONNECTED_DURATION_NS);
@@ -125,7 +141,10 @@ final class GrantedLeases {
         if (outageNs > 0) {
             connectivity.sendOutageProbes(outageNs);
         }
-        postponeFences(outageNs > 0 ? START_TIMEOUT_NS : SILENCE_TIMEOUT_NS);
+        for (GatewayState gateway : gateways) {
+            long timeoutNs = ++gateway.restartCount <= MAX_RESTART_COUNT ? SILENCE_TIMEOUT_NS : CONNECTED_DURATION_NS;
+            postponeFence(gateway, outageNs > 0 ? START_TIMEOUT_NS : timeoutNs);
+        }
     }
 
     void onPeerProbe(int sourceGroup, DirectBuffer buffer, int offset) {
@@ -167,7 +186,6 @@ final class GrantedLeases {
     }
 
     void endEntry() {
-        boolean isFenceNear = false;
         for (GatewayState gateway : gateways) {
             // A gateway that can send but not receive cannot use or return its credit, so it counts as silent.
             if (gateway.requestTimeNs != NO_REQUEST && shard.outbox.isResponsive(gateway.index)) {
@@ -176,8 +194,8 @@ final class GrantedLeases {
             if (!isActive(gateway)) {
                 gateway.fenceTimeNs = runningTimeNs + SILENCE_TIMEOUT_NS;
             }
-            isFenceNear |= computeTimeToProbeNs(gateway) <= 0;
         }
+        boolean isFenceNear = isFenceNear();
         if (isFenceNear && connectivity.isCutOff(countConnectedGateways())) {
             postponeFences(SILENCE_TIMEOUT_NS);
         } else if (isFenceNear) {
@@ -202,7 +220,7 @@ final class GrantedLeases {
             deadlineNs = Math.min(deadlineNs, gateway.getReclaimTimeNs());
             if (isActive(gateway)) {
                 long timeToProbeNs =
-                        Math.max(computeTimeToProbeNs(gateway), connectivity.getNextProbeNs() - lastEntryTimeNs);
+                        computeTimeToProbeNs(gateway) > 0 ? computeTimeToProbeNs(gateway) : WATCH_INTERVAL_NS;
                 long delayNs = Math.min(timeToProbeNs, gateway.fenceTimeNs - runningTimeNs);
                 deadlineNs = Math.min(deadlineNs, lastEntryTimeNs + Math.min(MAX_STEP_NS, delayNs));
             }
@@ -253,6 +271,7 @@ final class GrantedLeases {
             output.writeLong(gateway.requestTimeNs);
             output.writeLong(gateway.leaseEndNs);
             output.writeLong(gateway.fenceTimeNs);
+            output.writeInt(gateway.restartCount);
         }
     }
 
@@ -269,6 +288,7 @@ final class GrantedLeases {
             gateway.requestTimeNs = input.readLong();
             gateway.leaseEndNs = input.readLong();
             gateway.fenceTimeNs = input.readLong();
+            gateway.restartCount = Snapshots.getVersion(input) >= 4 ? input.readInt() : 0;
         }
     }
 
@@ -276,6 +296,15 @@ final class GrantedLeases {
     private boolean isActive(GatewayState gateway) {
         return gateway.requestedEpoch > gateway.fencedEpoch
                 || shard.lender.hasLent(gateway.index, gateway.getLiveEpoch());
+    }
+
+    private boolean isFenceNear() {
+        for (GatewayState gateway : gateways) {
+            if (computeTimeToProbeNs(gateway) <= 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private long computeTimeToProbeNs(GatewayState gateway) {
@@ -291,8 +320,12 @@ final class GrantedLeases {
 
     private void postponeFences(long timeoutNs) {
         for (GatewayState gateway : gateways) {
-            gateway.fenceTimeNs = Math.max(gateway.fenceTimeNs, runningTimeNs + timeoutNs);
+            postponeFence(gateway, timeoutNs);
         }
+    }
+
+    private void postponeFence(GatewayState gateway, long timeoutNs) {
+        gateway.fenceTimeNs = Math.max(gateway.fenceTimeNs, runningTimeNs + timeoutNs);
     }
 
     private void respondToRequest(GatewayState gateway) {
@@ -301,6 +334,7 @@ final class GrantedLeases {
                     gateway.index, shard.writer.begin(new EpochFencedEncoder()).epoch(gateway.fencedEpoch));
         } else {
             gateway.leaseEndNs = shard.getNowNs() + LeaseTerms.DURATION_NS;
+            gateway.restartCount = 0;
             gateway.fenceTimeNs = runningTimeNs + SILENCE_TIMEOUT_NS;
             shard.writer.send(
                     gateway.index,

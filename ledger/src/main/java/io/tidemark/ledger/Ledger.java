@@ -38,6 +38,7 @@ import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DeficitReportDecoder;
 import io.tidemark.protocol.wire.ExpiredLotsDecoder;
+import io.tidemark.protocol.wire.ExposureReportDecoder;
 import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
@@ -54,7 +55,9 @@ import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
+import io.tidemark.protocol.wire.PositionQueryDecoder;
 import io.tidemark.protocol.wire.ProfitFractionDecoder;
+import io.tidemark.protocol.wire.RelayRequestDecoder;
 import io.tidemark.protocol.wire.SettlementProposalDecoder;
 import io.tidemark.protocol.wire.SettlementVerdictDecoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
@@ -151,12 +154,6 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         shard.beginEntry(logTimeNs, wallTimeUs);
         leases.beginEntry();
         recorder.beginEntry();
-        members.sendCarriedLotsIfDue();
-    }
-
-    @Override
-    public void onUpgrade(int sourceVersion) {
-        members.onUpgrade(sourceVersion);
     }
 
     @Override
@@ -199,6 +196,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case FillReportDecoder.TEMPLATE_ID -> {
                 feeds.onFill(sourceGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
                 recorder.addFill(fillDecoder);
+                monitor.exposures.onFill(shard.layout.getIndexInRole(sourceGroup), fillDecoder.tradeId());
             }
             case MarkTradeDecoder.TEMPLATE_ID, LeadTradeDecoder.TEMPLATE_ID -> feeds.onTrade(buffer, offset);
             case FillAckDecoder.TEMPLATE_ID ->
@@ -259,6 +257,17 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                         sourceGroup,
                         Messages.wrapDecoder(new StepPermitReturnDecoder(), buffer, offset)
                                 .member());
+            case PositionQueryDecoder.TEMPLATE_ID -> members.sendPositionTotals(sourceGroup);
+            case RelayRequestDecoder.TEMPLATE_ID ->
+                MarkRelay.relayEvents(
+                        shard,
+                        marks.getEvents(),
+                        shard.layout.getIndexInRole(sourceGroup),
+                        Messages.wrapDecoder(new RelayRequestDecoder(), buffer, offset)
+                                .engine());
+            case ExposureReportDecoder.TEMPLATE_ID ->
+                monitor.onExposureReport(
+                        sourceGroup, Messages.wrapDecoder(new ExposureReportDecoder(), buffer, offset));
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, shard.writer);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case PeerReportDecoder.TEMPLATE_ID ->

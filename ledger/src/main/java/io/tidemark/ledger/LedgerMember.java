@@ -30,7 +30,7 @@ final class LedgerMember {
     long settlementGains;
 
     /**
-     * While a feed is stale, the least that the gateways have had on loan in the current probe interval. The freeze of an
+     * While a feed is stale, the least that the gateways have had on loan for that engine in the current probe interval. The freeze of an
      * unreported fill stays on loan, so this covers all such fills before the interval, and excludes recalled idle credit.
      */
     long exposedCredit;

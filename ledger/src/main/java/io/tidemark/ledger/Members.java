@@ -3,9 +3,9 @@ package io.tidemark.ledger;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.wire.CarriedLotsEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.PositionTotalEncoder;
 import io.tidemark.protocol.wire.Side;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The members that a shard owns, and their positions. */
 final class Members {
-    private static final int OPEN_INTEREST_SINCE_VERSION = 3;
     private static final long NO_VERSION = -1;
 
     private final Shard shard;
@@ -49,9 +48,6 @@ final class Members {
 
     private int knownMemberCount;
     private int knownAccountCount;
-
-    /** Set only between the restore of an upgrade and the entry that follows it at once, so it is not in snapshots. */
-    private boolean areCarriedLotsDue;
 
     Members(Shard shard, Marks marks, Exchange exchange) {
         this.shard = shard;
@@ -85,28 +81,34 @@ final class Members {
         }
     }
 
-    void onUpgrade(int sourceVersion) {
-        areCarriedLotsDue = sourceVersion < OPEN_INTEREST_SINCE_VERSION;
+    /** Responds to a {@code PositionQuery}. */
+    void sendPositionTotals(int engineGroup) {
+        long[] longLots = new long[shard.getReferenceData().getContractCount()];
+        long[] shortLots = longLots.clone();
+        for (LedgerMember member : members) {
+            for (int entry = 0; entry < memberPositions.getEntryCount(member.index); entry++) {
+                int contract = memberPositions.getEntryContract(member.index, entry);
+                longLots[contract] += memberPositions.getEntryLongLots(member.index, entry);
+                shortLots[contract] += memberPositions.getEntryShortLots(member.index, entry);
+            }
+        }
+        for (int contract = 0; contract < longLots.length; contract++) {
+            int engine = shard.getReferenceData().getContract(contract).engine();
+            if (shard.layout.getEngineGroup(engine) == engineGroup && longLots[contract] + shortLots[contract] > 0) {
+                sendPositionTotal(engineGroup, contract, longLots[contract], shortLots[contract]);
+            }
+        }
+        sendPositionTotal(engineGroup, /* contract= */ -1, 0, 0);
     }
 
-    /** Gives the engines the open interest, which those of releases 0.1.0 and 0.2.0 did not count. */
-    void sendCarriedLotsIfDue() {
-        for (int contract = 0;
-                areCarriedLotsDue && contract < shard.getReferenceData().getContractCount();
-                contract++) {
-            long longLots = 0;
-            for (LedgerMember member : members) {
-                longLots += memberPositions.getLots(member.index, contract, /* longSide= */ true);
-            }
-            shard.writer.send(
-                    shard.layout.getEngineGroup(
-                            shard.getReferenceData().getContract(contract).engine()),
-                    shard.writer
-                            .begin(new CarriedLotsEncoder())
-                            .longLots(longLots)
-                            .contract(contract));
-        }
-        areCarriedLotsDue = false;
+    private void sendPositionTotal(int engineGroup, int contract, long longLots, long shortLots) {
+        shard.writer.send(
+                engineGroup,
+                shard.writer
+                        .begin(new PositionTotalEncoder())
+                        .longLots(longLots)
+                        .shortLots(shortLots)
+                        .contract(contract));
     }
 
     /** Returns null for an unknown member and for one of another shard. */

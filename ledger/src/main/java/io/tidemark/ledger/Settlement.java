@@ -16,8 +16,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -113,19 +111,25 @@ final class Settlement {
         return statement;
     }
 
+    /** {@code startIndex} is a member's index, as in the archive, which serves the next page if the day leaves memory meanwhile. */
     Page<Statement> listStatements(int day, int startIndex) {
         if (day >= tradingDay || day < Math.max(1, tradingDay - RETAINED_DAY_COUNT)) {
             throw createMissingDayError("there are no statements", day);
         }
-        Collection<Statement> dayStatements =
-                statements.getOrDefault(day, Map.of()).values();
-        List<Statement> rows = dayStatements.stream()
-                .sorted(Comparator.comparing(Statement::member))
-                .skip(startIndex)
-                .limit(STATEMENTS_PER_PAGE)
-                .toList();
-        int endIndex = startIndex + rows.size();
-        return new Page<>(rows, endIndex < dayStatements.size() ? new Page.Cursor(endIndex, 0) : null);
+        Map<String, Statement> dayStatements = statements.getOrDefault(day, Map.of());
+        ReferenceData referenceData = shard.getReferenceData();
+        List<Statement> rows = new ArrayList<>();
+        for (int member = startIndex; member < referenceData.getMemberCount(); member++) {
+            Statement statement =
+                    dayStatements.get(referenceData.getMember(member).name());
+            if (statement != null) {
+                if (rows.size() == STATEMENTS_PER_PAGE) {
+                    return new Page<>(rows, new Page.Cursor(member, 0));
+                }
+                rows.add(statement);
+            }
+        }
+        return new Page<>(rows, null);
     }
 
     private InvalidInputException createMissingDayError(String problem, int day) {

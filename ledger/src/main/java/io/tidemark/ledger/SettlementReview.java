@@ -14,14 +14,17 @@ import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.SettlementProposalDecoder;
 import io.tidemark.protocol.wire.SettlementProposalEncoder;
 import io.tidemark.protocol.wire.SettlementVerdictEncoder;
+import io.tidemark.protocol.wire.UnpricedContractsEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +63,16 @@ final class SettlementReview {
         return computeEffects(resolvePrices(command).toProposal());
     }
 
-    /** Asks every shard for its verdict on a valid command. */
+    /** Asks every shard and engine for its verdict on a valid command. */
     void startReview(Command.Settle command) {
         long[] prices = resolvePrices(command).toProposal();
         int ownGroup = shard.layout.getShardGroup(shard.index);
         objectionsByGroup.clear();
         recordVerdict(ownGroup, findObjection(prices));
+        var unpricedContracts = new BitSet();
+        IntStream.range(0, prices.length)
+                .forEach(contract -> unpricedContracts.set(contract, prices[contract] == Messages.NO_PRICE));
+        sendUnpricedContracts(unpricedContracts);
         for (int start = 0; start < prices.length; start += PRICES_PER_MESSAGE) {
             int count = Math.min(PRICES_PER_MESSAGE, prices.length - start);
             ByteBuffer bytes = ByteBuffer.allocate(count * Long.BYTES);
@@ -79,7 +86,21 @@ final class SettlementReview {
         }
     }
 
-    /** Returns why a shard refuses the settlement, or null if none does. */
+    /** Lets the engines match all contracts again. */
+    void abandonReview() {
+        sendUnpricedContracts(new BitSet());
+    }
+
+    private void sendUnpricedContracts(BitSet contracts) {
+        byte[] bits = contracts.toByteArray();
+        byte[] message =
+                Messages.encode(new UnpricedContractsEncoder(), encoder -> encoder.putContracts(bits, 0, bits.length));
+        shard.layout
+                .listGroups(Role.ENGINE)
+                .forEach(group -> shard.outbox.send(group, new UnsafeBuffer(message), 0, message.length));
+    }
+
+    /** Returns why a group refuses the settlement, or null if none does. */
     @Nullable
     String findObjection() {
         return objectionsByGroup.isEmpty()
@@ -147,9 +168,7 @@ final class SettlementReview {
                 contract -> {
                     if (prices[contract] == Messages.NO_PRICE) {
                         throw new InvalidInputException(
-                                "contract '"
-                                        + referenceData.getContract(contract).name()
-                                        + "' has open positions and no settlement price; to settle it at its mark, repeat with --allow-missing-prices (allow_missing_prices)");
+                                referenceData.getContract(contract).describeMissingPrice());
                     }
                     return referenceData.computeLotValue(contract, prices[contract])
                             - member.valuation.getLotValue(contract);

@@ -35,7 +35,7 @@ final class Shortfall {
 
     private long confirmationTimeNs = StateMachine.NO_DEADLINE;
 
-    /** The version of the marks at {@link #confirmationTimeNs}, once that has passed. */
+    /** The version of the marks once the feeds are current as of {@link #confirmationTimeNs}. */
     private long confirmationVersion = NO_VERSION;
 
     Shortfall(Shard shard, GrantedLeases leases, LedgerMember member) {
@@ -46,7 +46,7 @@ final class Shortfall {
         Arrays.fill(caps, Long.MAX_VALUE);
     }
 
-    void reviewExcess(Marks marks, Corrector corrector) {
+    void reviewExcess(Marks marks, Corrector corrector, FundsMonitor monitor) {
         Pool pool = shard.getFundsPool(member);
         long[] frozen = new long[caps.length];
         long frozenTotal = 0;
@@ -65,14 +65,14 @@ final class Shortfall {
         long excess = Math.min(frozenTotal, member.getRequirement() + frozenTotal - member.getMarkedEquity());
         if (excess <= 0) {
             resetConfirmation();
-        } else if (confirmExcess(marks, corrector) && !isResponseDue) {
+        } else if (confirmExcess(marks, corrector, monitor) && !isResponseDue) {
             lowerCaps(frozen, excess);
             resetConfirmation();
         }
     }
 
     long getNextDeadlineNs() {
-        return confirmationVersion == NO_VERSION ? confirmationTimeNs : StateMachine.NO_DEADLINE;
+        return confirmationTimeNs > shard.getNowNs() ? confirmationTimeNs : StateMachine.NO_DEADLINE;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -87,13 +87,16 @@ final class Shortfall {
         confirmationVersion = input.readLong();
     }
 
-    /** Returns whether the excess has lasted for the delay, and holds at the marks of the end of that delay. */
-    private boolean confirmExcess(Marks marks, Corrector corrector) {
+    /** Returns whether the excess has lasted for the delay, and holds at the marks that the engines had committed at its end. */
+    private boolean confirmExcess(Marks marks, Corrector corrector, FundsMonitor monitor) {
         confirmationTimeNs = Math.min(confirmationTimeNs, shard.getNowNs() + CONFIRMATION_DELAY_NS);
         if (shard.getNowNs() < confirmationTimeNs) {
             return false;
         }
         if (confirmationVersion == NO_VERSION) {
+            if (!monitor.requireCurrentMarks(member, confirmationTimeNs)) {
+                return false;
+            }
             confirmationVersion = marks.getVersion();
         }
         return corrector.requireVersion(member, confirmationVersion);

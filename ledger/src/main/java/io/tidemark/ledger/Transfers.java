@@ -143,7 +143,8 @@ final class Transfers {
 
     private void startTransfer(LedgerMember member, TransferRequest request, String actor) {
         if (request.type() == TransferType.DEPOSIT) {
-            boolean isInRange = Math.max(member.getCash(), member.deposits) + request.amount() <= Money.MAX_CENTS;
+            boolean isInRange = member.getCash() + request.amount() <= Money.MAX_CENTS
+                    && member.deposits + request.amount() < WideSum.MAX_RESULT;
             finishTransfer(member, request, actor, isInRange ? Reason.NONE : Reason.INVALID_AMOUNT);
         } else if (getQueue(member.index).size() == MAX_QUEUED_WITHDRAWALS) {
             finishTransfer(member, request, actor, Reason.OVERLOADED);

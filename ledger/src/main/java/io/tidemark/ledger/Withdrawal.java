@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.escrow.HoldStatus;
 import io.tidemark.escrow.Pool;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -32,6 +33,9 @@ final class Withdrawal {
     private long requiredVersion;
     private Phase phase = Phase.QUEUED;
     private long coveredTimeNs;
+
+    /** Whether {@link #requiredVersion} includes the fills and marks that the engines had committed at the arrival. */
+    private boolean areFeedsCurrent;
 
     /** Keeps a later deposit out of the hold until the recall is complete. */
     private long holdLimit = NO_LIMIT;
@@ -67,6 +71,16 @@ final class Withdrawal {
             Deficits deficits,
             LedgerMember member) {
         HoldStatus status = advancePhase(shard, marks, corrector, monitor, deficits, member);
+        // A refusal is final, and a close or a price move in transit could cover the amount, though never one above the
+        // cash.
+        if (status == HoldStatus.UNCOVERED && !areFeedsCurrent && request.amount() <= member.getCash()) {
+            status = HoldStatus.WAITING;
+            if (monitor.requireCurrentFeeds(member, deadlineNs - TIMEOUT_NS)) {
+                areFeedsCurrent = true;
+                requiredVersion = marks.getVersion();
+                status = advancePhase(shard, marks, corrector, monitor, deficits, member);
+            }
+        }
         Reason outcome = switch (status) {
             case COVERED -> Reason.NONE;
             case UNCOVERED -> member.getMarginCall() > 0 ? Reason.MARGIN_CALL : Reason.INSUFFICIENT_FUNDS;
@@ -86,6 +100,7 @@ final class Withdrawal {
         output.writeUTF(phase.name());
         output.writeLong(coveredTimeNs);
         output.writeLong(holdLimit);
+        output.writeBoolean(areFeedsCurrent);
     }
 
     static Withdrawal readSnapshot(DataInput input) throws IOException {
@@ -94,6 +109,7 @@ final class Withdrawal {
         withdrawal.phase = Phase.valueOf(input.readUTF());
         withdrawal.coveredTimeNs = input.readLong();
         withdrawal.holdLimit = input.readLong();
+        withdrawal.areFeedsCurrent = Snapshots.getVersion(input) >= 4 && input.readBoolean();
         return withdrawal;
     }
 

@@ -2,12 +2,15 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostGatewayTest {
     private static final int LOST_GATEWAY = 1;
@@ -78,6 +81,32 @@ class LostGatewayTest {
         cluster.runFor(Duration.ofSeconds(20));
 
         assertThat(exchange.getCounter(0, LedgerCounter.FENCES_TOTAL)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {700, 1_200, 2_600})
+    void repeatedStallsOfTheWholeClusterFenceNoGateway(int stallMs) {
+        // The gateway gets too little time between the stalls to renew its lease.
+        cluster.isolateGroup(LOST_GATEWAY);
+        for (int stall = 0; stall < 40; stall++) {
+            cluster.pauseFor(Duration.ofMillis(stallMs));
+            cluster.runFor(Duration.ofMillis(10));
+        }
+        assertThat(exchange.getCounter(0, LedgerCounter.FENCES_TOTAL)).isZero();
+
+        cluster.runFor(Duration.ofSeconds(6));
+        assertThat(exchange.getCounter(0, LedgerCounter.FENCES_TOTAL)).isOne();
+    }
+
+    @Test
+    void repeatedHandoversDoNotKeepALostGatewayUnfenced() {
+        cluster.isolateGroup(LOST_GATEWAY);
+        for (int handover = 0; handover < 8; handover++) {
+            cluster.runFor(Duration.ofSeconds(5));
+            cluster.layout.listGroups(Role.LEDGER).forEach(cluster::transferLeadership);
+        }
+
+        assertThat(exchange.getCounter(0, LedgerCounter.RECLAIMS_TOTAL)).isOne();
     }
 
     @Test

@@ -11,8 +11,12 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Command.ContractPrices;
 import io.tidemark.protocol.admin.Command.Settle;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.SettlementEffect;
+import io.tidemark.protocol.admin.Statement;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -57,6 +61,51 @@ class SettlementGuardTest {
         assertRejected(new Settle(prices), "contract 'X2' has open positions and no settlement price");
         exchange.executeCommand(new Settle(1, prices, false, true));
         assertThat(exchange.getStatement("OTHER", 1).profit()).isEqualTo(40_00);
+    }
+
+    @Test
+    void fillThatNoShardHasSeenNeedsAPriceToo() {
+        exchange.cluster.cutChannel(
+                exchange.cluster.layout.getEngineGroup(1), exchange.cluster.layout.getShardGroup(1));
+        exchange.executeTrade("O", "X2", Side.BUY, 1, "100");
+
+        assertRejected(
+                new Settle(List.of(createRow("X1", "100", "50", "150"))),
+                "contract 'X2' has open positions and no settlement price");
+    }
+
+    @Test
+    void contractWithoutAPriceDoesNotTradeBetweenTheProbeAndItsOutcome() {
+        exchange.sendOrder("L", "X2", Side.SELL, Effect.OPEN, 1, "100");
+        exchange.cluster.cutChannel(
+                exchange.cluster.layout.getEngineGroup(0), exchange.cluster.layout.getShardGroup(0));
+        exchange.executeCommand(new Settle(List.of(createRow("X1", "100", "50", "150"))));
+
+        long orderId = exchange.sendOrder("O", "X2", Side.BUY, Effect.OPEN, 1, "100");
+        exchange.cluster.runFor(Duration.ofSeconds(3));
+        assertThat(exchange.getStatus(orderId)).isEqualTo("cancelled halted");
+
+        exchange.cluster.healChannels();
+        exchange.executeTrade("O", "X2", Side.BUY, 1, "100");
+    }
+
+    @Test
+    void statementsArePagedByMemberIndexAsInTheArchive() {
+        for (int index = 0; index < 20; index++) {
+            exchange.sendCommand(new Command.AddMember("N" + (99 - index), "%064d".formatted(index + 1)));
+        }
+        exchange.executeCommand(Settle.createAtMarks());
+        Ledger ledger = exchange.cluster.getLedger(0);
+
+        Page<Statement> first = ledger.listStatements(new LedgerRequest.ListStatements(1, Page.Cursor.START));
+        Page<Statement> second = ledger.listStatements(new LedgerRequest.ListStatements(1, new Page.Cursor(20, 0)));
+
+        assertThat(first.rows())
+                .map(row -> exchange.getReferenceData().requireMember(row.member()))
+                .containsExactly(0, 2, 4, 6, 8, 10, 12, 14, 16, 18);
+        assertThat(first.next()).isEqualTo(new Page.Cursor(20, 0));
+        assertThat(second.rows()).map(Statement::member).containsExactly("N83", "N81");
+        assertThat(second.next()).isNull();
     }
 
     @Test

@@ -73,6 +73,25 @@ class StaleFeedTest {
     }
 
     @Test
+    void withdrawalIsNotRefusedAtFiguresThatLackAClose() {
+        exchange.executeTrade("S1", "X1", Side.BUY, 9, "100");
+        cutFeed();
+        exchange.executeTrade("S1", "X1", Side.SELL, 9, "100");
+        exchange.sendTransfer(SMALL, 1, TransferType.WITHDRAW, 1_000_01);
+        exchange.sendTransfer(SMALL, 2, TransferType.WITHDRAW, 500_00);
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.restoreSecondReplicas();
+        assertThat(exchange.transferOutcomes).as("no fill can raise the cash").hasSize(1);
+
+        cluster.healChannels();
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+
+        assertThat(exchange.transferOutcomes)
+                .extracting(TestExchange.TransferOutcome::reason)
+                .containsExactly(Reason.INSUFFICIENT_FUNDS, Reason.NONE);
+    }
+
+    @Test
     void depositBehindAWaitingWithdrawalIsUsableAtOnce() {
         cluster.isolateGroup(cluster.layout.getEngineGroup(0));
         exchange.sendTransfer(SMALL, 1, TransferType.WITHDRAW, 1_000_00);
@@ -89,6 +108,45 @@ class StaleFeedTest {
                 .extracting(TestExchange.TransferOutcome::reason)
                 .containsExactly(Reason.NONE, Reason.NONE);
         assertThat(exchange.getFunds("SMALL").cash()).isEqualTo(100_00);
+    }
+
+    @Test
+    void ordersOnHealthyEnginesWithholdNoDeposit() {
+        exchange.executeTrade("S1", "X1", Side.BUY, 1, "100");
+        exchange.executeTrade("S1", "X1", Side.SELL, 1, "100");
+        assertThat(buyHealthyContract(5)).isEqualTo("accepted");
+        cluster.isolateGroup(cluster.layout.getEngineGroup(0));
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.restoreSecondReplicas();
+
+        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 1_000_00);
+
+        assertThat(buyHealthyContract(10)).isEqualTo("accepted");
+    }
+
+    @Test
+    void depositDoesNotFundOrdersWhileTheHiddenLossExceedsTheEquity() {
+        exchange.placeBuyOrder("S1", 5, "100");
+        cluster.isolateGroup(cluster.layout.getEngineGroup(0));
+        cluster.runFor(Duration.ofSeconds(3));
+
+        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 1_000_00);
+
+        assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
+    }
+
+    @Test
+    void waitingWithdrawalCoversTheHiddenLossInsteadOfADeposit() {
+        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 39_000_00);
+        exchange.placeBuyOrder("S0", 1, "100");
+        cluster.isolateGroup(cluster.layout.getEngineGroup(0));
+        cluster.runFor(Duration.ofSeconds(3));
+        exchange.sendTransfer(SMALL, 2, TransferType.WITHDRAW, 39_900_00);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        exchange.sendTransfer(SMALL, 3, TransferType.DEPOSIT, 100_00);
+
+        assertThat(buyHealthyContract(1)).isEqualTo("accepted");
     }
 
     @Test

@@ -82,22 +82,39 @@ final class TestCluster {
             groups.add(
                     switch (layout.getRole(group)) {
                         case GATEWAY -> new Gateway(index, layout, exchange, opening, policy, outbox, gatewayListener);
-                        case ENGINE ->
-                            new Engine(
-                                    index,
-                                    layout,
-                                    exchange,
-                                    opening,
-                                    policy,
-                                    outbox,
-                                    (clientId, requestId, reason) ->
-                                            assertThat(reason).isEqualTo(Reason.NONE));
+                        case ENGINE -> createEngine(index, exchange);
                         case LEDGER -> new Ledger(index, layout, exchange, opening, policy, outbox, ledgerListener);
                     });
         }
         restoreSecondReplicas();
         IntStream.range(0, layout.getGroupCount()).forEach(this::changeLeader);
         runFor(Duration.ofMillis(5));
+    }
+
+    /** Replaces the engines, which must not have traded yet, by ones whose open interest omits the carried positions. */
+    void dropOpenInterests() {
+        layout.listGroups(Role.ENGINE).forEach(group -> {
+            groups.set(group, createEngine(layout.getIndexInRole(group), new Exchange(exchange.referenceData())));
+            changeLeader(group);
+        });
+    }
+
+    void upgradeEngines(int sourceVersion) {
+        layout.listGroups(Role.ENGINE).forEach(group -> {
+            groups.get(group).onUpgrade(sourceVersion);
+            changeLeader(group);
+        });
+    }
+
+    private Engine createEngine(int index, Exchange source) {
+        return new Engine(
+                index,
+                layout,
+                source,
+                opening,
+                policy,
+                new TestOutbox(layout.getEngineGroup(index), /* isFirstReplica= */ true),
+                (clientId, requestId, reason) -> assertThat(reason).isEqualTo(Reason.NONE));
     }
 
     Gateway getGateway(int gateway) {

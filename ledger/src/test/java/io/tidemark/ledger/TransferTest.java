@@ -44,6 +44,15 @@ class TransferTest {
     }
 
     @Test
+    void withdrawnDepositsLeaveRoomForFurtherOnes() {
+        long amount = Money.MAX_CENTS / 10 * 6;
+        assertThat(transferFunds(1, TransferType.DEPOSIT, amount)).containsExactly(Reason.NONE);
+        assertThat(transferFunds(2, TransferType.WITHDRAW, amount)).containsExactly(Reason.NONE);
+
+        assertThat(transferFunds(3, TransferType.DEPOSIT, amount)).containsExactly(Reason.NONE);
+    }
+
+    @Test
     void exactlyTheAvailableAmountCanBeWithdrawn() {
         exchange.executeTrade("S0", "X2", Side.BUY, 2, "100");
         exchange.placeBuyOrder("S1", 3, "60");

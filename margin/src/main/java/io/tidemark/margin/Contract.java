@@ -84,6 +84,12 @@ public record Contract(
         }
     }
 
+    /** Returns why a settlement without a row for this contract is refused. */
+    public String describeMissingPrice() {
+        return "contract '" + name
+                + "' has open positions and no settlement price; to settle it at its mark, repeat with --allow-missing-prices (allow_missing_prices)";
+    }
+
     Contract withMinMargin(long cents) {
         return new Contract(
                 name, product, engine, multiplier, tickSize, settlementPrice, lowerLimit, upperLimit, cents, weight);

@@ -21,7 +21,10 @@ import org.agrona.DirectBuffer;
 public final class MarkCalculator {
     private final MarkEvents events = new MarkEvents();
     private final MarkTerms terms = new MarkTerms();
-    private final WeightedValues prices = new WeightedValues(2 * MarkEvents.MAX_BASE_LOTS + 1);
+
+    /** Has room for single lots, a trade without lots and the missing share. */
+    private final WeightedValues prices = new WeightedValues(2 * MarkEvents.MAX_BASE_LOTS + 2);
+
     private final TradeWindow.Trade trade = new TradeWindow.Trade();
     private final MarkTradeDecoder tradeDecoder = new MarkTradeDecoder();
     private final LeadTradeDecoder leadTradeDecoder = new LeadTradeDecoder();
@@ -77,7 +80,7 @@ public final class MarkCalculator {
     /** Adds a trade that happens now, at the contract's engine. {@code openInterest} includes it. */
     public void recordTrade(int contract, int closedDay, long stamp, long price, int quantity, long openInterest) {
         setTrade(contract, closedDay, stamp, price, quantity, openInterest);
-        boolean isLead = events.isLeadWith(contract, openInterest);
+        boolean isLead = quantity > 0 && events.isLeadWith(contract, openInterest);
         trade.limitVersion = isLead ? terms.getLimitVersion(events.getProduct(contract)) : NOT_LEAD;
         trade.impliedPrice = isLead ? 0 : computeImpliedPrice(contract);
         trade.basis = isLead ? computeLeadBasis(contract, price) : events.getBasis(contract);

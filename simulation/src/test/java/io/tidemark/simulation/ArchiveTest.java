@@ -11,6 +11,7 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.archive.RecordType;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.AdminRequest;
@@ -49,6 +50,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
 import org.jspecify.annotations.Nullable;
@@ -264,6 +266,22 @@ class ArchiveTest {
                 .contains(SegmentFile.formatName(2))
                 .doesNotContain(SegmentFile.formatName(0), SegmentFile.formatName(1));
         assertThat(runAudit().archive().orElseThrow().statementCount()).isEqualTo(60);
+    }
+
+    @Test
+    void pageOfArchivedStatementsReadsEachIndexOnce() {
+        ReferenceDataBuilder builder = OPENING.referenceData().toBuilder();
+        IntStream.range(0, 20).forEach(index -> builder.addMember("M" + index, "100"));
+        opening = new Exchange(builder.build());
+        startExchange(256 << 10);
+        IntStream.range(0, 6).forEach(day -> settleDay("100"));
+        SimulatedNode<StateMachine> node = listShardNodes().get(0);
+        long openCount = node.getDisk().getReadOnlyOpenCount();
+
+        Page<Statement> page = readResult(node, new LedgerRequest.ListStatements(1, new Page.Cursor(10, 0)));
+
+        assertThat(page.rows()).map(Statement::member).startsWith("M8").hasSize(10);
+        assertThat(node.getDisk().getReadOnlyOpenCount() - openCount).isOne();
     }
 
     @Test

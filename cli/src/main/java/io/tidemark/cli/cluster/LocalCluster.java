@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts, lists and stops the processes of a cluster. Only listing and waiting work for nodes on other hosts. */
 public final class LocalCluster {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration IDLE_CHANNELS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -94,6 +95,7 @@ public final class LocalCluster {
                     pids.put(node, node.start(launcher, javaOptions, List.of()));
                 }
                 awaitReadiness(pids.keySet(), timeout, () -> checkAreAlive(pids, launcher));
+                awaitIdleChannels();
             } catch (IOException | InterruptedException | CommandFailedException error) {
                 if (missingNodes.size() == nodes.size()) {
                     stopProcesses(pids.values().stream()
@@ -238,6 +240,22 @@ public final class LocalCluster {
                                                     + nodes.get(0).getLogFile().getParent()));
                 }
                 Thread.sleep(POLL_INTERVAL.toMillis());
+            }
+        }
+    }
+
+    /**
+     * Orders are rejected until the groups that started first have had their probes answered by the others. A probe and its response
+     * are in different leaders' backlogs, so all must be empty twice. Under load they may never be, hence the timeout.
+     */
+    private void awaitIdleChannels() throws IOException, InterruptedException {
+        long deadlineNs = System.nanoTime() + IDLE_CHANNELS_TIMEOUT.toNanos();
+        try (NodeProbe probe = cluster.openProbe()) {
+            for (int idleCount = 0; idleCount < 2 && System.nanoTime() - deadlineNs < 0; ) {
+                Thread.sleep(POLL_INTERVAL.toMillis());
+                boolean isIdle = probe.queryLeaders(STATUS_TIMEOUT).values().stream()
+                        .allMatch(leader -> leader.channelBacklogBytes() == 0);
+                idleCount = isIdle ? idleCount + 1 : 0;
             }
         }
     }

@@ -43,6 +43,7 @@ public final class ChangeSubjects {
 
     private final Set<String> writtenSubjects = new HashSet<>();
     private final Set<String> readSubjects = new HashSet<>();
+    private boolean isHalt;
 
     /** {@code referenceData} has all contracts that {@code plan} names and does not add. */
     public ChangeSubjects(ChangePlan plan, ReferenceData referenceData) {
@@ -76,7 +77,13 @@ public final class ChangeSubjects {
         return writtenSubjects.contains(CONTRACTS) || readSubjects.contains(DAILY_PRICES);
     }
 
+    /** Returns whether the change halts or resumes trading. */
+    public boolean isHalt() {
+        return isHalt;
+    }
+
     private void addSubjects(ReferenceUpdate update, ReferenceData referenceData) {
+        isHalt = update instanceof ReferenceUpdate.SetMarketHalt || update instanceof ReferenceUpdate.SetProductHalt;
         if (update instanceof ReferenceUpdate.SetMarginRate) {
             readSubjects.add(MARGIN_TERMS);
         }

@@ -56,6 +56,7 @@ public final class SimulatedDisk implements Disk {
     private long busyUntilNs;
     private boolean wasDamaged;
     private long syncCount;
+    private long readOnlyOpenCount;
     private int openFileCount;
     private int maxOpenFileCount;
     private @Nullable IOException failure;
@@ -112,6 +113,10 @@ public final class SimulatedDisk implements Disk {
     /** Returns the largest number of files that were open at once since the last crash. */
     public int getMaxOpenFileCount() {
         return maxOpenFileCount;
+    }
+
+    public long getReadOnlyOpenCount() {
+        return readOnlyOpenCount;
     }
 
     public long getSyncCount() {
@@ -229,6 +234,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public DiskFile openReadOnlyFile(String name) throws IOException {
+        readOnlyOpenCount++;
         return new OpenFile(getFile(name));
     }
 

@@ -41,7 +41,7 @@ public final class ArchiveReader {
 
     @FunctionalInterface
     private interface Read<T> {
-        T readResult() throws IOException;
+        T readResult(OpenSegments files) throws IOException;
     }
 
     private final Archiver archiver;
@@ -90,12 +90,12 @@ public final class ArchiveReader {
         int account = selectAccount(selection, member);
         ArchiveDay day = requireDay(selection.tradingDay(), type);
         var scan = new StreamScan(ledger.get().getArchive(), day, type, member, selection.cursor());
-        return submitRead(() -> {
+        return submitRead(files -> {
             List<T> rows = new ArrayList<>();
             for (int count = 0;
                     count < MAX_BLOCKS_PER_PAGE && rows.size() < Page.MAX_ROW_COUNT && !scan.isDone();
                     count++) {
-                for (long[] fields : scan.readRecords(disk, Page.MAX_ROW_COUNT - rows.size())) {
+                for (long[] fields : scan.readRecords(files, Page.MAX_ROW_COUNT - rows.size())) {
                     if (account == ANY_ACCOUNT || fields[0] == account) {
                         rows.add(rowOf.apply(fields));
                     }
@@ -107,7 +107,7 @@ public final class ArchiveReader {
 
     private CompletableFuture<Statement> readStatement(LedgerRequest.GetStatement query) {
         Read<List<Statement>> read = prepareStatements(query.tradingDay(), List.of(requireMember(query.member())));
-        return submitRead(() -> read.readResult().stream()
+        return submitRead(files -> read.readResult(files).stream()
                 .findFirst()
                 .orElseThrow(() -> new InvalidInputException("member " + Decimals.quote(query.member())
                         + " has no statement for trading_day " + query.tradingDay() + ", because it was added later")));
@@ -125,7 +125,7 @@ public final class ArchiveReader {
                 members.size() > STATEMENTS_PER_PAGE ? new Page.Cursor(members.get(STATEMENTS_PER_PAGE), 0) : null;
         Read<List<Statement>> read = prepareStatements(
                 query.tradingDay(), members.subList(0, Math.min(members.size(), STATEMENTS_PER_PAGE)));
-        return submitRead(() -> new Page<>(read.readResult(), next));
+        return submitRead(files -> new Page<>(read.readResult(files), next));
     }
 
     private Read<List<Statement>> prepareStatements(int tradingDay, List<Integer> members) {
@@ -139,12 +139,12 @@ public final class ArchiveReader {
                         new StreamScan(archive, day, RecordType.STATEMENT, member, null),
                         new StreamScan(archive, day, RecordType.MEMBER_POSITION, member, null)))
                 .toList();
-        return () -> {
+        return files -> {
             List<Statement> statements = new ArrayList<>();
             for (MemberScans scans : memberScans) {
-                for (long[] funds : scans.funds().readRemainingRecords(disk)) {
+                for (long[] funds : scans.funds().readRemainingRecords(files)) {
                     statements.add(rows.toStatement(
-                            tradingDay, scans.member(), funds, scans.positions().readRemainingRecords(disk)));
+                            tradingDay, scans.member(), funds, scans.positions().readRemainingRecords(files)));
                 }
             }
             return statements;
@@ -205,8 +205,8 @@ public final class ArchiveReader {
 
             @Override
             public void run() throws IOException {
-                try {
-                    T value = read.readResult();
+                try (var files = new OpenSegments(disk)) {
+                    T value = read.readResult(files);
                     completion = () -> result.complete(value);
                 } catch (DamagedSegmentException damage) {
                     completion = () -> {

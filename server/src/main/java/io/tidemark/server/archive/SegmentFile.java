@@ -13,9 +13,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -39,7 +39,7 @@ public final class SegmentFile implements Closeable {
     private static final int FIRST_FORMAT_VERSION = 1;
 
     private static final int HEADER_LENGTH = 5 * Integer.BYTES;
-    private static final int INDEX_ENTRY_LENGTH = 4 * Integer.BYTES;
+    private static final int INDEX_FIELD_COUNT = 4;
     private static final String NAME_PREFIX = "archive-";
     private static final Pattern NAME_FORMAT = Pattern.compile(NAME_PREFIX + "[0-9]{10}");
 
@@ -47,7 +47,11 @@ public final class SegmentFile implements Closeable {
 
     private final DiskFile file;
     private final int number;
-    private final List<Block> blocks = new ArrayList<>();
+
+    /** Four fields for each block, in the order of the stream keys. A query decodes only those of its own stream. */
+    private IntBuffer indexFields = IntBuffer.allocate(0);
+
+    private long[] blockPositions = {};
 
     private SegmentFile(DiskFile file, int number) {
         this.file = file;
@@ -125,7 +129,8 @@ public final class SegmentFile implements Closeable {
 
     /** Checks every block, and returns the length of the file. */
     long verifyBlocks() throws IOException {
-        for (Block block : blocks) {
+        for (int blockIndex = 0; blockIndex < blockPositions.length; blockIndex++) {
+            Block block = getBlock(blockIndex);
             readChecked(block.position(), block.length(), block.checksum());
         }
         return file.getSize();
@@ -134,22 +139,24 @@ public final class SegmentFile implements Closeable {
     /** Returns the fields of a stream from record {@code startRecord} to the end of its block, or none behind the last. */
     LongBuffer readFields(int streamKey, int startRecord) throws IOException {
         int firstRecord = 0;
-        for (Block block : blocks) {
-            if (block.streamKey() == streamKey) {
-                if (startRecord < firstRecord + block.recordCount()) {
-                    long[] fields = readBlock(block);
-                    return LongBuffer.wrap(fields)
-                            .position((startRecord - firstRecord) * (fields.length / block.recordCount()));
-                }
-                firstRecord += block.recordCount();
+        for (int blockIndex = findFirstBlock(streamKey);
+                blockIndex < blockPositions.length && getBlock(blockIndex).streamKey() == streamKey;
+                blockIndex++) {
+            Block block = getBlock(blockIndex);
+            if (startRecord < firstRecord + block.recordCount()) {
+                long[] fields = readBlock(block);
+                return LongBuffer.wrap(fields)
+                        .position((startRecord - firstRecord) * (fields.length / block.recordCount()));
             }
+            firstRecord += block.recordCount();
         }
         return LongBuffer.allocate(0);
     }
 
     public ArchiveSegment readSegment() throws IOException {
         var segment = new ArchiveSegment(number);
-        for (Block block : blocks) {
+        for (int blockIndex = 0; blockIndex < blockPositions.length; blockIndex++) {
+            Block block = getBlock(blockIndex);
             segment.addFields(block.streamKey(), readBlock(block));
         }
         return segment;
@@ -173,17 +180,42 @@ public final class SegmentFile implements Closeable {
         if (header.getInt() != number) {
             throw new DamagedSegmentException(number, "holds another segment");
         }
-        ByteBuffer index = readChecked(HEADER_LENGTH, header.getInt(), header.getInt());
-        long position = (long) HEADER_LENGTH + index.remaining();
-        long fingerprint = version == FIRST_FORMAT_VERSION ? ArchiveSegment.NO_FINGERPRINT : index.getLong();
+        ByteBuffer indexBytes = readChecked(HEADER_LENGTH, header.getInt(), header.getInt());
+        long position = (long) HEADER_LENGTH + indexBytes.remaining();
+        long fingerprint = version == FIRST_FORMAT_VERSION ? ArchiveSegment.NO_FINGERPRINT : indexBytes.getLong();
         if (expectedFingerprint != ArchiveSegment.NO_FINGERPRINT && fingerprint != expectedFingerprint) {
             throw new DamagedSegmentException(number, "holds other records than the log, as after a restore");
         }
-        while (index.remaining() >= INDEX_ENTRY_LENGTH) {
-            var block = new Block(index.getInt(), index.getInt(), index.getInt(), index.getInt(), position);
-            blocks.add(block);
-            position += block.length();
+        indexFields = indexBytes.asIntBuffer();
+        blockPositions = new long[indexFields.remaining() / INDEX_FIELD_COUNT];
+        for (int blockIndex = 0; blockIndex < blockPositions.length; blockIndex++) {
+            blockPositions[blockIndex] = position;
+            position += getBlock(blockIndex).length();
         }
+    }
+
+    private Block getBlock(int blockIndex) {
+        int offset = blockIndex * INDEX_FIELD_COUNT;
+        return new Block(
+                indexFields.get(offset),
+                indexFields.get(offset + 1),
+                indexFields.get(offset + 2),
+                indexFields.get(offset + 3),
+                blockPositions[blockIndex]);
+    }
+
+    /** Returns the index of the first block whose key is at least {@code streamKey}. */
+    private int findFirstBlock(int streamKey) {
+        int low = 0;
+        for (int high = blockPositions.length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (getBlock(middle).streamKey() < streamKey) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     /** Stores the first field of all records, then the second and so on, because similar neighbours compress better. */

@@ -5,7 +5,6 @@ import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.ledger.archive.RecordType;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.io.Disk;
 import java.io.IOException;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
@@ -61,8 +60,8 @@ final class StreamScan {
     }
 
     /** Reads up to {@code maxCount} records from at most one block. Returns none when it moves on to the next segment. */
-    List<long[]> readRecords(Disk disk, int maxCount) throws IOException {
-        LongBuffer fields = readFields(disk);
+    List<long[]> readRecords(OpenSegments files, int maxCount) throws IOException {
+        LongBuffer fields = readFields(files);
         List<long[]> records = new ArrayList<>();
         while (fields.hasRemaining() && records.size() < maxCount) {
             long[] record = new long[fieldCount];
@@ -77,22 +76,19 @@ final class StreamScan {
         return records;
     }
 
-    List<long[]> readRemainingRecords(Disk disk) throws IOException {
+    List<long[]> readRemainingRecords(OpenSegments files) throws IOException {
         List<long[]> records = new ArrayList<>();
         while (!isDone()) {
-            records.addAll(readRecords(disk, Integer.MAX_VALUE));
+            records.addAll(readRecords(files, Integer.MAX_VALUE));
         }
         return records;
     }
 
-    private LongBuffer readFields(Disk disk) throws IOException {
+    private LongBuffer readFields(OpenSegments files) throws IOException {
         LongBuffer fields = fieldsInMemory.get(segment);
         if (fields != null) {
             return fields.position((int) Math.min(fields.limit(), (long) recordIndex * fieldCount));
         }
-        try (SegmentFile file = SegmentFile.open(
-                disk, SegmentFile.formatName(segment), segment, fingerprints[segment - startSegment])) {
-            return file.readFields(streamKey, recordIndex);
-        }
+        return files.getFile(segment, fingerprints[segment - startSegment]).readFields(streamKey, recordIndex);
     }
 }

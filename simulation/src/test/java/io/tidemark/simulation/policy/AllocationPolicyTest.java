@@ -186,7 +186,8 @@ class AllocationPolicyTest {
 
         // One seed gives 0 to 11, and any further message redraws that. Release 0.3.0 had 64, of which 55 were blocked.
         assertThat(falseRejectCount).isLessThanOrEqualTo(3L * seedCount);
-        assertThat(blockedCount).isGreaterThanOrEqualTo(falseRejectCount * 4 / 5);
+        // A ratio would also fail when only the blocked ones get fewer. Ten runs of 30 seeds had 7 to 16 others.
+        assertThat(falseRejectCount - blockedCount).isLessThanOrEqualTo(16);
     }
 
     @Test

@@ -1,0 +1,85 @@
+package io.tidemark.gateway;
+
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.ExposureQueryDecoder;
+import io.tidemark.protocol.wire.ExposureReportEncoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Tells a shard how much of each member's loan can have filled on the engines whose feeds are stale there. */
+final class EngineExposures {
+    private final GroupLayout layout;
+    private final AccountStates accounts;
+    private final Contracts contracts;
+    private final MessageWriter writer;
+
+    EngineExposures(GroupLayout layout, AccountStates accounts, Contracts contracts, MessageWriter writer) {
+        this.layout = layout;
+        this.accounts = accounts;
+        this.contracts = contracts;
+        this.writer = writer;
+    }
+
+    void onQuery(int shardGroup, ExposureQueryDecoder query) {
+        byte[] bytes = new byte[query.tradeIdsLength()];
+        query.getTradeIds(bytes, 0, bytes.length);
+        long[] knownTradeIds = new long[layout.engineCount()];
+        ByteBuffer.wrap(bytes).asLongBuffer().get(knownTradeIds);
+        for (GatewayMember member : accounts.getMembers()) {
+            long frozenAmount = layout.getShardGroup(member.shard) == shardGroup ? sumFrozen(member, knownTradeIds) : 0;
+            if (frozenAmount > 0) {
+                sendReport(shardGroup, member.index, frozenAmount);
+            }
+        }
+        sendReport(shardGroup, /* member= */ -1, 0);
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        for (GatewayMember member : accounts.getMembers()) {
+            Snapshots.writeLongs(output, member.lastTradeIds);
+        }
+    }
+
+    /** {@code orders} must be restored first. */
+    void readSnapshot(DataInput input, OrderTable orders) throws IOException {
+        for (GatewayMember member : accounts.getMembers()) {
+            if (Snapshots.getVersion(input) >= 4) {
+                Snapshots.readLongs(input, member.lastTradeIds);
+            } else {
+                // Fills may be in transit until the shard has a trade id of the engine.
+                Arrays.fill(member.lastTradeIds, 1);
+            }
+        }
+        for (Order order : orders.listOrders()) {
+            accounts.getAccount(order.account)
+                    .member
+                    .frozenByEngine[contracts.getContract(order.contract).engine()] += order.frozen;
+        }
+    }
+
+    private static long sumFrozen(GatewayMember member, long[] knownTradeIds) {
+        long sum = 0;
+        for (int engine = 0; engine < knownTradeIds.length; engine++) {
+            if (knownTradeIds[engine] >= 0) {
+                if (member.lastTradeIds[engine] > knownTradeIds[engine]) {
+                    return Long.MAX_VALUE;
+                }
+                sum += member.frozenByEngine[engine];
+            }
+        }
+        return sum;
+    }
+
+    private void sendReport(int shardGroup, int member, long frozenAmount) {
+        writer.send(
+                shardGroup,
+                writer.begin(new ExposureReportEncoder())
+                        .frozenAmount(frozenAmount)
+                        .member(member));
+    }
+}
